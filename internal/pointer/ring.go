@@ -1,0 +1,75 @@
+// Package pointer defines what peers ask of the consensus ring: identity-to-version pointers, their history, and a
+// small amount of coordination state.
+package pointer
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// Pointer is the version of an identity, with the commit that installed it. Version is zero if the identity was
+// deleted or never existed; Index is then the deleting commit, or zero once that is past retention.
+type Pointer struct {
+	Version  id.Version
+	Index    id.CommitIndex
+	UnixNano int64 // commit time
+}
+
+// Retained is a page of the versions that garbage collection must keep.
+type Retained struct {
+	Versions []id.Version
+	Next     []byte // the cursor of the next page; nil after the last one
+}
+
+// Ring is a peer's view of the consensus ring. It is safe for concurrent use.
+//
+// Calls wait through a failover until ctx ends. A call that needs a majority fails with errkind.Unavailable,
+// at once when the outage is already known.
+type Ring interface {
+	// Read returns the current pointers of identities, all as of the returned index. It is linearizable: it
+	// reflects every commit that was acknowledged before the call. identities may be empty.
+	Read(ctx context.Context, identities []id.Identity) ([]Pointer, id.CommitIndex, error)
+
+	// ReadAt returns the pointers as of index. It needs one member that has applied index, and no majority.
+	// It fails with errkind.Expired if index is not retained, and with errkind.NotFound if index is in the future.
+	ReadAt(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]Pointer, error)
+
+	// ReadHistory returns up to limit retained pointers of identity that were committed at or before index,
+	// newest first and deletions included. It needs no majority.
+	ReadHistory(ctx context.Context, identity id.Identity, index id.CommitIndex, limit int) ([]Pointer, error)
+
+	// ResolveTime returns the last index committed at or before moment. The answer never changes, and needs no
+	// majority. It fails with errkind.Expired before the retention period and errkind.Invalid for the future.
+	ResolveTime(ctx context.Context, moment time.Time) (id.CommitIndex, error)
+
+	// GetLastKnown returns the newest commit that a reachable member has applied, and needs no majority. It fails
+	// with errkind.Unavailable rather than return an index older than one that this client has observed.
+	GetLastKnown(ctx context.Context) (Commit, error)
+
+	// Commit applies transaction at most once, whatever retries it takes. Every error except
+	// errkind.OutcomeUnknown means that the transaction is not applied and never will be.
+	Commit(ctx context.Context, transaction *Transaction) (Commit, error)
+
+	// NewRequestID allocates the ID of an Operation. The ring remembers its settlement until release is called.
+	NewRequestID() (requestID RequestID, release func())
+
+	// ReadRecords returns the records with the given keys, linearizably. A missing record has Revision zero.
+	ReadRecords(ctx context.Context, keys []string) ([]Record, error)
+
+	// ListRecords returns the records whose keys start with prefix, in key order. With lastKnown it is answered
+	// as of GetLastKnown and needs no majority; otherwise it is linearizable.
+	ListRecords(ctx context.Context, prefix string, lastKnown bool) ([]Record, error)
+
+	// GetEpoch returns the newest epoch that this client has observed, without a network call.
+	GetEpoch() id.Epoch
+
+	// AdvanceEpoch moves the ring from epoch expected to the next, or fails with errkind.Stale.
+	AdvanceEpoch(ctx context.Context, expected id.Epoch) (Commit, error)
+
+	// ScanRetained pages through partition number partition of partitionCount, starting with a nil cursor. The
+	// partitions together list every version that was current, in retained history or pinned at index and is still
+	// retained, and may list later ones. It needs no majority.
+	ScanRetained(ctx context.Context, index id.CommitIndex, partition, partitionCount int, cursor []byte) (Retained, error)
+}
