@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/bench"
+)
+
+const (
+	filesPerSaver = 32
+	// readInterval is the pause between the checking reads of each mount while saves run.
+	readInterval = 5 * time.Millisecond
+)
+
+// RunSaves measures acknowledged saves of existing 4 KiB files. Each thread has its own files, of
+// Zipf popularity. Every mount reads some meanwhile, and all are read at the end.
+// It uses ThreadCount, Duration and SaveByRename.
+func RunSaves(ctx context.Context, config Config, mounts []bench.Mount) (*bench.Report, error) {
+	return runJob(ctx, "saves", config, mounts, func(j *job) error {
+		files := make([][filesPerSaver]bench.File, config.ThreadCount)
+		generations := make([][filesPerSaver]uint64, config.ThreadCount)
+		for threadIndex := range files {
+			directory := fmt.Sprintf("%s/writer%04d", j.GetDirectory(), threadIndex)
+			j.removablePaths = append(j.removablePaths, directory)
+			for index := range filesPerSaver {
+				files[threadIndex][index] = bench.NewFile(fmt.Sprintf("%s/file%02d", directory, index), smallFileSize)
+			}
+		}
+		err := j.runThreads(ctx, config.ThreadCount, func(t *thread) error {
+			return t.createFiles(j.removablePaths[t.index], files[t.index][:])
+		})
+		if err != nil {
+			return err
+		}
+
+		readContext, stopReads := context.WithCancel(ctx)
+		readsDone := make(chan struct{})
+		go func() {
+			defer close(readsDone)
+			j.runLocalThreads(j.GetMountCount(), func(t *thread) {
+				for bench.SleepUntil(readContext, time.Now().Add(readInterval)) == nil {
+					t.observeFile(&files[t.random.IntN(len(files))][bench.DrawZipf(t.random, filesPerSaver)])
+				}
+			})
+		}()
+		err = j.runClosedLoop(ctx, "save", func(t *thread) error {
+			index := bench.DrawZipf(t.random, filesPerSaver)
+			generations[t.index][index]++
+			return t.saveFile(&files[t.index][index], generations[t.index][index])
+		})
+		stopReads()
+		<-readsDone
+		if err != nil {
+			return err
+		}
+		return j.runVerifiers(ctx, func(t *thread, writerIndex int) {
+			for index := range files[writerIndex] {
+				t.observeFile(&files[writerIndex][index])
+			}
+		})
+	})
+}
+
+func (t *thread) saveFile(f *bench.File, generation uint64) error {
+	return f.SaveGeneration(t.mount, bench.Save{MountIndex: t.mountIndex, IsInPlace: !t.config.SaveByRename}, generation, &t.History)
+}
+
+func (t *thread) createFiles(directory string, files []bench.File) error {
+	if err := t.mount.MakeDirectories(directory); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if err := t.mount.WriteFile(f.Path, f.BuildContent(0)); err != nil {
+			return fmt.Errorf("create %s: %w", f.Path, err)
+		}
+	}
+	return nil
+}
