@@ -1,0 +1,85 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
+)
+
+const (
+	// The interval between position checks doubles from the minimum to the maximum while they find nothing.
+	minimumPositionInterval = time.Second
+	maximumPositionInterval = time.Minute
+
+	// isolatedPositionInterval is the longest interval of a node that has no usable neighbour.
+	isolatedPositionInterval = 4 * time.Second
+
+	// gatewayFanout is the number of neighbours that are told of a gateway into a separate overlay.
+	gatewayFanout = 6
+)
+
+// runPositionLoop merges overlays. Probes repair a table from the tables of nodes with the same prefix, which cannot
+// connect two groups with that prefix that know nothing of each other. A position check can: it routes to this
+// node's own ID from elsewhere, and the node at the end of that route must know this one.
+func (n *Node) runPositionLoop() {
+	interval := minimumPositionInterval
+	for checkCount := 0; waitForSignal(n.ctx, n.positionSignal, addJitter(interval)); checkCount++ {
+		n.mu.Lock()
+		gateway := n.mu.gateway
+		n.mu.gateway = ""
+		n.mu.Unlock()
+
+		neighbors := selectRandom(n.table.listPrimaries(0), 1)
+		var addresses []string
+		switch {
+		case gateway != "":
+			addresses = []string{gateway}
+		case checkCount%2 == 0 || len(neighbors) == 0:
+			addresses = n.listSeeds()
+		default:
+			addresses = []string{neighbors[0].Address}
+		}
+		interval = min(2*interval, maximumPositionInterval)
+		if len(neighbors) == 0 {
+			interval = min(interval, isolatedPositionInterval)
+		}
+		if n.repairPosition(addresses) {
+			interval = minimumPositionInterval
+		}
+		waitForSignal(n.ctx, nil, roundInterval)
+	}
+}
+
+// requestPositionCheck schedules a position check that starts from the node at address.
+func (n *Node) requestPositionCheck(address string) {
+	n.mu.Lock()
+	n.mu.gateway = address
+	n.mu.Unlock()
+	sendSignal(n.positionSignal)
+}
+
+// repairPosition runs a position check from one of addresses, and reports whether this node was missing.
+func (n *Node) repairPosition(addresses []string) bool {
+	if n.isRefusing.Load() {
+		return false
+	}
+	gateway, err := n.findGateway(n.ctx, addresses)
+	if err != nil {
+		return false
+	}
+	surrogate, wasKnown, err := n.findSurrogate(n.ctx, gateway)
+	if err != nil || wasKnown {
+		return false
+	}
+	n.metrics.positionErrors.Inc()
+	// The surrogate's overlay may lack this node's neighbours too. Each one that is missing tells further ones.
+	neighbors := selectRandom(n.table.listPrimaries(0), gatewayFanout)
+	if _, err := n.exchangeWith(n.ctx, surrogate, &overlaypb.ProbeRequest{Gateway: n.self.Address}); err != nil {
+		return false
+	}
+	n.table.queueRowProbes(surrogate.ID)
+	runInParallel(neighbors, func(neighbor *member) {
+		_, _ = n.exchangeWith(n.ctx, neighbor, &overlaypb.ProbeRequest{Gateway: surrogate.Address}) // records its outcome
+	})
+	return true
+}

@@ -1,0 +1,365 @@
+package overlay
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// slotSize is the primary entry of a slot and its two backups.
+	slotSize = 3
+
+	maxBackpointerCount = 512
+	maxDeadCount        = 64
+
+	// A backpointer is suggested to other nodes, listed as live, and told of a departure up to these ages.
+	suggestedBackpointerAge = 30 * time.Second
+	liveBackpointerAge      = 3 * time.Minute
+	maxBackpointerAge       = 30 * time.Minute
+)
+
+// slot holds nodes that share a prefix, ordered by liveness, then latency class, then XOR distance from this node.
+// Distance also decides which nodes keep an entry, which spreads the backpointers evenly over the nodes.
+type slot []*neighbor
+
+// findUsable returns the first entry that is neither suspect nor excluded, or nil.
+func (s slot) findUsable(excluded []ID) *neighbor {
+	for _, entry := range s {
+		if entry.state != suspect && !slices.Contains(excluded, entry.ID) {
+			return entry
+		}
+	}
+	return nil
+}
+
+// backpointer is a node that probes this one, usually because this one is in its table.
+type backpointer struct {
+	*member
+	lastHeard time.Time
+}
+
+// table is a node's knowledge of other nodes. It makes no calls.
+type table struct {
+	self        *member
+	probeSignal chan<- struct{} // a probe was queued
+	routeSignal chan<- struct{} // some key's next hop may have changed
+
+	mu sync.RWMutex
+	// rows[level][digit] has nodes that share level digits with self, followed by digit. Self is in no slot.
+	rows         [][radix]slot
+	backpointers map[ID]backpointer
+	dead         []*member // former entries, oldest first; probed slowly, so that a partition heals
+	probeQueue   []*member
+}
+
+func newTable(self *member, probeSignal, routeSignal chan<- struct{}) *table {
+	return &table{self: self, probeSignal: probeSignal, routeSignal: routeSignal, backpointers: map[ID]backpointer{}}
+}
+
+// findNextHop returns the next node toward the root of key, as if the excluded nodes were absent. It returns self
+// at the root, and nil if self is excluded and there is no other node.
+func (t *table) findNextHop(key ID, excluded []ID) *member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	isSelfExcluded := slices.Contains(excluded, t.self.ID)
+	for level := range t.rows {
+		for offset := range radix {
+			digit := (key.getDigit(level) + offset) % radix
+			if digit == t.self.ID.getDigit(level) && (!isSelfExcluded || t.hasUsableEntryLocked(level+1, excluded)) {
+				break
+			}
+			if entry := t.rows[level][digit].findUsable(excluded); entry != nil {
+				return entry.member
+			}
+		}
+	}
+	if isSelfExcluded {
+		return nil
+	}
+	return t.self
+}
+
+func (t *table) hasUsableEntryLocked(firstLevel int, excluded []ID) bool {
+	for _, entries := range t.iterateSlotsLocked(firstLevel) {
+		if entries.findUsable(excluded) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// iterateSlotsLocked yields the level and entries of each slot that has any, from firstLevel on.
+func (t *table) iterateSlotsLocked(firstLevel int) iter.Seq2[int, slot] {
+	return func(yield func(int, slot) bool) {
+		for level := firstLevel; level < len(t.rows); level++ {
+			for _, entries := range &t.rows[level] {
+				if len(entries) > 0 && !yield(level, entries) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *table) iterateEntriesLocked() iter.Seq[*neighbor] {
+	return func(yield func(*neighbor) bool) {
+		for _, entries := range t.iterateSlotsLocked(0) {
+			for _, entry := range entries {
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getSlotLocked returns the slot in which nodeID belongs.
+func (t *table) getSlotLocked(nodeID ID) slot {
+	level := countSharedDigits(t.self.ID, nodeID)
+	if level >= len(t.rows) {
+		return nil
+	}
+	return t.rows[level][nodeID.getDigit(level)]
+}
+
+func (t *table) findEntryLocked(nodeID ID) *neighbor {
+	for _, entry := range t.getSlotLocked(nodeID) {
+		if entry.ID == nodeID {
+			return entry
+		}
+	}
+	return nil
+}
+
+// findSessionLocked returns the entry of this run of target, or nil.
+func (t *table) findSessionLocked(target *member) *neighbor {
+	if entry := t.findEntryLocked(target.ID); entry != nil && entry.session == target.session {
+		return entry
+	}
+	return nil
+}
+
+// editSlotLocked applies edit to the slot of nodeID, restores the slot's order, and signals a new primary. It
+// reports whether the slot gained its first usable entry or lost its last.
+func (t *table) editSlotLocked(nodeID ID, edit func(slot) slot) (isOccupancyChanged bool) {
+	level := countSharedDigits(t.self.ID, nodeID)
+	for len(t.rows) <= level {
+		t.rows = append(t.rows, [radix]slot{})
+	}
+	entries := &t.rows[level][nodeID.getDigit(level)]
+	before := entries.findUsable(nil)
+	*entries = edit(*entries)
+	slices.SortFunc(*entries, func(a, b *neighbor) int {
+		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.getLatencyClass(), b.getLatencyClass()), compareDistance(t.self.ID, a.ID, b.ID))
+	})
+	after := entries.findUsable(nil)
+	if before != after {
+		sendSignal(t.routeSignal)
+	}
+	return (before == nil) != (after == nil)
+}
+
+func removeEntry(entries slot, nodeID ID) slot {
+	return slices.DeleteFunc(entries, func(entry *neighbor) bool { return entry.ID == nodeID })
+}
+
+// insertLocked gives candidate an entry if its slot has room, a suspect or a more distant last backup. It replaces
+// an entry of the same node. It reports whether the slot had no usable entry and has one now.
+func (t *table) insertLocked(candidate *member, state liveness) (isSlotFilled bool) {
+	return t.editSlotLocked(candidate.ID, func(entries slot) slot {
+		entries = removeEntry(entries, candidate.ID)
+		if len(entries) == slotSize {
+			last := entries[slotSize-1]
+			if state == suspect || last.state != suspect && compareDistance(t.self.ID, candidate.ID, last.ID) > 0 {
+				return entries
+			}
+			if last.state == suspect {
+				t.addDeadLocked(last.member)
+			}
+			entries = entries[:slotSize-1]
+		}
+		if state != suspect && (len(entries) == 0 || entries[0].state == suspect || compareDistance(t.self.ID, candidate.ID, entries[0].ID) < 0) {
+			t.queueProbeLocked(candidate) // it may become the primary
+		}
+		now := time.Now()
+		return append(entries, &neighbor{member: candidate, state: state, lastProbed: now, lastAttested: now})
+	})
+}
+
+// addCandidateLocked considers a node that has not answered this one. isFirsthand means that the node described
+// itself, so that its session replaces any other.
+func (t *table) addCandidateLocked(candidate *member, isFirsthand bool) (isSlotFilled bool) {
+	if candidate.ID == t.self.ID {
+		return false
+	}
+	entry := t.findEntryLocked(candidate.ID)
+	switch {
+	case entry != nil && entry.session == candidate.session:
+		// A message from a suspect does not show that it can be reached: the partition may be one-way.
+		entry.lastAttested = time.Now()
+		if isFirsthand && entry.state == suspect {
+			t.queueProbeLocked(candidate)
+		}
+		return false
+	case entry != nil && entry.state != suspect && !isFirsthand:
+		t.queueProbeLocked(entry.member) // one of the two sessions has ended
+		return false
+	case slices.ContainsFunc(t.dead, func(former *member) bool { return former.session == candidate.session }):
+		if isFirsthand {
+			t.queueProbeLocked(candidate)
+		}
+		t.insertLocked(candidate, suspect)
+		return false
+	}
+	return t.insertLocked(candidate, unverified)
+}
+
+// addSuggestions considers nodes that another node described, and reports whether one filled an empty slot. With
+// shouldSpread, the nodes that may have the same empty slot are then probed, from which they learn of it.
+func (t *table) addSuggestions(suggestions []*member, shouldSpread bool) (isSlotFilled bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, suggestion := range suggestions {
+		if t.addCandidateLocked(suggestion, false) {
+			isSlotFilled = true
+			if shouldSpread {
+				t.queueRowProbesLocked(suggestion.ID)
+			}
+		}
+	}
+	return isSlotFilled
+}
+
+// addSender records a node that contacted this one, as a backpointer and if possible as an entry. It reports whether
+// this run of the node was an entry already. shouldSpread is as in addSuggestions.
+func (t *table) addSender(sender *member, shouldSpread bool) (wasKnown bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if sender.ID == t.self.ID {
+		return true
+	}
+	wasKnown = t.findSessionLocked(sender) != nil
+	t.backpointers[sender.ID] = backpointer{sender, time.Now()}
+	if len(t.backpointers) > maxBackpointerCount {
+		oldest := t.backpointers[sender.ID]
+		for _, other := range t.backpointers {
+			if other.lastHeard.Before(oldest.lastHeard) {
+				oldest = other
+			}
+		}
+		delete(t.backpointers, oldest.ID)
+	}
+	if t.addCandidateLocked(sender, true) && shouldSpread {
+		t.queueRowProbesLocked(sender.ID)
+	}
+	return wasKnown
+}
+
+// removeMember forgets a node that has left.
+func (t *table) removeMember(target *member) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removeBackpointerLocked(target)
+	if t.findSessionLocked(target) != nil {
+		t.declareDeadLocked(target)
+	}
+}
+
+func (t *table) removeBackpointerLocked(target *member) {
+	if existing, isPresent := t.backpointers[target.ID]; isPresent && existing.session == target.session {
+		delete(t.backpointers, target.ID)
+	}
+}
+
+func (t *table) declareDeadLocked(target *member) {
+	t.editSlotLocked(target.ID, func(entries slot) slot { return removeEntry(entries, target.ID) })
+	t.addDeadLocked(target)
+}
+
+func (t *table) addDeadLocked(target *member) {
+	t.removeDeadLocked(target.ID)
+	t.dead = append(t.dead[max(0, len(t.dead)+1-maxDeadCount):], target)
+}
+
+func (t *table) removeDeadLocked(nodeID ID) (wasDead bool) {
+	previousCount := len(t.dead)
+	t.dead = slices.DeleteFunc(t.dead, func(former *member) bool { return former.ID == nodeID })
+	return len(t.dead) < previousCount
+}
+
+// listNeighbors returns the usable entries, and the other backpointers up to maxAge.
+func (t *table) listNeighbors(maxAge time.Duration) []*member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var neighbors []*member
+	for entry := range t.iterateEntriesLocked() {
+		if entry.state != suspect {
+			neighbors = append(neighbors, entry.member)
+		}
+	}
+	return t.appendBackpointersLocked(neighbors, maxAge)
+}
+
+// appendBackpointersLocked appends the backpointers up to maxAge that are not entries.
+func (t *table) appendBackpointersLocked(members []*member, maxAge time.Duration) []*member {
+	now := time.Now()
+	for nodeID, source := range t.backpointers {
+		if now.Sub(source.lastHeard) <= maxAge && t.findEntryLocked(nodeID) == nil {
+			members = append(members, source.member)
+		}
+	}
+	return members
+}
+
+// listPrimaries returns the first usable entry of each slot from firstLevel on.
+func (t *table) listPrimaries(firstLevel int) []*member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.listPrimariesLocked(firstLevel)
+}
+
+func (t *table) listPrimariesLocked(firstLevel int) []*member {
+	var primaries []*member
+	for _, entries := range t.iterateSlotsLocked(firstLevel) {
+		if entry := entries.findUsable(nil); entry != nil {
+			primaries = append(primaries, entry.member)
+		}
+	}
+	return primaries
+}
+
+func (t *table) listSuspects() []ID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var suspects []ID
+	for entry := range t.iterateEntriesLocked() {
+		if entry.state == suspect {
+			suspects = append(suspects, entry.ID)
+		}
+	}
+	return suspects
+}
+
+// listSubtrees returns the entries of each slot from firstLevel on, suspects included.
+func (t *table) listSubtrees(firstLevel int) []subtree {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var subtrees []subtree
+	for level, entries := range t.iterateSlotsLocked(firstLevel) {
+		subtrees = append(subtrees, subtree{level + 1, mapSlice(entries, func(entry *neighbor) *member { return entry.member })})
+	}
+	return subtrees
+}
+
+// findUsableInSlot returns a usable entry from the slot of nodeID that is not excluded, or nil.
+func (t *table) findUsableInSlot(nodeID ID, excluded []ID) *member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if entry := t.getSlotLocked(nodeID).findUsable(excluded); entry != nil {
+		return entry.member
+	}
+	return nil
+}
