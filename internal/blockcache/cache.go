@@ -1,0 +1,120 @@
+// Package blockcache is a peer's read cache: a bounded memory tier over a bounded disk tier that survives restarts.
+//
+// The cache may forget any block at any time, and its copies never count as replicas. Nothing on disk is synced or
+// trusted: each disk hit is verified against its hash. docs/formats/blockcache.md describes the files.
+package blockcache
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// Config configures a Cache. Neither tier allocates anything in advance.
+type Config struct {
+	FS        vfs.FS // nil: the operating system's
+	Directory string
+
+	// MemoryBytes limits the memory tier. The default is 256 MiB.
+	MemoryBytes int64
+	// DiskBytes limits the disk tier. The default is 10 GiB. The tier also shrinks while its file system has less
+	// than 10% or 20 GiB free, whichever is less, so it yields before the block store refuses blocks.
+	DiskBytes int64
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Cache holds recently used blocks. It is safe for concurrent use. Block data is shared and must not be modified.
+type Cache struct {
+	memory           memoryTier
+	disk             *diskTier
+	diskHits, misses prometheus.Counter
+}
+
+// Open opens the cache in config.Directory, and creates it if necessary.
+func Open(config Config) (*Cache, error) {
+	if config.MemoryBytes < 0 || config.DiskBytes < 0 {
+		return nil, errkind.Invalid.Errorf("cache memory size %d and disk size %d must not be negative", config.MemoryBytes, config.DiskBytes)
+	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 256<<20)
+	config.DiskBytes = cmp.Or(config.DiskBytes, 10<<30)
+	const prefix = "pumalo_blockcache_"
+	factory := promauto.With(config.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	disk, err := openDiskTier(config, newCounter("skipped_bytes_total", "Bytes not written to the disk tier because its queue was full."))
+	if err != nil {
+		return nil, fmt.Errorf("open block cache %s: %w", config.Directory, err)
+	}
+	c := &Cache{
+		memory:   memoryTier{capacity: config.MemoryBytes},
+		disk:     disk,
+		diskHits: newCounter("disk_hits_total", "Reads answered by the disk tier."),
+		misses:   newCounter("misses_total", "Reads answered by neither tier."),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "memory_bytes", Help: "Bytes in the memory tier."},
+		func() float64 { return float64(c.memory.getSize()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "disk_bytes", Help: "Bytes in the disk tier."},
+		func() float64 { return float64(disk.getSize()) })
+	return c, nil
+}
+
+// Close writes the queued blocks and stops the disk tier's writer.
+func (c *Cache) Close() error {
+	c.disk.close()
+	return nil
+}
+
+// GetFromMemory returns a block from the memory tier. It takes no lock and allocates nothing.
+func (c *Cache) GetFromMemory(hash id.Hash) ([]byte, bool) { return c.memory.get(hash) }
+
+// Get returns a block from either tier.
+func (c *Cache) Get(hash id.Hash) ([]byte, bool) {
+	if data, isCached := c.memory.get(hash); isCached {
+		return data, true
+	}
+	data, isCached := c.disk.get(hash)
+	if !isCached {
+		c.misses.Inc()
+		return nil, false
+	}
+	c.diskHits.Inc()
+	c.memory.put(hash, data)
+	return data, true
+}
+
+// Contains reports, without I/O, whether Get is likely to find the block.
+func (c *Cache) Contains(hash id.Hash) bool {
+	_, isInMemory := c.memory.entries.Load(hash)
+	return isInMemory || c.disk.contains(hash)
+}
+
+// Put adds a block that the caller has verified. It never waits for the disk: while the disk tier's queue is full,
+// blocks go only to the memory tier.
+func (c *Cache) Put(hash id.Hash, data []byte) {
+	if len(data) <= smallBlockLimit {
+		data = bytes.Clone(data) // a small block must not keep alive the network frame that it is a slice of
+	}
+	c.memory.put(hash, data)
+	c.disk.put(hash, data)
+}
+
+// PutInMemory adds a verified block to the memory tier alone, for a block that is on the local disk already.
+func (c *Cache) PutInMemory(hash id.Hash, data []byte) { c.memory.put(hash, data) }
+
+// Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
+// it calls Flush at least every MaxQueuedBytes.
+func (c *Cache) Flush(ctx context.Context) error { return c.disk.flush(ctx) }

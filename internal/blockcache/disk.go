@@ -1,0 +1,252 @@
+package blockcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// MaxQueuedBytes limits the blocks that wait to be written to the disk tier.
+const MaxQueuedBytes = 64 << 20
+
+// diskTier is a log of segments that evicts its oldest segment. A hit in the oldest quarter of a full tier appends
+// the block again, which approximates LRU with sequential writes only.
+type diskTier struct {
+	config       Config
+	skippedBytes prometheus.Counter
+
+	mu struct {
+		sync.RWMutex
+		locations map[key]location
+		segments  []diskSegment // oldest first; changed only by the writer
+		size      int64
+
+		queue       []queuedBlock
+		queuedData  map[id.Hash][]byte // the queue and the batch that is being written
+		queuedBytes int64
+		isClosed    bool
+	}
+
+	queueSignal   chan struct{}
+	flushRequests chan chan struct{}
+	stop          context.CancelFunc
+	stopped       chan struct{}
+	writer        segmentWriter
+}
+
+type diskSegment struct {
+	number uint32
+	size   int64 // of both files
+	keys   []key
+}
+
+type queuedBlock struct {
+	hash id.Hash
+	data []byte
+}
+
+func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, error) {
+	d := &diskTier{
+		config:        config,
+		skippedBytes:  skippedBytes,
+		queueSignal:   make(chan struct{}, 1),
+		flushRequests: make(chan chan struct{}),
+		stopped:       make(chan struct{}),
+	}
+	d.mu.locations = map[key]location{}
+	d.mu.queuedData = map[id.Hash][]byte{}
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := config.FS.List(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint32
+	for _, name := range names {
+		numberText, suffix, _ := strings.Cut(name, ".")
+		number, err := strconv.ParseUint(numberText, 10, 32)
+		if err != nil {
+			continue
+		}
+		if suffix = "." + suffix; suffix != dataSuffix && suffix != indexSuffix {
+			return nil, errkind.Unsupported.Errorf("file %q has an unknown format version: empty the directory, which holds only cached copies", name)
+		}
+		numbers = append(numbers, uint32(number))
+	}
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		d.writer.number = number
+		if err := d.loadSegment(number); err != nil {
+			config.Logger.Warn("discarding a cache segment", "segment", number, "error", err)
+			d.removeSegmentFiles(number)
+		}
+	}
+	d.evictSegments(0)
+	ctx, stop := context.WithCancel(context.Background())
+	d.stop = stop
+	go d.runWriter(ctx)
+	return d, nil
+}
+
+func (d *diskTier) getPath(segment uint32, suffix string) string {
+	return d.config.FS.PathJoin(d.config.Directory, fmt.Sprintf("%010d%s", segment, suffix))
+}
+
+func (d *diskTier) loadSegment(number uint32) error {
+	dataInfo, err := d.config.FS.Stat(d.getPath(number, dataSuffix))
+	if err != nil {
+		return err
+	}
+	file, err := d.config.FS.Open(d.getPath(number, indexSuffix))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	d.addEntries(number, dataInfo.Size()+int64(len(data)), decodeIndex(data, number, dataInfo.Size()))
+	return nil
+}
+
+// addEntries records that the newest segment, which may be a new one, has grown by size bytes with entries.
+func (d *diskTier) addEntries(number uint32, size int64, entries []indexEntry) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if count := len(d.mu.segments); count == 0 || d.mu.segments[count-1].number != number {
+		d.mu.segments = append(d.mu.segments, diskSegment{number: number})
+	}
+	segment := &d.mu.segments[len(d.mu.segments)-1]
+	segment.size += size
+	d.mu.size += size
+	for _, entry := range entries {
+		d.mu.locations[entry.key] = entry.location
+		segment.keys = append(segment.keys, entry.key)
+	}
+}
+
+func (d *diskTier) removeSegmentFiles(number uint32) {
+	for _, suffix := range []string{indexSuffix, dataSuffix} {
+		if err := d.config.FS.Remove(d.getPath(number, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			d.config.Logger.Warn("cannot remove a cache file", "error", err)
+		}
+	}
+}
+
+func (d *diskTier) getSize() int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.mu.size
+}
+
+func (d *diskTier) contains(hash id.Hash) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, isOnDisk := d.mu.locations[getKey(hash)]
+	_, isQueued := d.mu.queuedData[hash]
+	return isOnDisk || isQueued
+}
+
+func (d *diskTier) get(hash id.Hash) ([]byte, bool) {
+	d.mu.RLock()
+	data, isQueued := d.mu.queuedData[hash]
+	location, isOnDisk := d.mu.locations[getKey(hash)]
+	isNearEviction := isOnDisk && d.mu.size > d.config.DiskBytes/4*3 && location.segment <= d.mu.segments[len(d.mu.segments)/4].number
+	d.mu.RUnlock()
+	if isQueued || !isOnDisk {
+		return data, isQueued
+	}
+	data, err := d.readBlock(location)
+	isIntact := err == nil && id.HashBlock(data) == hash
+	if isIntact && !isNearEviction {
+		return data, true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isIntact {
+		d.enqueueLocked(hash, data)
+		return data, true
+	}
+	if d.mu.locations[getKey(hash)] == location {
+		delete(d.mu.locations, getKey(hash))
+	}
+	return nil, false
+}
+
+// readBlock opens the data file for each read, so eviction needs no coordination with readers.
+func (d *diskTier) readBlock(location location) ([]byte, error) {
+	file, err := d.config.FS.Open(d.getPath(location.segment, dataSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, location.size)
+	if length, err := file.ReadAt(data, int64(location.offset)); length < len(data) {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (d *diskTier) put(hash id.Hash, data []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, isOnDisk := d.mu.locations[getKey(hash)]; !isOnDisk {
+		d.enqueueLocked(hash, data)
+	}
+}
+
+func (d *diskTier) enqueueLocked(hash id.Hash, data []byte) {
+	if _, isQueued := d.mu.queuedData[hash]; isQueued || d.mu.isClosed {
+		return
+	}
+	size := int64(len(data)) + entryOverhead
+	if d.mu.queuedBytes+size > MaxQueuedBytes {
+		d.skippedBytes.Add(float64(len(data)))
+		return
+	}
+	d.mu.queue = append(d.mu.queue, queuedBlock{hash, data})
+	d.mu.queuedData[hash] = data
+	d.mu.queuedBytes += size
+	if len(d.mu.queue) == 1 {
+		select {
+		case d.queueSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (d *diskTier) flush(ctx context.Context) error {
+	done := make(chan struct{})
+	for requests := d.flushRequests; ; requests = nil {
+		select {
+		case requests <- done:
+		case <-done:
+			return nil
+		case <-d.stopped:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (d *diskTier) close() {
+	d.mu.Lock()
+	d.mu.isClosed = true
+	d.mu.Unlock()
+	d.stop()
+	<-d.stopped
+}

@@ -1,0 +1,163 @@
+package blockcache
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// writeDelay collects blocks into one batch. With MaxQueuedBytes it also limits the disk tier to 256 MiB/s, so that
+// filling it takes little CPU time and disk bandwidth from a cold sequential read.
+const writeDelay = 250 * time.Millisecond
+
+// segmentWriter is the state of the segment that is being written. Only the writer goroutine uses it.
+type segmentWriter struct {
+	number              uint32
+	dataFile, indexFile vfs.File // nil between segments
+	dataSize            int64
+}
+
+func (d *diskTier) runWriter(ctx context.Context) {
+	defer close(d.stopped)
+	defer d.closeSegment()
+	var delay <-chan time.Time
+	for {
+		select {
+		case <-d.queueSignal:
+			if delay == nil {
+				delay = time.After(writeDelay)
+			}
+		case <-delay:
+			delay = nil
+			d.writeQueue()
+		case done := <-d.flushRequests:
+			d.writeQueue()
+			close(done)
+		case <-ctx.Done():
+			d.writeQueue()
+			return
+		}
+	}
+}
+
+func (d *diskTier) getSegmentSizeLimit() int64 { return min(d.config.DiskBytes/16, 64<<20) }
+
+func (d *diskTier) writeQueue() {
+	d.mu.Lock()
+	blocks := d.mu.queue
+	d.mu.queue = nil
+	d.mu.Unlock()
+
+	for remaining := blocks; len(remaining) > 0; {
+		if d.writer.dataSize >= d.getSegmentSizeLimit() {
+			d.closeSegment()
+		}
+		var count int
+		var size int64
+		for ; count < len(remaining) && (count == 0 || d.writer.dataSize+size < d.getSegmentSizeLimit()); count++ {
+			size += int64(len(remaining[count].data)) + indexEntrySize
+		}
+		if size <= d.config.DiskBytes && d.evictSegments(size) {
+			if err := d.appendBlocks(remaining[:count], size); err != nil {
+				d.config.Logger.Warn("cannot write to the disk cache", "error", err)
+				d.closeSegment()
+				break
+			}
+		}
+		remaining = remaining[count:]
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, block := range blocks {
+		delete(d.mu.queuedData, block.hash)
+		d.mu.queuedBytes -= int64(len(block.data)) + entryOverhead
+	}
+}
+
+// appendBlocks appends blocks, which take size bytes in both files together, to the newest segment.
+func (d *diskTier) appendBlocks(blocks []queuedBlock, size int64) (err error) {
+	writer := &d.writer
+	if writer.dataFile == nil {
+		writer.number++
+	}
+	var entries []indexEntry
+	defer func() { d.addEntries(writer.number, size, entries) }() // a failed write may have taken the space too
+	if writer.dataFile == nil {
+		if writer.dataFile, err = d.config.FS.Create(d.getPath(writer.number, dataSuffix), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		if writer.indexFile, err = d.config.FS.Create(d.getPath(writer.number, indexSuffix), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+	}
+	buffer := bufio.NewWriterSize(writer.dataFile, int(min(size, 64<<10)))
+	var indexData []byte
+	for _, block := range blocks {
+		_, _ = buffer.Write(block.data) // Flush returns the error
+		location := location{writer.number, uint32(writer.dataSize), uint32(len(block.data))}
+		indexData = appendIndexEntry(indexData, indexEntry{getKey(block.hash), location})
+		writer.dataSize += int64(len(block.data))
+	}
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	if _, err := writer.indexFile.Write(indexData); err != nil {
+		return err
+	}
+	entries = decodeIndex(indexData, writer.number, writer.dataSize)
+	return nil
+}
+
+func (d *diskTier) closeSegment() {
+	var err error
+	for _, file := range []vfs.File{d.writer.dataFile, d.writer.indexFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	if err != nil {
+		d.config.Logger.Warn("cannot close a cache segment", "error", err)
+	}
+	d.writer = segmentWriter{number: d.writer.number}
+}
+
+// evictSegments removes the oldest segments until newBytes more fit, and reports whether they do.
+func (d *diskTier) evictSegments(newBytes int64) bool {
+	limit := d.config.DiskBytes
+	if usage, err := d.config.FS.GetDiskUsage(d.config.Directory); err == nil {
+		limit = min(limit, d.getSize()+int64(usage.AvailBytes)-int64(min(usage.TotalBytes/10, 20<<30)))
+	}
+	for d.getSize()+newBytes > limit {
+		victim, isEvicted := d.forgetOldestSegment()
+		if !isEvicted {
+			return false
+		}
+		if victim == d.writer.number {
+			d.closeSegment()
+		}
+		d.removeSegmentFiles(victim)
+	}
+	return true
+}
+
+func (d *diskTier) forgetOldestSegment() (number uint32, exists bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.mu.segments) == 0 {
+		return 0, false
+	}
+	victim := d.mu.segments[0]
+	d.mu.segments[0] = diskSegment{}
+	d.mu.segments = d.mu.segments[1:]
+	d.mu.size -= victim.size
+	for _, key := range victim.keys {
+		if d.mu.locations[key].segment == victim.number {
+			delete(d.mu.locations, key)
+		}
+	}
+	return victim.number, true
+}

@@ -1,0 +1,82 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+const (
+	// readAttempts keeps a transient read error from discarding a good copy.
+	readAttempts = 3
+	// quarantineSlots is the number of corrupt blocks whose bytes are kept for diagnosis.
+	quarantineSlots = 16
+)
+
+// Get returns a block that it has verified against its hash. It fails with errkind.NotFound, or with errkind.Corrupt
+// after it has quarantined the block, which is then absent, and has called Config.OnCorrupt.
+func (s *Store) Get(hash id.Hash) ([]byte, error) {
+	entry, segment, err := s.acquireSegment(hash)
+	if err != nil {
+		return nil, err
+	}
+	defer segment.release()
+	data := make([]byte, entry.Size)
+	for range readAttempts {
+		var length int
+		if length, err = segment.file.ReadAt(data, int64(entry.offset)+recordHeaderSize); length < len(data) {
+			continue
+		}
+		if id.HashBlock(data) == hash {
+			return data, nil
+		}
+		err = errors.New("the data does not match the hash")
+	}
+	err = errkind.Corrupt.Errorf("read block %s at offset %d of segment %s: %w", hash, entry.offset, segment.getName(), err)
+	s.quarantineBlock(entry, data, err)
+	return nil, err
+}
+
+// acquireSegment returns a block's entry and a reference to its segment.
+func (s *Store) acquireSegment(hash id.Hash) (indexEntry, *segment, error) {
+	for {
+		entry, isStored := s.index.get(hash)
+		if !isStored {
+			return entry, nil, errkind.NotFound.Errorf("block %s is not in the store", hash)
+		}
+		s.mu.RLock()
+		segment, isClosed := s.mu.segments[entry.segment], s.mu.segments == nil
+		if segment != nil {
+			segment.references.Add(1)
+		}
+		s.mu.RUnlock()
+		if isClosed {
+			return entry, nil, errClosed
+		}
+		if segment != nil {
+			return entry, segment, nil
+		}
+		// Compaction moved the block and removed the segment after the index lookup.
+	}
+}
+
+// quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file.
+func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause error) {
+	hash := corruptEntry.Hash
+	deletedCount, err := s.deleteEntries(s.lifetime, []id.Hash{hash}, func(entry indexEntry) bool {
+		return entry.segment == corruptEntry.segment && entry.offset == corruptEntry.offset
+	})
+	if deletedCount == 0 {
+		return // another reader has quarantined this copy, or the store is closing
+	}
+	name := fmt.Sprintf("quarantine-%02d", rand.IntN(quarantineSlots))
+	err = errors.Join(err, s.writeFile(name, append(hash[:], data...)))
+	s.metrics.corruptBlocks.Inc()
+	s.config.Logger.Error("quarantined a block", "file", name, "error", errors.Join(cause, err))
+	if s.config.OnCorrupt != nil {
+		s.config.OnCorrupt(hash)
+	}
+}
