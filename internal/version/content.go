@@ -1,0 +1,115 @@
+package version
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// MaxInlineSize is the size up to which a file's bytes are always stored in its root block.
+const MaxInlineSize = 16 << 10
+
+// Content is the immutable content of a version. The zero value is an empty file or an empty directory.
+type Content struct {
+	// Size is the length in bytes of a file or of a symlink's target, or the entry count of a directory. Do not set it.
+	Size int64
+
+	// At most one of these is set.
+	inline    []byte
+	file      *fileTree
+	directory *directoryNode // the top node
+}
+
+// The content layouts, which are part of the stored format.
+const (
+	layoutInline = iota // also the empty directory
+	layoutFileTree
+	layoutDirectory
+)
+
+// NewInlineContent returns the content of a small file or a symlink, and takes ownership of data. It panics if data
+// is longer than MaxInlineSize; a FileEditor builds content of any size.
+func NewInlineContent(data []byte) Content {
+	if len(data) > MaxInlineSize {
+		panic(fmt.Sprintf("inline content has %d bytes, above the maximum %d", len(data), MaxInlineSize))
+	}
+	if len(data) == 0 {
+		return Content{}
+	}
+	return Content{Size: int64(len(data)), inline: data}
+}
+
+// GetInline returns the bytes of content that is stored in the root block, empty content included. They are shared.
+func (c Content) GetInline() ([]byte, bool) { return c.inline, c.file == nil && c.directory == nil }
+
+// Equal reports whether c and other are stored identically. Files with one block size are Equal exactly when their
+// bytes are. Large directories with the same entries but different edit histories may not be.
+func (c Content) Equal(other Content) bool {
+	switch {
+	case c.Size != other.Size || (c.file == nil) != (other.file == nil) || (c.directory == nil) != (other.directory == nil):
+		return false
+	case c.file != nil:
+		return c.file.blockShift == other.file.blockShift && slices.Equal(c.file.top.children, other.file.top.children)
+	case c.directory != nil:
+		return slices.Equal(c.directory.entries, other.directory.entries) && slices.Equal(c.directory.children, other.directory.children)
+	}
+	return bytes.Equal(c.inline, other.inline)
+}
+
+// GetAllocatedBytes returns the bytes of file data that are stored, which excludes holes. It is zero for a directory.
+func (c Content) GetAllocatedBytes() int64 {
+	if c.file != nil {
+		return c.file.top.getDataBytes()
+	}
+	return int64(len(c.inline))
+}
+
+// getSizeEstimate approximates the size of c in memory, not counting names.
+func (c Content) getSizeEstimate() int {
+	switch {
+	case c.file != nil:
+		return c.file.top.getSizeEstimate()
+	case c.directory != nil:
+		return c.directory.getSizeEstimate()
+	}
+	return len(c.inline)
+}
+
+// appendTo encodes c:
+//
+//	size | layout 0 | the bytes
+//	size | layout 1 | log2 of the block size | top file node
+//	size | layout 2 | top directory node
+func (c Content) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(c.Size))
+	switch {
+	case c.file != nil:
+		return c.file.top.appendTo(append(buffer, layoutFileTree, c.file.blockShift))
+	case c.directory != nil:
+		return c.directory.appendTo(append(buffer, layoutDirectory))
+	}
+	return append(append(buffer, layoutInline), c.inline...)
+}
+
+func (d *decoder) readContent(kind Kind) Content {
+	size := int64(d.readUvarint("content size", math.MaxInt64))
+	layout := d.readUvarint("content layout", layoutDirectory)
+	switch {
+	case d.err != nil || (layout == layoutInline && size == 0):
+	case layout == layoutInline && size <= MaxInlineSize && (kind == KindFile || kind == KindSymlink):
+		return NewInlineContent(bytes.Clone(d.readSlice(int(size))))
+	case layout == layoutFileTree && size > MaxInlineSize && kind == KindFile:
+		return Content{Size: size, file: d.readFileTree(size)}
+	case layout == layoutDirectory && kind == KindDirectory:
+		top := d.readDirectoryNode()
+		if top.entryCount != size {
+			d.fail("directory has size %d and %d entries", size, top.entryCount)
+		}
+		return Content{Size: size, directory: top}
+	default:
+		d.fail("a %s cannot have content of layout %d and size %d", kind, layout, size)
+	}
+	return Content{}
+}

@@ -1,0 +1,148 @@
+// Package version defines the immutable, hash-named versions of files and directories: their root blocks, file trees
+// and directory B-trees. It reads blocks through a Getter and writes them through a Putter, and has no network code.
+// docs/formats/version.md describes the stored format.
+package version
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// Kind is the type of a file. The numbers are part of the stored format.
+type Kind uint8
+
+// The kinds. The zero value is not a kind.
+const (
+	KindFile Kind = iota + 1
+	KindDirectory
+	KindSymlink
+	KindFifo
+	KindSocket
+	KindCharacterDevice
+	KindBlockDevice
+)
+
+var kindNames = [...]string{KindFile: "file", KindDirectory: "directory", KindSymlink: "symlink", KindFifo: "fifo",
+	KindSocket: "socket", KindCharacterDevice: "character device", KindBlockDevice: "block device"}
+
+// IsValid reports whether k is one of the defined kinds.
+func (k Kind) IsValid() bool { return k >= KindFile && k <= KindBlockDevice }
+
+func (k Kind) String() string {
+	if !k.IsValid() {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kindNames[k]
+}
+
+// MaxXattrBytes limits the names and values of one version's extended attributes, taken together.
+const MaxXattrBytes = 64 << 10
+
+// Xattr is an extended attribute.
+type Xattr struct {
+	Name  string
+	Value []byte
+}
+
+// Root is the root block of a version; its hash is the version ID. Roots that a Store returns are shared: to change
+// one, copy the struct, and replace Xattrs instead of modifying it.
+type Root struct {
+	Identity id.Identity
+	Sequence uint64
+	Parent   id.Version // the previous version of this identity
+
+	// ContentSequence is the Sequence of the version that last changed Content.
+	ContentSequence uint64
+	// Replaced is, for a file that was renamed onto a path, the version that it replaced there.
+	Replaced id.Version
+
+	Kind                Kind
+	Mode                uint32 // permission bits, at most 07777
+	UID, GID, LinkCount uint32
+	Device              uint64
+
+	AccessTime, ModifyTime, ChangeTime time.Time
+
+	ParentDirectory id.Identity // directories only
+	Xattrs          []Xattr     // sorted by name
+	Author, Host    string
+	Content         Content
+}
+
+// Encode returns the root block:
+//
+//	"PMLR" | format version (1) | identity (16) | parent (32) | replaced (32) | parent directory (16)
+//	sequence | content sequence | kind | mode | uid | gid | link count | device                (uvarints)
+//	access, modify and change time                              (each 8 bytes of seconds, 4 of nanoseconds)
+//	author | host | xattr count | (name | value)...                       (uvarint length, then the bytes)
+//	content                                                                        (see Content.appendTo)
+//
+// It does not validate r; Store.PutRoot does.
+func (r *Root) Encode() []byte {
+	buffer := appendHeader(make([]byte, 0, 256+r.Content.getSizeEstimate()), rootMagic)
+	buffer = append(buffer, r.Identity[:]...)
+	buffer = append(buffer, r.Parent[:]...)
+	buffer = append(buffer, r.Replaced[:]...)
+	buffer = append(buffer, r.ParentDirectory[:]...)
+	for _, value := range [...]uint64{r.Sequence, r.ContentSequence, uint64(r.Kind), uint64(r.Mode), uint64(r.UID),
+		uint64(r.GID), uint64(r.LinkCount), r.Device} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	buffer = appendTime(appendTime(appendTime(buffer, r.AccessTime), r.ModifyTime), r.ChangeTime)
+	buffer = appendBytes(appendBytes(buffer, r.Author), r.Host)
+	buffer = binary.AppendUvarint(buffer, uint64(len(r.Xattrs)))
+	for _, xattr := range r.Xattrs {
+		buffer = appendBytes(appendBytes(buffer, xattr.Name), xattr.Value)
+	}
+	return r.Content.appendTo(buffer)
+}
+
+// DecodeRoot decodes a root block. The result does not alias block.
+func DecodeRoot(block []byte) (*Root, error) {
+	d := newDecoder(block, rootMagic, "version root")
+	r := new(Root)
+	d.readInto(r.Identity[:])
+	d.readInto(r.Parent[:])
+	d.readInto(r.Replaced[:])
+	d.readInto(r.ParentDirectory[:])
+	r.Sequence = d.readUvarint("sequence", math.MaxUint64)
+	r.ContentSequence = d.readUvarint("content sequence", math.MaxUint64)
+	r.Kind = d.readKind()
+	r.Mode = uint32(d.readUvarint("mode", 0o7777))
+	r.UID, r.GID, r.LinkCount = d.readUint32("uid"), d.readUint32("gid"), d.readUint32("link count")
+	r.Device = d.readUvarint("device", math.MaxUint64)
+	r.AccessTime, r.ModifyTime, r.ChangeTime = d.readTime(), d.readTime(), d.readTime()
+	r.Author = string(d.readBytes("author length", len(block)))
+	r.Host = string(d.readBytes("host length", len(block)))
+	r.Xattrs = d.readXattrs()
+	r.Content = d.readContent(r.Kind)
+	if err := d.finish(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (d *decoder) readXattrs() []Xattr {
+	var xattrs []Xattr
+	previousName, totalBytes := "", 0
+	for range d.readCount("xattr count", 3) {
+		name := string(d.readBytes("xattr name length", MaxNameLength))
+		value := bytes.Clone(d.readBytes("xattr value length", MaxXattrBytes))
+		if name <= previousName {
+			d.fail("xattr name %q does not sort after %q", name, previousName)
+		}
+		if totalBytes += len(name) + len(value); totalBytes > MaxXattrBytes {
+			d.fail("xattrs have more than %d bytes", MaxXattrBytes)
+		}
+		if d.err != nil {
+			return nil
+		}
+		xattrs, previousName = append(xattrs, Xattr{Name: name, Value: value}), name
+	}
+	return xattrs
+}
