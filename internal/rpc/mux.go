@@ -93,6 +93,10 @@ func (r Role) String() string {
 		return "peer"
 	case RoleLocal:
 		return "local"
+	case RoleRingToken:
+		return "ring-token"
+	case RolePeerToken:
+		return "peer-token"
 	}
 	return fmt.Sprintf("Role(%d)", uint8(r))
 }

@@ -3,16 +3,21 @@
 // Protocol code depends only on Transport, so the same code runs over TLS and over a simulated network.
 package rpc
 
-import "context"
+import (
+	"context"
+	"crypto/x509"
+)
 
 // Role is the kind of party at the other end of a connection. Roles combine into a set with |.
 type Role uint8
 
-// The roles. A certificate names RoleRing or RolePeer; RoleLocal is a process on a peer's Unix socket.
+// The roles. RoleLocal is a process on a peer's Unix socket; a certificate names one of the others.
 const (
 	RoleRing Role = 1 << iota
 	RolePeer
 	RoleLocal
+	RoleRingToken // holds a token that enrolls ring members
+	RolePeerToken // holds a token that enrolls peers
 )
 
 // Method describes one remote procedure.
@@ -49,6 +54,9 @@ type Message interface {
 type Caller struct {
 	Name string // the node name in the certificate; empty for RoleLocal
 	Role Role
+
+	// Certificate is the caller's verified certificate, on a TLS connection.
+	Certificate *x509.Certificate
 
 	// UID, GID, Groups and PID are the peer credentials of a RoleLocal caller.
 	UID, GID uint32

@@ -1,0 +1,38 @@
+// Package atomicfile replaces small files so that a crash leaves either the old or the new content.
+package atomicfile
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Write durably replaces the file at path with data. After an error either content may be on disk.
+func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteStream(path, mode, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is Write with content that produce writes. If produce fails, the file at path is unchanged.
+func WriteStream(path string, mode fs.FileMode, produce func(io.Writer) error) error {
+	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(produce(temporary), temporary.Chmod(mode), temporary.Sync(), temporary.Close())
+	if err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,123 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+var certificateRoles = []rpc.Role{rpc.RoleRing, rpc.RolePeer, rpc.RoleRingToken, rpc.RolePeerToken}
+
+// Credentials are one party's key and certificate, and its view of whom to trust. They are safe for concurrent use.
+type Credentials struct {
+	Name string
+	Role rpc.Role
+
+	authorityKey ed25519.PublicKey
+	key          ed25519.PrivateKey
+	certificate  atomic.Pointer[tls.Certificate]
+	revokedKeys  atomic.Pointer[map[string]bool]
+}
+
+var _ rpc.Credentials = (*Credentials)(nil)
+
+// NewCredentials checks that the authority issued the DER certificate for key. The certificate may have expired.
+func NewCredentials(authorityKey ed25519.PublicKey, key ed25519.PrivateKey, certificate []byte) (*Credentials, error) {
+	c := &Credentials{authorityKey: authorityKey, key: key}
+	c.SetRevokedKeys(nil)
+	if err := c.SetCertificate(certificate); err != nil {
+		return nil, err
+	}
+	leaf := c.GetCertificate().Leaf
+	c.Name, c.Role = leaf.Subject.CommonName, getRole(leaf)
+	return c, nil
+}
+
+// SetCertificate installs a renewed DER certificate for future connections.
+func (c *Credentials) SetCertificate(certificate []byte) error {
+	leaf, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return errkind.Invalid.Errorf("parse certificate: %w", err)
+	}
+	if err := c.checkIssuer(leaf); err != nil {
+		return err
+	}
+	if !c.GetPublicKey().Equal(leaf.PublicKey) {
+		return errkind.Invalid.Errorf("certificate %q does not match the private key", leaf.Subject.CommonName)
+	}
+	c.certificate.Store(&tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: c.key, Leaf: leaf})
+	return nil
+}
+
+// GetCertificate implements rpc.Credentials.
+func (c *Credentials) GetCertificate() *tls.Certificate { return c.certificate.Load() }
+
+// GetPublicKey returns the key that the certificate names.
+func (c *Credentials) GetPublicKey() ed25519.PublicKey { return GetPublicKey(c.key) }
+
+// GetAuthorityKey returns the public key of the cluster's authority.
+func (c *Credentials) GetAuthorityKey() ed25519.PublicKey { return c.authorityKey }
+
+// GetExpiry returns the time at which the certificate expires.
+func (c *Credentials) GetExpiry() time.Time { return c.GetCertificate().Leaf.NotAfter }
+
+// SetRevokedKeys replaces the public keys whose certificates are refused.
+func (c *Credentials) SetRevokedKeys(keys [][]byte) {
+	revokedKeys := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		revokedKeys[string(key)] = true
+	}
+	c.revokedKeys.Store(&revokedKeys)
+}
+
+// CheckRevocation returns errkind.AccessDenied if the key of certificate has been revoked.
+func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
+	if key, _ := certificate.PublicKey.(ed25519.PublicKey); (*c.revokedKeys.Load())[string(key)] {
+		return errkind.AccessDenied.Errorf("certificate %q has been revoked", certificate.Subject.CommonName)
+	}
+	return nil
+}
+
+// VerifyChain implements rpc.Credentials.
+func (c *Credentials) VerifyChain(chain []*x509.Certificate) (name string, role rpc.Role, err error) {
+	if len(chain) == 0 {
+		return "", 0, errkind.AccessDenied.Errorf("no certificate was presented")
+	}
+	leaf := chain[0]
+	if err := c.checkIssuer(leaf); err != nil {
+		return "", 0, err
+	}
+	if time.Now().After(leaf.NotAfter) {
+		return "", 0, errkind.AccessDenied.Errorf("certificate %q expired at %s", leaf.Subject.CommonName, leaf.NotAfter.Format(time.RFC3339))
+	}
+	if err := c.CheckRevocation(leaf); err != nil {
+		return "", 0, err
+	}
+	return leaf.Subject.CommonName, getRole(leaf), nil
+}
+
+func (c *Credentials) checkIssuer(leaf *x509.Certificate) error {
+	if err := leaf.CheckSignatureFrom(&x509.Certificate{PublicKeyAlgorithm: x509.Ed25519, PublicKey: c.authorityKey}); err != nil {
+		return errkind.AccessDenied.Errorf("certificate %q was not issued by this cluster's authority", leaf.Subject.CommonName)
+	}
+	if getRole(leaf) == 0 {
+		return errkind.AccessDenied.Errorf("certificate %q has unknown role %q", leaf.Subject.CommonName, leaf.Subject.OrganizationalUnit)
+	}
+	return nil
+}
+
+// getRole returns zero for an unknown role.
+func getRole(certificate *x509.Certificate) rpc.Role {
+	for _, role := range certificateRoles {
+		if slices.Equal(certificate.Subject.OrganizationalUnit, []string{role.String()}) {
+			return role
+		}
+	}
+	return 0
+}

@@ -1,0 +1,54 @@
+package rpc_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/rpc/rpctest"
+)
+
+func getProcessorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkCall measures calls with a 64-byte request over one loopback TLS connection, both ends in this process.
+func BenchmarkCall(b *testing.B) {
+	for _, scenario := range []struct{ responseSize, callerCount int }{
+		{64, 1}, {64, 16}, {64, 256}, {256 << 10, 1}, {256 << 10, 8}, {4 << 20, 4}, {32 << 20, 2},
+	} {
+		b.Run(fmt.Sprintf("bytes=%d/callers=%d", scenario.responseSize, scenario.callerCount), func(b *testing.B) {
+			client, server := startEndpoint(b, rpc.Config{}), startEndpoint(b, rpc.Config{})
+			request, response := rpctest.NewRandomMessage(64, 0), rpctest.NewRandomMessage(scenario.responseSize, 1)
+			rpc.Handle(server, rpctest.BulkMethod, func(context.Context, *rpc.Caller, *rpctest.Message) (*rpctest.Message, error) {
+				return response, nil
+			})
+			ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
+			defer cancel()
+			b.SetBytes(int64(scenario.responseSize))
+			b.ResetTimer()
+			startTime := getProcessorTime(b)
+			var callCount atomic.Int64
+			var callers errgroup.Group
+			for range scenario.callerCount {
+				callers.Go(func() (err error) {
+					for err == nil && callCount.Add(1) <= int64(b.N) {
+						err = client.Call(ctx, server.Address(), rpctest.BulkMethod, request, &rpctest.Message{})
+					}
+					return err
+				})
+			}
+			require.NoError(b, callers.Wait())
+			b.ReportMetric(float64(getProcessorTime(b)-startTime)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}

@@ -1,0 +1,270 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// SilenceTimeout is how long a connection with outstanding requests may deliver nothing before it is closed.
+const SilenceTimeout = 3 * time.Second
+
+// Silence is counted in timer ticks, so that a pause of this process does not count against the other side.
+const (
+	watchInterval      = 500 * time.Millisecond
+	pingTickCount      = 1
+	silenceTickCount   = int(SilenceTimeout / watchInterval)
+	defaultIdleTimeout = 5 * time.Minute
+)
+
+var (
+	errClosed = errors.New("the transport is closed")
+	errIdle   = errors.New("the connection was idle")
+	errSilent = fmt.Errorf("no data received for %s: %w", SilenceTimeout, context.DeadlineExceeded)
+)
+
+type callResult struct {
+	payload   []byte
+	errorKind errkind.Kind
+	lossCause error // the connection ended first
+}
+
+var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
+
+// clientConnection is the dialing side of a connection.
+type clientConnection struct {
+	pool  *connectionPool
+	key   connectionKey
+	queue frameQueue
+
+	dialEnded chan struct{}
+	// After a timeout at the same address, callers wait for the dial only until this time. Otherwise it is zero.
+	dialWaitDeadline time.Time
+
+	mutex           sync.Mutex
+	stream          *stream
+	pending         map[uint32]chan callResult // whoever removes an entry sends its one result
+	lastCallID      uint32
+	lastUseTime     time.Time
+	timer           *time.Timer
+	isWatching      bool // timer is set to watchInterval, rather than to the idle timeout
+	isAwaitingReply bool // something was sent after the last frame was received
+	silentTickCount int
+	err             error
+	closeTime       time.Time
+}
+
+func (c *clientConnection) dialAndRead() {
+	established, err := c.pool.dial(c.pool.lifetime, c.key.address)
+	if err != nil {
+		c.close(err)
+		close(c.dialEnded)
+		return
+	}
+	defer established.socket.Close()
+	c.pool.metrics.connections.Inc()
+	defer c.pool.metrics.connections.Dec()
+
+	c.mutex.Lock()
+	c.stream = established
+	isOpen := c.err == nil
+	c.mutex.Unlock()
+	c.queue.start(established)
+	close(c.dialEnded)
+	if isOpen {
+		c.close(c.readResponses())
+	}
+}
+
+func (c *clientConnection) readResponses() error {
+	for {
+		header, err := c.stream.readHeader()
+		if err != nil {
+			return err
+		}
+		if header.frameType != frameResponse && header.frameType != framePong {
+			return fmt.Errorf("unexpected frame of type %d", header.frameType)
+		}
+		shouldKeep := true
+		if header.size > largePayloadSize {
+			c.mutex.Lock()
+			shouldKeep = c.pending[header.callID] != nil
+			c.mutex.Unlock()
+		}
+		payload, err := c.stream.readPayload(header.size, shouldKeep, func() {})
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		c.isAwaitingReply = false
+		var results chan callResult
+		if header.frameType == frameResponse && shouldKeep {
+			results = c.pending[header.callID]
+			delete(c.pending, header.callID)
+		}
+		c.mutex.Unlock()
+		if results != nil {
+			results <- callResult{payload: payload, errorKind: header.errorKind}
+		}
+	}
+}
+
+func (c *clientConnection) close(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked(cause)
+}
+
+func (c *clientConnection) closeLocked(cause error) {
+	if c.err != nil {
+		return
+	}
+	c.err, c.closeTime = cause, time.Now()
+	c.queue.close(cause)
+	if c.stream != nil {
+		// Closing waits for the descriptor's users, none of which holds the mutex while it uses it.
+		_ = c.stream.socket.Close()
+	}
+	for _, results := range c.pending {
+		results <- callResult{lossCause: cause}
+	}
+	c.pending = nil
+	c.timer.Reset(failureMemoryDuration)
+}
+
+// closeIfIdle closes the connection unless it is in use, and reports whether it is now closed.
+func (c *clientConnection) closeIfIdle() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isWatching {
+		c.closeLocked(errIdle)
+	}
+	return c.err != nil
+}
+
+func (c *clientConnection) handleTimer() {
+	c.mutex.Lock()
+	isClosed := c.err != nil
+	shouldPing := !isClosed && c.checkActivityLocked()
+	c.mutex.Unlock()
+	if isClosed {
+		c.pool.removeConnection(c)
+	} else if shouldPing {
+		c.queue.sendControlFrame(framePing, 0)
+	}
+}
+
+// checkActivityLocked closes a silent or idle connection, and otherwise sets the timer again.
+func (c *clientConnection) checkActivityLocked() (shouldPing bool) {
+	switch {
+	case c.pool.isLocal:
+		return false
+	case !c.isWatching:
+		c.closeLocked(errIdle)
+		return false
+	case c.stream == nil:
+		c.timer.Reset(watchInterval)
+		return false
+	case len(c.pending) == 0 && !c.isAwaitingReply:
+		c.isWatching, c.lastUseTime, c.silentTickCount = false, time.Now(), 0
+		c.timer.Reset(c.pool.idleTimeout)
+		return false
+	}
+	if c.stream.hasReceived.Swap(false) {
+		c.silentTickCount = 0
+	} else if c.silentTickCount++; c.silentTickCount >= silenceTickCount {
+		c.closeLocked(errSilent)
+		return false
+	}
+	c.timer.Reset(watchInterval)
+	return c.silentTickCount == pingTickCount
+}
+
+// beginRequest marks the connection as in use and, unless results is nil, registers a call. It reports false if
+// the connection is closed.
+func (c *clientConnection) beginRequest(results chan callResult) (callID uint32, isBusy, isOpen bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return 0, false, false
+	}
+	c.isAwaitingReply = true
+	if !c.isWatching {
+		c.isWatching = true
+		c.timer.Reset(watchInterval)
+	}
+	if results != nil {
+		for c.lastCallID++; c.pending[c.lastCallID] != nil; {
+			c.lastCallID++
+		}
+		c.pending[c.lastCallID] = results
+	}
+	return c.lastCallID, len(c.pending) >= busyCallCount, true
+}
+
+func (c *clientConnection) abandonCall(callID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.pending, callID)
+}
+
+// waitForDial returns nil once the dial has succeeded.
+func (c *clientConnection) waitForDial(ctx context.Context) error {
+	select {
+	case <-c.dialEnded:
+	default:
+		var expired <-chan time.Time
+		if !c.dialWaitDeadline.IsZero() {
+			expired = time.After(time.Until(c.dialWaitDeadline))
+		}
+		select {
+		case <-c.dialEnded:
+		case <-expired:
+			return errors.New("the address has not answered since its last connection timed out")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if c.stream == nil {
+		return c.err // both fields are final: dialAndRead wrote them before it closed dialEnded
+	}
+	return nil
+}
+
+// finishCall sends the request of a registered call and waits for its response.
+func (c *clientConnection) finishCall(ctx context.Context, method *Method, header frameHeader, isBusy bool, request, response Message,
+	results chan callResult) error {
+	if err := c.queue.send(ctx, header, request, sendOptions{mayWait: true, isBusy: isBusy}); err != nil {
+		c.abandonCall(header.callID)
+		return NewCallError(method, c.key.address, false, err)
+	}
+	select {
+	case result := <-results:
+		resultChannels.Put(results)
+		switch {
+		case result.lossCause != nil:
+			return NewCallError(method, c.key.address, true, result.lossCause)
+		case result.errorKind == errkind.None:
+			return Decode(method, result.payload, response)
+		}
+		// A handler that was interrupted by the call's own deadline may have changed state.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+			return NewCallError(method, c.key.address, true, context.DeadlineExceeded)
+		}
+		return result.errorKind.Errorf("%s", result.payload)
+	case <-ctx.Done():
+		c.abandonCall(header.callID)
+		c.queue.sendControlFrame(frameCancel, header.callID)
+		return NewCallError(method, c.key.address, true, ctx.Err())
+	}
+}
+
+func isTimeout(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[net.Error](err)
+	return isNetworkErr && networkErr.Timeout()
+}

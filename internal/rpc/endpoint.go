@@ -1,0 +1,166 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// keepAlive lets the accepting side discover a vanished machine; the dialing side has SilenceTimeout.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: 15 * time.Second, Count: 4}
+
+// Credentials prove this node's identity and check other nodes'.
+type Credentials interface {
+	// GetCertificate returns the current certificate. It is called for each handshake.
+	GetCertificate() *tls.Certificate
+
+	// VerifyChain returns the name and role in the first certificate, if the cluster's authority issued it and it has
+	// neither expired nor been revoked.
+	VerifyChain(chain []*x509.Certificate) (name string, role Role, err error)
+}
+
+// Config configures an Endpoint. Only Credentials is required.
+type Config struct {
+	ListenAddress     string // host:port; if empty, the endpoint only makes calls
+	AdvertisedAddress string // default: the bound address
+	Credentials       Credentials
+
+	MaxConnections int           // dialed connections above which idle ones are closed; default 1,024
+	IdleTimeout    time.Duration // after which a dialed connection is closed; default 5 minutes
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Endpoint is a Transport over TCP with mutual TLS 1.3.
+type Endpoint struct {
+	address     string
+	credentials Credentials
+	tlsConfig   *tls.Config
+	pool        connectionPool
+	server      *server // nil without a ListenAddress
+}
+
+var _ Transport = (*Endpoint)(nil)
+
+// Listen starts an Endpoint.
+func Listen(config Config) (*Endpoint, error) {
+	e := &Endpoint{address: config.AdvertisedAddress, credentials: config.Credentials, tlsConfig: newTLSConfig(config.Credentials)}
+	e.pool = connectionPool{
+		dial:           e.dial,
+		metrics:        newMetrics(config.Metrics),
+		idleTimeout:    cmp.Or(config.IdleTimeout, defaultIdleTimeout),
+		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
+	}
+	e.pool.initialize()
+	if config.ListenAddress != "" {
+		listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
+		listenConfig.SetMultipathTCP(false)
+		listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
+		if err != nil {
+			return nil, err
+		}
+		e.address = cmp.Or(e.address, listener.Addr().String())
+		e.server = startServer(listener, e.authenticate, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), e.pool.metrics)
+	}
+	return e, nil
+}
+
+func newTLSConfig(credentials Credentials) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return credentials.GetCertificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return credentials.GetCertificate(), nil },
+		// Certificates name nodes and not hosts, whose addresses change. VerifyConnection checks the chain on both sides.
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, _, err := credentials.VerifyChain(state.PeerCertificates)
+			return err
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (e *Endpoint) dial(ctx context.Context, address string) (*stream, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	established, err := openDialedStream(ctx, connection, func(socket net.Conn) *tls.Conn { return tls.Client(socket, e.tlsConfig) }, e.pool.metrics)
+	if err != nil {
+		return nil, err
+	}
+	// The holder of an enrollment token must not pose as a node.
+	state := established.tls.ConnectionState()
+	if name, role, err := e.credentials.VerifyChain(state.PeerCertificates); err != nil || role&(RoleRing|RolePeer) == 0 {
+		_ = connection.Close()
+		return nil, cmp.Or(err, fmt.Errorf("certificate %q has role %s, which may not accept connections", name, role))
+	}
+	return established, nil
+}
+
+// openDialedStream is openStream, except that ctx interrupts it and that it closes connection after a failure.
+func openDialedStream(ctx context.Context, connection net.Conn, wrap func(net.Conn) *tls.Conn, metrics *metrics) (*stream, error) {
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	established, err := openStream(connection, wrap, metrics)
+	if err != nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return established, nil
+}
+
+func (e *Endpoint) authenticate(connection net.Conn) (*stream, Caller, error) {
+	established, err := openStream(connection, func(socket net.Conn) *tls.Conn { return tls.Server(socket, e.tlsConfig) }, e.pool.metrics)
+	if err != nil {
+		return nil, Caller{}, err
+	}
+	chain := established.tls.ConnectionState().PeerCertificates
+	name, role, err := e.credentials.VerifyChain(chain)
+	return established, Caller{Name: name, Role: role, Certificate: chain[0]}, err
+}
+
+// Address implements Transport.
+func (e *Endpoint) Address() string { return e.address }
+
+// Register implements Transport. The endpoint must have a ListenAddress.
+func (e *Endpoint) Register(method *Method, handler Handler) { e.server.Register(method, handler) }
+
+// Call implements Transport.
+func (e *Endpoint) Call(ctx context.Context, address string, method *Method, request, response Message) error {
+	return e.pool.call(ctx, address, method, request, response)
+}
+
+// Send implements Transport.
+func (e *Endpoint) Send(address string, method *Method, request Message) error {
+	return e.pool.send(address, method, request)
+}
+
+// CloseConnections closes each open connection for whose remote certificate check returns an error.
+func (e *Endpoint) CloseConnections(check func(*x509.Certificate) error) {
+	checkStream := func(established *stream) error { return check(established.tls.ConnectionState().PeerCertificates[0]) }
+	e.pool.closeConnections(checkStream)
+	if e.server != nil {
+		e.server.closeConnections(checkStream)
+	}
+}
+
+// Close ends every connection and cancels the running handlers, without waiting for them.
+func (e *Endpoint) Close() error {
+	var err error
+	if e.server != nil {
+		err = e.server.close()
+	}
+	e.pool.close()
+	return err
+}

@@ -1,0 +1,203 @@
+package rpc
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// chunkSize is the amount of a large frame that moves in one system call. It fits the L2 cache.
+	chunkSize = 256 << 10
+
+	// largePayloadSize is the size above which a payload is read ahead and counts against the server's budget.
+	largePayloadSize = 64 << 10
+
+	// stallTimeout closes a connection whose other end stops reading, or stops sending within a large frame.
+	stallTimeout = 30 * time.Second
+)
+
+// socket lies below TLS. Once isBuffering is set, Write only collects ciphertext, so that many records leave in one
+// system call and so that encrypting never blocks.
+type socket struct {
+	net.Conn
+	raw         syscall.RawConn
+	metrics     *metrics
+	isBuffering bool
+
+	outputMutex sync.Mutex // the TLS reader also writes, when it sends an alert
+	output      *buffer
+
+	// Owned by the reader. input holds a buffer only while it has unread bytes.
+	isReadingAhead bool
+	input          *buffer
+	inputOffset    int
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isBuffering {
+		return s.Conn.Write(data)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		s.output = acquireBuffer(max(len(data), 1))
+		s.output.data = s.output.data[:0]
+	} else if size := len(s.output.data) + len(data); size > cap(s.output.data) {
+		larger := acquireBuffer(max(size, 3*chunkSize))
+		larger.data = append(larger.data[:0], s.output.data...)
+		s.output.release()
+		s.output = larger
+	}
+	s.output.data = append(s.output.data, data...)
+	return len(data), nil
+}
+
+func (s *socket) takeOutput() *buffer {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	output := s.output
+	s.output = nil
+	return output
+}
+
+func (s *socket) Read(data []byte) (int, error) {
+	if s.input == nil {
+		if !s.isReadingAhead {
+			return s.readFromConnection(data)
+		}
+		input := acquireBuffer(chunkSize)
+		size, err := s.readFromConnection(input.data)
+		if err != nil {
+			input.release()
+			return 0, err
+		}
+		input.data = input.data[:size]
+		s.input, s.inputOffset = input, 0
+	}
+	size := copy(data, s.input.data[s.inputOffset:])
+	if s.inputOffset += size; s.inputOffset == len(s.input.data) {
+		s.input.release()
+		s.input = nil
+	}
+	return size, nil
+}
+
+func (s *socket) readFromConnection(data []byte) (int, error) {
+	size, err := s.Conn.Read(data)
+	s.metrics.receivedBytes.Add(float64(size))
+	return size, err
+}
+
+// stream is an established connection, with or without TLS. One goroutine reads and one writes at a time.
+type stream struct {
+	socket *socket
+	tls    *tls.Conn // nil on a Unix socket
+	reader io.Reader
+	header [FrameHeaderSize]byte
+
+	hasReceived atomic.Bool // set for every frame and chunk read
+}
+
+// openStream performs the handshakes on connection. wrap adds TLS, unless it is nil.
+func openStream(connection net.Conn, wrap func(net.Conn) *tls.Conn, metrics *metrics) (*stream, error) {
+	raw, err := connection.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &stream{socket: &socket{Conn: connection, raw: raw, metrics: metrics}}
+	var plaintext io.ReadWriter = s.socket
+	if wrap != nil {
+		s.tls = wrap(s.socket)
+		plaintext, s.reader = s.tls, s.tls
+	} else {
+		s.reader = bufio.NewReader(s.socket)
+	}
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	if err := exchangePrefaces(plaintext); err != nil {
+		return nil, err
+	}
+	s.socket.isBuffering = true
+	return s, connection.SetDeadline(time.Time{})
+}
+
+func (s *stream) readHeader() (frameHeader, error) {
+	if _, err := io.ReadFull(s.reader, s.header[:]); err != nil {
+		return frameHeader{}, err
+	}
+	s.hasReceived.Store(true)
+	return decodeFrameHeader(&s.header)
+}
+
+// readPayload returns the next size bytes, or discards them in constant memory unless shouldKeep is set.
+// It calls reportProgress after each chunk of a large payload.
+func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) ([]byte, error) {
+	var payload []byte
+	if shouldKeep {
+		payload = make([]byte, size)
+	}
+	readChunk := func(offset, length int) (err error) {
+		if shouldKeep {
+			_, err = io.ReadFull(s.reader, payload[offset:offset+length])
+		} else {
+			_, err = io.CopyN(io.Discard, s.reader, int64(length))
+		}
+		return err
+	}
+	if size <= largePayloadSize {
+		return payload, readChunk(0, size)
+	}
+	s.socket.isReadingAhead = s.tls != nil
+	for offset := 0; offset < size; offset += largePayloadSize {
+		if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return nil, err
+		}
+		if err := readChunk(offset, min(largePayloadSize, size-offset)); err != nil {
+			return nil, err
+		}
+		s.hasReceived.Store(true)
+		reportProgress()
+	}
+	s.socket.isReadingAhead = false
+	return payload, s.socket.SetReadDeadline(time.Time{})
+}
+
+// write sends plaintext. Unless mayBlock is set it stops when the socket's buffer is full, and returns a copy of the
+// remaining wire bytes, which the caller must pass to writeWireBytes before anything else.
+func (s *stream) write(plaintext []byte, mayBlock bool) (remainder []byte, err error) {
+	wireBytes := plaintext
+	if s.tls != nil {
+		if _, err := s.tls.Write(plaintext); err != nil {
+			return nil, err
+		}
+		output := s.socket.takeOutput()
+		defer output.release()
+		wireBytes = output.data
+	}
+	s.socket.metrics.sentBytes.Add(float64(len(wireBytes)))
+	size, err := writeWithoutBlocking(s.socket.raw, wireBytes)
+	if err != nil || size == len(wireBytes) {
+		return nil, err
+	}
+	if !mayBlock {
+		return append([]byte(nil), wireBytes[size:]...), nil
+	}
+	return nil, s.writeWireBytes(wireBytes[size:])
+}
+
+func (s *stream) writeWireBytes(data []byte) error {
+	if err := s.socket.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return err
+	}
+	if _, err := s.socket.Conn.Write(data); err != nil {
+		return err
+	}
+	return s.socket.SetWriteDeadline(time.Time{})
+}
