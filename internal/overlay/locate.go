@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,31 +20,32 @@ const (
 	minimumHedgeDelay = 10 * time.Millisecond
 	maximumHedgeDelay = 500 * time.Millisecond
 
-	// rootGracePeriod is how long LocateAtRoots waits for the last root once the others have answered.
-	rootGracePeriod = 50 * time.Millisecond
+	// rootGracePeriod is the least time that LocateManyAtRoots waits for slow roots once others have answered.
+	rootGracePeriod = 20 * time.Millisecond
 )
 
 // lookup is the state of one batch of keys at one node.
 type lookup struct {
 	keys       []ID
 	isRootOnly bool
-	onResolved func() // if not nil, called when every key has an answer with a location
+	onResolved func() // if not nil, called when every key is resolved
 
-	mu         sync.Mutex
-	pointers   [][]pointer
-	isAnswered []bool // a root answered, or a node with sufficient locations
-	busyHops   []ID   // next hops with a call in flight
+	mu           sync.Mutex
+	pointers     [][]pointer
+	answerCounts []int // routes that reached a root, or a node with sufficient locations
+	busyHops     []ID  // next hops with a call in flight
 }
 
 func newLookup(keys []ID, isRootOnly bool) *lookup {
-	return &lookup{keys: keys, isRootOnly: isRootOnly, pointers: make([][]pointer, len(keys)), isAnswered: make([]bool, len(keys))}
+	return &lookup{keys: keys, isRootOnly: isRootOnly, pointers: make([][]pointer, len(keys)), answerCounts: make([]int, len(keys))}
 }
 
-// listUnresolvedLocked returns the indexes of the keys that lack an answer or a location.
+// listUnresolvedLocked returns the indexes of the keys that need an answer from another route.
 func (l *lookup) listUnresolvedLocked() []int {
 	var indexes []int
-	for index := range l.keys {
-		if !l.isAnswered[index] || countLocations(l.pointers[index]) == 0 {
+	for index, answerCount := range l.answerCounts {
+		isResolved := answerCount > 0 && countLocations(l.pointers[index]) > 0 || l.isRootOnly && answerCount > saltCount/2
+		if !isResolved {
 			indexes = append(indexes, index)
 		}
 	}
@@ -59,11 +59,24 @@ func (l *lookup) addAnswers(indexes []int, getAnswer func(position int) (pointer
 	for position, index := range indexes {
 		pointers, isAnswered := getAnswer(position)
 		l.pointers[index] = mergePointers(l.pointers[index], pointers...)
-		l.isAnswered[index] = l.isAnswered[index] || isAnswered
+		if isAnswered {
+			l.answerCounts[index]++
+		}
 	}
 	if l.onResolved != nil && len(l.listUnresolvedLocked()) == 0 {
 		l.onResolved()
 	}
+}
+
+// getLocations returns the result once every route has ended.
+func (l *lookup) getLocations(ctx context.Context) ([][]Location, error) {
+	locations := mapSlice(l.pointers, listLocations)
+	for index, key := range l.keys {
+		if l.answerCounts[index] == 0 && len(locations[index]) == 0 {
+			return nil, newRouteError(ctx, "locate key "+key.String())
+		}
+	}
+	return locations, nil
 }
 
 // Locate returns publishers of each key. A node on the path may answer, so the list can be incomplete or stale. The
@@ -85,13 +98,7 @@ func (n *Node) Locate(ctx context.Context, keys []ID) ([][]Location, error) {
 		n.locateLatency.Store(int64(latency + (min(elapsed, hedgeDelay)-latency)/32))
 	}
 
-	locations := mapSlice(state.pointers, listLocations)
-	for index, key := range keys {
-		if !state.isAnswered[index] && len(locations[index]) == 0 {
-			return nil, newRouteError(attemptCtx, fmt.Sprintf("locate key %s", key))
-		}
-	}
-	return locations, nil
+	return state.getLocations(attemptCtx)
 }
 
 // locateFromSalt tries salt in the caller's goroutine, and the later salts as hedges or after it.
@@ -120,9 +127,19 @@ func (n *Node) locateFromSalt(ctx context.Context, state *lookup, salt int, hedg
 	}
 }
 
-// LocateAtRoots returns the publishers of key that its reachable roots know. It fails only if no root answered. Once
-// two routes have answered with a location, it waits only briefly for the third.
+// LocateAtRoots is LocateManyAtRoots for one key.
 func (n *Node) LocateAtRoots(ctx context.Context, key ID) ([]Location, error) {
+	locations, err := n.LocateManyAtRoots(ctx, []ID{key})
+	if err != nil {
+		return nil, err
+	}
+	return locations[0], nil
+}
+
+// LocateManyAtRoots returns, for each key, the union of the publishers that its roots know. Once every key has a
+// location from one root or an answer from two, it waits only briefly for the others. It fails if, for some key, no
+// root answered.
+func (n *Node) LocateManyAtRoots(ctx context.Context, keys []ID) ([][]Location, error) {
 	if err := n.waitUntilJoined(ctx); err != nil {
 		return nil, err
 	}
@@ -130,25 +147,11 @@ func (n *Node) LocateAtRoots(ctx context.Context, key ID) ([]Location, error) {
 	defer cancel()
 	grace := time.AfterFunc(routeTimeout, cancel)
 	defer grace.Stop()
-	var mutex sync.Mutex
-	var merged []pointer
-	answerCount := 0
-	runInParallel(listIndexes(saltCount), func(salt int) {
-		state := newLookup([]ID{key}, true)
-		n.routeLookup(ctx, state, []int{0}, salt, nil)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if state.isAnswered[0] {
-			merged = mergePointers(merged, state.pointers[0]...)
-			if answerCount++; answerCount == saltCount-1 && countLocations(merged) > 0 {
-				grace.Reset(rootGracePeriod + 3*time.Duration(n.locateLatency.Load()))
-			}
-		}
-	})
-	if answerCount == 0 {
-		return nil, newRouteError(ctx, fmt.Sprintf("locate key %s at its roots", key))
-	}
-	return listLocations(merged), nil
+	state := newLookup(keys, true)
+	startTime := time.Now()
+	state.onResolved = sync.OnceFunc(func() { grace.Reset(rootGracePeriod + 2*time.Since(startTime)) })
+	runInParallel(listIndexes(saltCount), func(salt int) { n.routeLookup(ctx, state, listIndexes(len(keys)), salt, nil) })
+	return state.getLocations(ctx)
 }
 
 // routeLookup adds this node's pointers to the keys at indexes, and forwards the keys that need more.
@@ -234,5 +237,6 @@ func (n *Node) handleLocate(ctx context.Context, _ *rpc.Caller, request *overlay
 	defer cancel()
 	state := newLookup(keys, request.IsRootOnly)
 	n.routeLookup(ctx, state, listIndexes(len(keys)), int(request.Salt), excluded)
-	return &overlaypb.LocateResponse{Pointers: encodePointers(slices.Concat(state.pointers...)), IsAnswered: state.isAnswered}, nil
+	isAnswered := mapSlice(state.answerCounts, func(answerCount int) bool { return answerCount > 0 })
+	return &overlaypb.LocateResponse{Pointers: encodePointers(slices.Concat(state.pointers...)), IsAnswered: isAnswered}, nil
 }
