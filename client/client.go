@@ -1,0 +1,191 @@
+// Package client reads and changes a Pumalo tree through the Unix socket of the workstation's peer. It needs no mount.
+//
+// Paths start at the tree's root. The peer enforces the POSIX permissions of the calling process. Every read sees
+// exactly one version, and a call that changes the tree returns only once the change is saved.
+//
+// Test errors with errors.Is against the Err variables. After any error except ErrOutcomeUnknown, a change that is
+// one transaction has not been applied and never will be.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// DefaultSocketPath is the socket of a peer that runs as a system service.
+	DefaultSocketPath = "/run/pumalo/peer.sock"
+
+	// DefaultTimeout is how long a request waits through a failover or a restart of the peer.
+	DefaultTimeout = 30 * time.Second
+
+	reconnectInterval = 50 * time.Millisecond
+)
+
+// Client is a connection to one peer. It is safe for concurrent use, and reconnects after the peer restarts.
+type Client struct {
+	socketPath string
+	timeout    time.Duration
+
+	mu struct {
+		sync.Mutex
+		connection *rpc.LocalClient // nil while disconnected
+		isClosed   bool
+	}
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithTimeout replaces DefaultTimeout. It limits each request, so a long transfer fails only if it stalls.
+func WithTimeout(timeout time.Duration) Option {
+	return func(c *Client) { c.timeout = timeout }
+}
+
+// Dial connects to the peer at socketPath. It fails at once with ErrNoPeer if none listens there.
+func Dial(ctx context.Context, socketPath string, options ...Option) (*Client, error) {
+	c := &Client{socketPath: socketPath, timeout: DefaultTimeout}
+	for _, option := range options {
+		option(c)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	if _, err := c.getConnection(ctx); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends the connection, and with it every open file and unfinished upload.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	connection := c.mu.connection
+	c.mu.connection, c.mu.isClosed = nil, true
+	c.mu.Unlock()
+	if connection == nil {
+		return nil
+	}
+	return connection.Close()
+}
+
+func (c *Client) getConnection(ctx context.Context) (*rpc.LocalClient, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.isClosed {
+		return nil, fmt.Errorf("client of %q: %w", c.socketPath, fs.ErrClosed)
+	}
+	if c.mu.connection == nil {
+		// Connecting to a Unix socket does not wait for the peer, so the lock is held only briefly.
+		connection, err := rpc.DialLocal(ctx, c.socketPath)
+		if err != nil {
+			return nil, errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, c.socketPath, err)
+		}
+		c.mu.connection = connection
+	}
+	return c.mu.connection, nil
+}
+
+func (c *Client) discardConnection(connection *rpc.LocalClient) {
+	c.mu.Lock()
+	if c.mu.connection == connection {
+		c.mu.connection = nil
+	}
+	c.mu.Unlock()
+	_ = connection.Close() // it has failed already
+}
+
+// callRead sends a request that changes nothing. It is repeated if the connection is lost.
+func (c *Client) callRead(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
+	_, err := c.call(ctx, method, request, response, true)
+	return err
+}
+
+// callWrite sends a request that must take effect at most once. It is repeated only if it was not delivered.
+func (c *Client) callWrite(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
+	_, err := c.call(ctx, method, request, response, false)
+	return err
+}
+
+// call sends a request within the timeout, reconnecting as needed, and returns the connection that answered.
+func (c *Client) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) (*rpc.LocalClient, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for {
+		connection, err := c.getConnection(ctx)
+		if err == nil {
+			err = connection.Call(ctx, method, request, response)
+			isDisconnected := errors.Is(err, rpc.ErrTransport) && ctx.Err() == nil
+			err = classifyCallError(ctx, err, isReadOnly)
+			if !isDisconnected {
+				return connection, err
+			}
+			c.discardConnection(connection)
+		}
+		if errkind.Of(err) != errkind.Unavailable {
+			return nil, err
+		}
+		select {
+		case <-time.After(reconnectInterval):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// classifyCallError gives an unanswered request the kind that states its effect.
+func classifyCallError(ctx context.Context, err error, isReadOnly bool) error {
+	kind := errkind.Of(err)
+	switch {
+	case isReadOnly && kind == errkind.OutcomeUnknown && errors.Is(ctx.Err(), context.Canceled):
+		return errkind.Canceled.Errorf("%w", context.Canceled)
+	case isReadOnly && kind == errkind.OutcomeUnknown:
+		return errkind.Unavailable.Errorf("the peer did not answer: %w", err)
+	case !isReadOnly && kind == errkind.Canceled && ctx.Err() != nil:
+		return errkind.OutcomeUnknown.Errorf("canceled while the request was in progress: %w", context.Canceled)
+	}
+	return err
+}
+
+// handle is state in the peer that lasts until it is closed or its connection ends.
+type handle struct {
+	number     uint64
+	connection *rpc.LocalClient
+	timeout    time.Duration
+}
+
+// openHandle sends a request that changes nothing in the tree and whose response names a handle.
+func (c *Client) openHandle(ctx context.Context, method *rpc.Method, request rpc.Message, response interface {
+	rpc.Message
+	GetHandle() uint64
+}) (*handle, error) {
+	connection, err := c.call(ctx, method, request, response, true)
+	if err != nil {
+		return nil, err
+	}
+	return &handle{number: response.GetHandle(), connection: connection, timeout: c.timeout}, nil
+}
+
+// call sends a request on the handle's own connection. isReadOnly states that it changes nothing in the tree.
+func (h *handle) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) error {
+	ctx, cancel := context.WithTimeout(ctx, h.timeout)
+	defer cancel()
+	return classifyCallError(ctx, h.connection.Call(ctx, method, request, response), isReadOnly)
+}
+
+// close releases the handle, also after ctx is canceled. On a failure the end of the connection releases it.
+func (h *handle) close(ctx context.Context) {
+	if h.number == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = h.connection.Call(ctx, localapipb.CloseMethod, &localapipb.CloseRequest{Handle: h.number}, &localapipb.Empty{})
+}

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// The classes of error, for errors.Is.
+var (
+	// ErrStale refuses an update that names a version which is no longer current.
+	ErrStale error = errkind.Stale
+	// ErrUnavailable means that the operation could not be performed in time, and nothing was changed.
+	ErrUnavailable error = errkind.Unavailable
+	// ErrOutcomeUnknown means that a change was sent and not answered. It may have been saved, or may yet be.
+	ErrOutcomeUnknown error = errkind.OutcomeUnknown
+	// ErrOverloaded means that the request was refused by backpressure, and nothing was changed.
+	ErrOverloaded error = errkind.Overloaded
+	// ErrExpired means that the time, commit index or version is past retention.
+	ErrExpired error = errkind.Expired
+	// ErrNoPeer means that the socket accepts no connection. Such an error is also ErrUnavailable.
+	ErrNoPeer = errors.New("cannot connect to a peer")
+
+	ErrNotFound     error = errkind.NotFound     // ENOENT
+	ErrExists       error = errkind.Exists       // EEXIST
+	ErrNotDirectory error = errkind.NotDirectory // ENOTDIR
+	ErrIsDirectory  error = errkind.IsDirectory  // EISDIR
+	ErrNotEmpty     error = errkind.NotEmpty     // ENOTEMPTY
+	ErrAccessDenied error = errkind.AccessDenied // EACCES
+	ErrNotPermitted error = errkind.NotPermitted // EPERM
+	ErrReadOnly     error = errkind.ReadOnly     // EROFS
+	ErrNoSpace      error = errkind.NoSpace      // ENOSPC
+	ErrInvalid      error = errkind.Invalid      // EINVAL
+)
+
+// addPath prefixes err, which may be nil, with the path that it concerns.
+func addPath(err error, path string) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%q: %w", path, err)
+}

@@ -1,0 +1,62 @@
+// Package localapi serves the programs of one workstation on the peer's Unix socket. It takes each caller's
+// credentials from the socket and enforces their POSIX permissions.
+//
+// Each file adds its methods by calling addMethod from its init function.
+package localapi
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// maxReplyMargin is the most that a handler's deadline precedes its caller's.
+const maxReplyMargin = time.Second
+
+// Server holds what the handlers share.
+type Server struct {
+	Config
+	handles handleTable
+}
+
+var registrations []func(*Server, rpc.Registry)
+
+// addMethod makes every Server answer method with handle, a method expression such as (*Server).handleStat.
+// It must be called from an init function.
+func addMethod[Request any, RequestPointer interface {
+	*Request
+	rpc.Message
+}, Response rpc.Message](method *rpc.Method, handle func(*Server, context.Context, *rpc.Caller, RequestPointer) (Response, error)) {
+	registrations = append(registrations, func(server *Server, registry rpc.Registry) {
+		rpc.Handle(registry, method, func(ctx context.Context, caller *rpc.Caller, request RequestPointer) (Response, error) {
+			// A handler gives up before its caller does. The caller then learns the cause and whether anything
+			// changed, where its own timeout could only report an unknown outcome.
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/5, maxReplyMargin)))
+				defer cancel()
+			}
+			return handle(server, ctx, caller, request)
+		})
+	})
+}
+
+// Register installs every method on registry, which is the peer's rpc.LocalServer.
+func Register(registry rpc.Registry, config Config) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	server := &Server{Config: config}
+	for _, register := range registrations {
+		register(server, registry)
+	}
+	return server
+}
+
+// Close waits until every handle is released. The registry must be closed first, which ends its connections.
+func (s *Server) Close() error {
+	s.handles.watchers.Wait()
+	return nil
+}
