@@ -148,8 +148,6 @@ func classifyCallError(ctx context.Context, err error, isReadOnly bool) error {
 		return errkind.Canceled.Errorf("%w", context.Canceled)
 	case isReadOnly && kind == errkind.OutcomeUnknown:
 		return errkind.Unavailable.Errorf("the peer did not answer: %w", err)
-	case !isReadOnly && kind == errkind.Canceled && ctx.Err() != nil:
-		return errkind.OutcomeUnknown.Errorf("canceled while the request was in progress: %w", context.Canceled)
 	}
 	return err
 }

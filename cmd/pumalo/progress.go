@@ -87,3 +87,9 @@ func (p *progress) formatLine(verb string, elapsed time.Duration) string {
 	}
 	return line + " " + elapsed.Round(time.Second).String()
 }
+
+// Write counts data, so that a progress can observe a copy through io.TeeReader or io.MultiWriter.
+func (p *progress) Write(data []byte) (int, error) {
+	p.addBytes(int64(len(data)))
+	return len(data), nil
+}

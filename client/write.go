@@ -1,0 +1,159 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+)
+
+// PutOptions states what a save replaces.
+type PutOptions struct {
+	// Replaces is the version that the caller read. The save fails with ErrStale unless it is still current.
+	// If it is zero the path must not exist, or the save fails with ErrExists.
+	Replaces VersionID
+
+	// Mode is the permissions of a new file; zero means 0644. No umask applies. A replaced file keeps its mode.
+	Mode fs.FileMode
+}
+
+var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// Put saves everything that content yields as the next version of path, atomically and with bounded memory, and
+// returns that version. It returns once three peers have synced every block and the ring has committed. The parent
+// directory must exist. Content under 1 MiB takes one round trip to the peer.
+func (c *Client) Put(ctx context.Context, path string, content io.Reader, options PutOptions) (*FileInfo, error) {
+	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, 0o644))}}
+	if !options.Replaces.IsZero() {
+		request.Destination.Replaces = options.Replaces[:]
+	}
+	chunk, length, err := readChunk(content)
+	if err != nil {
+		return nil, err
+	}
+	defer chunkPool.Put(chunk)
+	var response localapipb.FileInfo
+	if length < chunkSize {
+		request.Data = chunk[:length]
+		err = c.callWrite(ctx, localapipb.PutMethod, request, &response)
+	} else {
+		err = c.putLarge(ctx, request, io.MultiReader(bytes.NewReader(chunk[:]), content), &response)
+	}
+	if err != nil {
+		return nil, addPath(err, path)
+	}
+	return decodeFileInfo(&response), nil
+}
+
+func (c *Client) putLarge(ctx context.Context, request *localapipb.PutRequest, content io.Reader, response *localapipb.FileInfo) error {
+	upload, err := c.openHandle(ctx, localapipb.OpenUploadMethod, request.Destination, &localapipb.OpenUploadResponse{})
+	if err != nil {
+		return err
+	}
+	defer upload.close(ctx)
+	if err := writeUpload(ctx, upload, content); err != nil {
+		return err
+	}
+	request.Handle = upload.number
+	return upload.call(ctx, localapipb.PutMethod, request, response, false)
+}
+
+// writeUpload sends content to an upload handle, reading ahead while earlier chunks are in flight.
+func writeUpload(ctx context.Context, upload *handle, content io.Reader) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(pipelineDepth)
+	for offset := int64(0); groupCtx.Err() == nil; offset += chunkSize {
+		chunk, length, err := readChunk(content)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error {
+			defer chunkPool.Put(chunk)
+			request := &localapipb.WriteRequest{Handle: upload.number, Offset: offset, Data: chunk[:length]}
+			return upload.call(groupCtx, localapipb.WriteMethod, request, &localapipb.Empty{}, true)
+		})
+		if length < chunkSize {
+			return group.Wait()
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// readChunk fills a buffer from chunkPool, and returns a short length only at the end of content. Unlike
+// io.ReadFull it keeps that end apart from a reader's own io.ErrUnexpectedEOF, which must not be saved as a whole file.
+func readChunk(content io.Reader) (*[chunkSize]byte, int, error) {
+	chunk, length := chunkPool.Get().(*[chunkSize]byte), 0
+	for length < chunkSize {
+		readCount, err := content.Read(chunk[length:])
+		length += readCount
+		if err == io.EOF {
+			break
+		}
+		if err != nil {
+			chunkPool.Put(chunk)
+			return nil, 0, err
+		}
+	}
+	return chunk, length, nil
+}
+
+// Mkdir creates a directory. No umask applies to mode.
+func (c *Client) Mkdir(ctx context.Context, path string, mode fs.FileMode) error {
+	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode)}
+	return addPath(c.callWrite(ctx, localapipb.MkdirMethod, request, &localapipb.Empty{}), path)
+}
+
+// MkdirAll creates a directory and its missing parents, one transaction each. An existing directory is no error.
+func (c *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMode) error {
+	request := &localapipb.MkdirRequest{Path: []byte(path), Mode: uint32(mode), CreateParents: true}
+	return addPath(c.callWrite(ctx, localapipb.MkdirMethod, request, &localapipb.Empty{}), path)
+}
+
+// Rename moves oldPath to newPath atomically. What newPath named stays in its history.
+func (c *Client) Rename(ctx context.Context, oldPath, newPath string) error {
+	return c.sendRename(ctx, &localapipb.RenameRequest{OldPath: []byte(oldPath), NewPath: []byte(newPath)})
+}
+
+// RenameNoReplace is Rename, but fails with ErrExists if newPath exists.
+func (c *Client) RenameNoReplace(ctx context.Context, oldPath, newPath string) error {
+	return c.sendRename(ctx, &localapipb.RenameRequest{OldPath: []byte(oldPath), NewPath: []byte(newPath), NoReplace: true})
+}
+
+func (c *Client) sendRename(ctx context.Context, request *localapipb.RenameRequest) error {
+	if err := c.callWrite(ctx, localapipb.RenameMethod, request, &localapipb.Empty{}); err != nil {
+		return fmt.Errorf("%q to %q: %w", request.OldPath, request.NewPath, err)
+	}
+	return nil
+}
+
+// Remove removes a file, symbolic link or empty directory. Its versions stay readable for the retention period.
+func (c *Client) Remove(ctx context.Context, path string) error {
+	return addPath(c.callWrite(ctx, localapipb.RemoveMethod, &localapipb.RemoveRequest{Path: []byte(path)}, &localapipb.RemoveResponse{}), path)
+}
+
+// RemoveAll removes path and everything below it. It takes many transactions, so after an error any part may be
+// removed. Unlike os.RemoveAll it fails with ErrNotFound if path does not exist. onProgress, which may be nil, is
+// called with the number of entries removed since its last call.
+func (c *Client) RemoveAll(ctx context.Context, path string, onProgress func(removedCount int64)) error {
+	request := &localapipb.RemoveRequest{Path: []byte(path), IsRecursive: true}
+	for {
+		var response localapipb.RemoveResponse
+		if err := c.callWrite(ctx, localapipb.RemoveMethod, request, &response); err != nil {
+			return addPath(err, path)
+		}
+		if onProgress != nil {
+			onProgress(response.RemovedCount)
+		}
+		if !response.HasMore {
+			return nil
+		}
+	}
+}

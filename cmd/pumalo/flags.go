@@ -1,0 +1,62 @@
+package main
+
+import (
+	"io/fs"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// versionFlag is a flag whose value is a version ID. An empty value, as from an unset shell variable, is refused.
+type versionFlag struct{ client.VersionID }
+
+func (f *versionFlag) Set(text string) (err error) {
+	if f.VersionID, err = client.ParseVersionID(text); err == nil && f.IsZero() {
+		err = errkind.Invalid.Errorf("a version ID is never all zeros")
+	}
+	return err
+}
+
+func (f *versionFlag) String() string {
+	if f.IsZero() {
+		return ""
+	}
+	return f.VersionID.String()
+}
+
+func (*versionFlag) Type() string { return "VERSION" }
+
+// whenFlag is a flag whose value is a WHEN, which the peer resolves. An empty value is refused, because it would
+// select the current tree.
+type whenFlag string
+
+func (f *whenFlag) Set(text string) error {
+	if text == "" {
+		return errkind.Invalid.Errorf("WHEN is empty")
+	}
+	*f = whenFlag(text)
+	return nil
+}
+
+func (f *whenFlag) String() string { return string(*f) }
+
+func (*whenFlag) Type() string { return "WHEN" }
+
+// addAtFlag gives a reading command an --at flag. The returned function gives its value after parsing.
+func addAtFlag(command *cobra.Command) func() client.ReadOption {
+	var when whenFlag
+	command.Flags().Var(&when, "at", "read the tree as it was at that time, commit index or snapshot")
+	return func() client.ReadOption { return client.At(string(when)) }
+}
+
+// processUmask is read before any goroutine can create a file, because reading it means changing it.
+var processUmask = func() fs.FileMode {
+	umask := syscall.Umask(0)
+	syscall.Umask(umask)
+	return fs.FileMode(umask)
+}()
+
+func applyUmask(mode fs.FileMode) fs.FileMode { return mode &^ processUmask }
