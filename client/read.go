@@ -18,8 +18,8 @@ const (
 	chunkSize = localapipb.MaxChunkSize
 	// pipelineDepth is the number of chunks that one transfer has in flight, and so bounds its memory.
 	pipelineDepth = 16
-	// initialReadSize is how much of a file comes back with Open, so that a small file takes one round trip.
-	initialReadSize = 256 << 10
+	// maxInlineSize is the largest file that comes back whole with Open, and so takes one round trip.
+	maxInlineSize = 256 << 10
 )
 
 // Stat describes the version that path names. It follows a symbolic link unless NoFollow is given.
@@ -56,12 +56,12 @@ func (c *Client) List(ctx context.Context, path string, options ...ReadOption) i
 type File struct {
 	*io.SectionReader // the offset, over the file's own ReadAt
 
-	ctx         context.Context
-	client      *Client
-	info        *FileInfo
-	initialData []byte
-	pin         *handle
-	isClosed    atomic.Bool
+	ctx        context.Context
+	client     *Client
+	info       *FileInfo
+	inlineData []byte
+	pin        *handle
+	isClosed   atomic.Bool
 }
 
 // Open opens the version that path names. ctx governs every read of the file.
@@ -79,11 +79,11 @@ func (c *Client) OpenVersion(ctx context.Context, versionID VersionID) (*File, e
 
 func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*File, error) {
 	var response localapipb.OpenResponse
-	pin, err := c.openHandle(ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: target, InitialLength: initialReadSize}, &response)
+	pin, err := c.openHandle(ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: target, MaxInlineSize: maxInlineSize}, &response)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), initialData: response.InitialData, pin: pin}
+	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), inlineData: response.Data, pin: pin}
 	file.SectionReader = io.NewSectionReader(file, 0, file.info.Size)
 	return file, nil
 }
@@ -95,8 +95,8 @@ func (c *Client) ReadFile(ctx context.Context, path string, options ...ReadOptio
 		return nil, nil, err
 	}
 	defer file.Close()
-	if int64(len(file.initialData)) == file.info.Size {
-		return file.initialData, file.info, nil
+	if int64(len(file.inlineData)) == file.info.Size {
+		return file.inlineData, file.info, nil
 	}
 	content := make([]byte, file.info.Size)
 	if _, err := file.ReadAt(content, 0); err != nil {
@@ -158,11 +158,8 @@ func (f *File) streamRange(offset, length int64, consume func([]byte) error) err
 		return nil
 	}
 	end := offset + length
-	if initialEnd := min(end, int64(len(f.initialData))); offset < initialEnd {
-		if err := consume(f.initialData[offset:initialEnd]); err != nil || initialEnd == end {
-			return err
-		}
-		offset = initialEnd
+	if end <= int64(len(f.inlineData)) {
+		return consume(f.inlineData[offset:end])
 	}
 	if end-offset <= chunkSize {
 		return f.readChunk(f.ctx, offset, end, nil, consume)

@@ -400,7 +400,7 @@ func (x *ListResponse) GetNext() *ListRequest {
 type OpenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	InitialLength uint32                 `protobuf:"varint,2,opt,name=initial_length,json=initialLength,proto3" json:"initial_length,omitempty"` // how many of the first bytes to return
+	MaxInlineSize uint32                 `protobuf:"varint,2,opt,name=max_inline_size,json=maxInlineSize,proto3" json:"max_inline_size,omitempty"` // a file of at most this size comes back whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,9 +442,9 @@ func (x *OpenRequest) GetTarget() *Target {
 	return nil
 }
 
-func (x *OpenRequest) GetInitialLength() uint32 {
+func (x *OpenRequest) GetMaxInlineSize() uint32 {
 	if x != nil {
-		return x.InitialLength
+		return x.MaxInlineSize
 	}
 	return 0
 }
@@ -452,8 +452,8 @@ func (x *OpenRequest) GetInitialLength() uint32 {
 type OpenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Info          *FileInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	InitialData   []byte                 `protobuf:"bytes,2,opt,name=initial_data,json=initialData,proto3" json:"initial_data,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"` // pins the version; zero if initial_data is the whole file
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"` // pins the version; zero if data is the whole file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,9 +495,9 @@ func (x *OpenResponse) GetInfo() *FileInfo {
 	return nil
 }
 
-func (x *OpenResponse) GetInitialData() []byte {
+func (x *OpenResponse) GetData() []byte {
 	if x != nil {
-		return x.InitialData
+		return x.Data
 	}
 	return nil
 }
@@ -1305,13 +1305,13 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"u\n" +
 	"\fListResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.pumalo.localapi.FileInfoR\aentries\x120\n" +
-	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"e\n" +
+	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"f\n" +
 	"\vOpenRequest\x12/\n" +
-	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12%\n" +
-	"\x0einitial_length\x18\x02 \x01(\rR\rinitialLength\"x\n" +
+	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12&\n" +
+	"\x0fmax_inline_size\x18\x02 \x01(\rR\rmaxInlineSize\"i\n" +
 	"\fOpenResponse\x12-\n" +
-	"\x04info\x18\x01 \x01(\v2\x19.pumalo.localapi.FileInfoR\x04info\x12!\n" +
-	"\finitial_data\x18\x02 \x01(\fR\vinitialData\x12\x16\n" +
+	"\x04info\x18\x01 \x01(\v2\x19.pumalo.localapi.FileInfoR\x04info\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\"W\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +

@@ -378,8 +378,8 @@ func (m *OpenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InitialLength != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialLength))
+	if m.MaxInlineSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxInlineSize))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -431,10 +431,10 @@ func (m *OpenResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.InitialData) > 0 {
-		i -= len(m.InitialData)
-		copy(dAtA[i:], m.InitialData)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InitialData)))
+	if len(m.Data) > 0 {
+		i -= len(m.Data)
+		copy(dAtA[i:], m.Data)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1292,8 +1292,8 @@ func (m *OpenRequest) SizeVT() (n int) {
 		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.InitialLength != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialLength))
+	if m.MaxInlineSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxInlineSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1309,7 +1309,7 @@ func (m *OpenResponse) SizeVT() (n int) {
 		l = m.Info.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.InitialData)
+	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2604,9 +2604,9 @@ func (m *OpenRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialLength", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxInlineSize", wireType)
 			}
-			m.InitialLength = 0
+			m.MaxInlineSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2616,7 +2616,7 @@ func (m *OpenRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InitialLength |= uint32(b&0x7F) << shift
+				m.MaxInlineSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2718,7 +2718,7 @@ func (m *OpenResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialData", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2745,9 +2745,9 @@ func (m *OpenResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InitialData = append(m.InitialData[:0], dAtA[iNdEx:postIndex]...)
-			if m.InitialData == nil {
-				m.InitialData = []byte{}
+			m.Data = append(m.Data[:0], dAtA[iNdEx:postIndex]...)
+			if m.Data == nil {
+				m.Data = []byte{}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -5466,9 +5466,9 @@ func (m *OpenRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialLength", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxInlineSize", wireType)
 			}
-			m.InitialLength = 0
+			m.MaxInlineSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5478,7 +5478,7 @@ func (m *OpenRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InitialLength |= uint32(b&0x7F) << shift
+				m.MaxInlineSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5580,7 +5580,7 @@ func (m *OpenResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialData", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -5607,7 +5607,7 @@ func (m *OpenResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InitialData = dAtA[iNdEx:postIndex]
+			m.Data = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
