@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -17,11 +19,17 @@ const (
 
 // memoryTier evicts by CLOCK, so a hit only reads a lock-free map and, until the entry has full credit, writes one
 // word. Small and large blocks have separate queues, each entitled to half of the capacity, so that streaming one large
-// file does not evict the metadata and small files of a shot. There is no admission filter: a prefetched block must
-// stay until its reader arrives.
+// file does not evict the metadata and small files of a shot.
+//
+// A prefetched block must stay until its reader arrives. So there is no admission filter, and hits earn no credit until
+// a third of the capacity has been inserted after the entry: else the blocks that a sequential reader has passed would
+// outlive its read-ahead.
 type memoryTier struct {
 	capacity int64
 	entries  sync.Map // id.Hash to *memoryEntry
+	_        cpu.CacheLinePad
+	// insertedBytes counts all bytes ever inserted, and is the clock that an entry's age is measured by.
+	insertedBytes atomic.Int64
 
 	mu           sync.Mutex
 	small, large clockQueue
@@ -32,6 +40,8 @@ type memoryEntry struct {
 	data   []byte
 	credit atomic.Int32
 	next   *memoryEntry
+	// creditThreshold is the value of insertedBytes from which hits earn credit.
+	creditThreshold int64
 }
 
 func (e *memoryEntry) getSize() int64 { return int64(len(e.data)) + entryOverhead }
@@ -66,7 +76,7 @@ func (m *memoryTier) get(hash id.Hash) ([]byte, bool) {
 		return nil, false
 	}
 	entry := value.(*memoryEntry)
-	if credit := entry.credit.Load(); credit < maxCredit {
+	if credit := entry.credit.Load(); credit < maxCredit && m.insertedBytes.Load() >= entry.creditThreshold {
 		entry.credit.Store(credit + 1)
 	}
 	return entry.data, true
@@ -77,12 +87,11 @@ func (m *memoryTier) put(hash id.Hash, data []byte) {
 	if entry.getSize() > m.capacity {
 		return
 	}
-	// An unread entry starts with the credit of a block that was read through once, so that read-ahead is not evicted
-	// before the blocks that its reader has passed.
-	entry.credit.Store(maxCredit - 1)
+	entry.creditThreshold = m.insertedBytes.Load() + m.capacity/3
 	if _, isCached := m.entries.LoadOrStore(hash, entry); isCached {
 		return
 	}
+	m.insertedBytes.Add(entry.getSize())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for m.small.size+m.large.size+entry.getSize() > m.capacity {
