@@ -67,6 +67,11 @@ type Record struct {
 	PinnedVersions []id.Version
 }
 
+// RetentionHoldKey is the key of the record that suspends expiry. From the commit that creates the record until it is
+// deleted or expires, every retained commit index stays retained: the retention horizon does not advance, and a
+// PinnedIndex stays in effect even if its own record is removed. PinnedVersions are not held.
+const RetentionHoldKey = "gc/lease"
+
 // RecordAction selects what a RecordWrite does after its revision matched.
 type RecordAction uint8
 
