@@ -2,8 +2,10 @@ package blockcache
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,7 +96,8 @@ func (d *diskTier) appendBlocks(blocks []queuedBlock, size int64) (err error) {
 			return err
 		}
 	}
-	buffer := bufio.NewWriterSize(writer.dataFile, int(min(size, 64<<10)))
+	// The block data is shared with readers, and vfs.File.Write may modify its argument, unlike WriteAt.
+	buffer := bufio.NewWriterSize(io.NewOffsetWriter(writer.dataFile, writer.dataSize), int(min(size, 64<<10)))
 	var indexData []byte
 	for _, block := range blocks {
 		_, _ = buffer.Write(block.data) // Flush returns the error
@@ -105,7 +108,7 @@ func (d *diskTier) appendBlocks(blocks []queuedBlock, size int64) (err error) {
 	if err := buffer.Flush(); err != nil {
 		return err
 	}
-	if _, err := writer.indexFile.Write(indexData); err != nil {
+	if _, err := writer.indexFile.Write(bytes.Clone(indexData)); err != nil {
 		return err
 	}
 	entries = decodeIndex(indexData, writer.number, writer.dataSize)
