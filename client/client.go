@@ -12,7 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -32,14 +33,9 @@ const (
 
 // Client is a connection to one peer. It is safe for concurrent use, and reconnects after the peer restarts.
 type Client struct {
-	socketPath string
+	connection *rpc.LocalClient
 	timeout    time.Duration
-
-	mu struct {
-		sync.Mutex
-		connection *rpc.LocalClient // nil while disconnected
-		isClosed   bool
-	}
+	isClosed   atomic.Bool
 }
 
 // Option configures a Client.
@@ -52,92 +48,56 @@ func WithTimeout(timeout time.Duration) Option {
 
 // Dial connects to the peer at socketPath. It fails at once with ErrNoPeer if none listens there.
 func Dial(ctx context.Context, socketPath string, options ...Option) (*Client, error) {
-	c := &Client{socketPath: socketPath, timeout: DefaultTimeout}
+	c := &Client{timeout: DefaultTimeout}
 	for _, option := range options {
 		option(c)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	if _, err := c.getConnection(ctx); err != nil {
-		return nil, err
+	var err error
+	if c.connection, err = rpc.DialLocal(ctx, socketPath); err != nil {
+		if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+			err = errno
+		}
+		return nil, errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath, err)
 	}
 	return c, nil
 }
 
 // Close ends the connection, and with it every open file and unfinished upload.
 func (c *Client) Close() error {
-	c.mu.Lock()
-	connection := c.mu.connection
-	c.mu.connection, c.mu.isClosed = nil, true
-	c.mu.Unlock()
-	if connection == nil {
+	if c.isClosed.Swap(true) {
 		return nil
 	}
-	return connection.Close()
-}
-
-func (c *Client) getConnection(ctx context.Context) (*rpc.LocalClient, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.mu.isClosed {
-		return nil, fmt.Errorf("client of %q: %w", c.socketPath, fs.ErrClosed)
-	}
-	if c.mu.connection == nil {
-		// Connecting to a Unix socket does not wait for the peer, so the lock is held only briefly.
-		connection, err := rpc.DialLocal(ctx, c.socketPath)
-		if err != nil {
-			return nil, errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, c.socketPath, err)
-		}
-		c.mu.connection = connection
-	}
-	return c.mu.connection, nil
-}
-
-func (c *Client) discardConnection(connection *rpc.LocalClient) {
-	c.mu.Lock()
-	if c.mu.connection == connection {
-		c.mu.connection = nil
-	}
-	c.mu.Unlock()
-	_ = connection.Close() // it has failed already
+	return c.connection.Close()
 }
 
 // callRead sends a request that changes nothing. It is repeated if the connection is lost.
 func (c *Client) callRead(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
-	_, err := c.call(ctx, method, request, response, true)
-	return err
+	return c.call(ctx, method, request, response, true)
 }
 
 // callWrite sends a request that must take effect at most once. It is repeated only if it was not delivered.
 func (c *Client) callWrite(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
-	_, err := c.call(ctx, method, request, response, false)
-	return err
+	return c.call(ctx, method, request, response, false)
 }
 
-// call sends a request within the timeout, reconnecting as needed, and returns the connection that answered.
-func (c *Client) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) (*rpc.LocalClient, error) {
+// call sends a request within the timeout, and waits through a restart of the peer.
+func (c *Client) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	for {
-		connection, err := c.getConnection(ctx)
-		if err == nil {
-			err = connection.Call(ctx, method, request, response)
-			isDisconnected := errors.Is(err, rpc.ErrTransport) && ctx.Err() == nil
-			err = classifyCallError(ctx, err, isReadOnly)
-			if !isDisconnected {
-				return connection, err
-			}
-			c.discardConnection(connection)
-		}
-		if errkind.Of(err) != errkind.Unavailable {
-			return nil, err
+	for !c.isClosed.Load() {
+		err := classifyCallError(ctx, c.connection.Call(ctx, method, request, response), isReadOnly)
+		if !errors.Is(err, rpc.ErrTransport) || errkind.Of(err) != errkind.Unavailable {
+			return err
 		}
 		select {
 		case <-time.After(reconnectInterval):
 		case <-ctx.Done():
-			return nil, err
+			return err
 		}
 	}
+	return fmt.Errorf("the client is closed: %w", fs.ErrClosed)
 }
 
 // classifyCallError gives an unanswered request the kind that states its effect.
@@ -148,8 +108,10 @@ func classifyCallError(ctx context.Context, err error, isReadOnly bool) error {
 		return errkind.Canceled.Errorf("%w", context.Canceled)
 	case isReadOnly && kind == errkind.OutcomeUnknown:
 		return errkind.Unavailable.Errorf("the peer did not answer: %w", err)
+	case err != nil:
+		return peerError{err}
 	}
-	return err
+	return nil
 }
 
 // handle is state in the peer that lasts until it is closed or its connection ends.
@@ -164,14 +126,14 @@ func (c *Client) openHandle(ctx context.Context, method *rpc.Method, request rpc
 	rpc.Message
 	GetHandle() uint64
 }) (*handle, error) {
-	connection, err := c.call(ctx, method, request, response, true)
-	if err != nil {
+	if err := c.callRead(ctx, method, request, response); err != nil {
 		return nil, err
 	}
-	return &handle{number: response.GetHandle(), connection: connection, timeout: c.timeout}, nil
+	return &handle{number: response.GetHandle(), connection: c.connection, timeout: c.timeout}, nil
 }
 
-// call sends a request on the handle's own connection. isReadOnly states that it changes nothing in the tree.
+// call sends a request once, since a lost connection ends the handle. isReadOnly states that it changes nothing in
+// the tree.
 func (h *handle) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) error {
 	ctx, cancel := context.WithTimeout(ctx, h.timeout)
 	defer cancel()

@@ -3,11 +3,14 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// The classes of error, for errors.Is.
+// The classes of error, for errors.Is. An error also matches fs.ErrNotExist, fs.ErrExist and fs.ErrPermission where
+// the same failure in a mount would.
 var (
 	// ErrStale refuses an update that names a version which is no longer current.
 	ErrStale error = errkind.Stale
@@ -34,10 +37,17 @@ var (
 	ErrInvalid      error = errkind.Invalid      // EINVAL
 )
 
-// addPath prefixes err, which may be nil, with the path that it concerns.
+// peerError is an error that a request returned.
+type peerError struct{ error }
+
+func (e peerError) Unwrap() error { return e.error }
+
+func (e peerError) Is(target error) bool { return errkind.Of(e.error).Errno().Is(target) }
+
+// addPath prefixes err, which may be nil, with the path that it concerns, unless the peer has done so.
 func addPath(err error, path string) error {
-	if err == nil {
-		return nil
+	if err == nil || strings.HasPrefix(err.Error(), strconv.Quote(path)) {
+		return err
 	}
 	return fmt.Errorf("%q: %w", path, err)
 }

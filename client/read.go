@@ -210,31 +210,3 @@ func (f *File) readChunk(ctx context.Context, offset, end int64, turn <-chan str
 	}
 	return nil
 }
-
-// BlockLocation is one block of a version, and the names of the peers that confirmed a stored copy.
-type BlockLocation struct {
-	Hash    BlockHash
-	Holders []string
-}
-
-// Locate returns the version that path names and its distinct blocks, the root block first.
-func (c *Client) Locate(ctx context.Context, path string, options ...ReadOption) (VersionID, []BlockLocation, error) {
-	var versionID VersionID
-	var blocks []BlockLocation
-	for target := newTarget(path, options); ; target = (&localapipb.Target{Version: versionID[:]}) {
-		var response localapipb.LocateResponse
-		request := &localapipb.LocateRequest{Target: target, SkipCount: int64(len(blocks))}
-		if err := c.callRead(ctx, localapipb.LocateMethod, request, &response); err != nil {
-			return VersionID{}, nil, addPath(err, path)
-		}
-		copy(versionID[:], response.Version)
-		for _, block := range response.Blocks {
-			location := BlockLocation{Holders: block.Holders}
-			copy(location.Hash[:], block.Hash)
-			blocks = append(blocks, location)
-		}
-		if !response.HasMore {
-			return versionID, blocks, nil
-		}
-	}
-}

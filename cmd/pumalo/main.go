@@ -109,6 +109,7 @@ func prepareCommand(env *environment, command *cobra.Command) {
 		command.RunE = func(*cobra.Command, []string) error { return errkind.Invalid.Errorf("expected a subcommand") }
 		return
 	}
+	addCompletion(env, command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if env.timeout <= 0 {
 			return errkind.Invalid.Errorf("--timeout is %v, expected a positive duration such as 30s", env.timeout)

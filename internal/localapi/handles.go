@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -24,7 +25,6 @@ type handleTable struct {
 
 	mu struct {
 		sync.Mutex
-		lastNumber  uint64
 		connections map[<-chan struct{}]map[uint64]resource // by rpc.Caller.Disconnected
 	}
 }
@@ -50,9 +50,10 @@ func (t *handleTable) add(caller *rpc.Caller, opened resource) (uint64, error) {
 		disconnected := caller.Disconnected
 		t.watchers.Go(func() { t.releaseOnDisconnect(disconnected) })
 	}
-	t.mu.lastNumber++
-	resources[t.mu.lastNumber] = opened
-	return t.mu.lastNumber, nil
+	// A client reconnects to a restarted peer, where a counter would give its old handles to other resources.
+	number := rand.Uint64() | 1
+	resources[number] = opened
+	return number, nil
 }
 
 func (t *handleTable) releaseOnDisconnect(disconnected <-chan struct{}) {
@@ -84,7 +85,7 @@ func getResource[Resource resource](table *handleTable, caller *rpc.Caller, numb
 	defer table.mu.Unlock()
 	opened, isOpen := table.mu.connections[caller.Disconnected][number].(Resource)
 	if !isOpen {
-		return opened, errkind.Invalid.Errorf("handle %d is not open on this connection, or has another type", number)
+		return opened, errkind.Unavailable.Errorf("handle %d is not open: it was closed, or the connection to the peer was lost", number)
 	}
 	return opened, nil
 }

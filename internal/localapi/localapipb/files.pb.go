@@ -1106,7 +1106,8 @@ func (x *RemoveResponse) GetHasMore() bool {
 	return false
 }
 
-type LocateRequest struct {
+// BlockPageRequest selects the blocks of a version, in tree order, after the first skip_count.
+type BlockPageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	SkipCount     int64                  `protobuf:"varint,2,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"`
@@ -1114,20 +1115,20 @@ type LocateRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LocateRequest) Reset() {
-	*x = LocateRequest{}
+func (x *BlockPageRequest) Reset() {
+	*x = BlockPageRequest{}
 	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LocateRequest) String() string {
+func (x *BlockPageRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LocateRequest) ProtoMessage() {}
+func (*BlockPageRequest) ProtoMessage() {}
 
-func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1139,19 +1140,19 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
-func (*LocateRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
+func (*BlockPageRequest) Descriptor() ([]byte, []int) {
 	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *LocateRequest) GetTarget() *Target {
+func (x *BlockPageRequest) GetTarget() *Target {
 	if x != nil {
 		return x.Target
 	}
 	return nil
 }
 
-func (x *LocateRequest) GetSkipCount() int64 {
+func (x *BlockPageRequest) GetSkipCount() int64 {
 	if x != nil {
 		return x.SkipCount
 	}
@@ -1270,6 +1271,58 @@ func (x *LocateResponse) GetHasMore() bool {
 	return false
 }
 
+type WarmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlockCount    int64                  `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmResponse) Reset() {
+	*x = WarmResponse{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmResponse) ProtoMessage() {}
+
+func (x *WarmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
+func (*WarmResponse) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WarmResponse) GetBlockCount() int64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *WarmResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 var File_internal_localapi_localapipb_files_proto protoreflect.FileDescriptor
 
 const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
@@ -1350,8 +1403,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\"P\n" +
 	"\x0eRemoveResponse\x12#\n" +
 	"\rremoved_count\x18\x01 \x01(\x03R\fremovedCount\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"_\n" +
-	"\rLocateRequest\x12/\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"b\n" +
+	"\x10BlockPageRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12\x1d\n" +
 	"\n" +
 	"skip_count\x18\x02 \x01(\x03R\tskipCount\"=\n" +
@@ -1361,7 +1414,11 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x126\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1e.pumalo.localapi.BlockLocationR\x06blocks\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMoreB7Z5github.com/pumalo/pumalo/internal/localapi/localapipbb\x06proto3"
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"J\n" +
+	"\fWarmResponse\x12\x1f\n" +
+	"\vblock_count\x18\x01 \x01(\x03R\n" +
+	"blockCount\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMoreB7Z5github.com/pumalo/pumalo/internal/localapi/localapipbb\x06proto3"
 
 var (
 	file_internal_localapi_localapipb_files_proto_rawDescOnce sync.Once
@@ -1375,7 +1432,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*FileInfo)(nil),           // 1: pumalo.localapi.FileInfo
@@ -1395,9 +1452,10 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*RenameRequest)(nil),      // 15: pumalo.localapi.RenameRequest
 	(*RemoveRequest)(nil),      // 16: pumalo.localapi.RemoveRequest
 	(*RemoveResponse)(nil),     // 17: pumalo.localapi.RemoveResponse
-	(*LocateRequest)(nil),      // 18: pumalo.localapi.LocateRequest
+	(*BlockPageRequest)(nil),   // 18: pumalo.localapi.BlockPageRequest
 	(*BlockLocation)(nil),      // 19: pumalo.localapi.BlockLocation
 	(*LocateResponse)(nil),     // 20: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 21: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
@@ -1406,7 +1464,7 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 3: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
 	1,  // 4: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
 	10, // 5: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	2,  // 6: pumalo.localapi.LocateRequest.target:type_name -> pumalo.localapi.Target
+	2,  // 6: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
 	19, // 7: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
@@ -1426,7 +1484,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

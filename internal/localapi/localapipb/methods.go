@@ -35,5 +35,16 @@ var (
 	MkdirMethod      = NewMethod(708, "Mkdir")      // MkdirRequest -> Empty
 	RenameMethod     = NewMethod(709, "Rename")     // RenameRequest -> Empty
 	RemoveMethod     = NewMethod(710, "Remove")     // RemoveRequest -> RemoveResponse
-	LocateMethod     = NewBulkMethod(711, "Locate") // LocateRequest -> LocateResponse
+	LocateMethod     = NewBulkMethod(711, "Locate") // BlockPageRequest -> LocateResponse
+	WarmMethod       = NewMethod(712, "Warm")       // BlockPageRequest -> WarmResponse
+)
+
+// The methods on refused saves, settings, activity and pinned mounts.
+var (
+	ListConflictsMethod   = NewBulkMethod(730, "ListConflicts")   // Empty -> ConflictList
+	GetSaveRulesMethod    = NewMethod(731, "GetSaveRules")        // Empty -> SaveRules
+	SetSaveRulesMethod    = NewMethod(732, "SetSaveRules")        // SaveRules -> Empty
+	MeasureActivityMethod = NewBulkMethod(733, "MeasureActivity") // ActivityRequest -> Activity
+	MountPinnedMethod     = NewMethod(734, "MountPinned")         // MountPinnedRequest -> MountPinnedResponse
+	UnmountPinnedMethod   = NewMethod(735, "UnmountPinned")       // UnmountPinnedRequest -> Empty
 )

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+func runInProcess(t *testing.T, arguments ...string) (stdout, stderr string, exitCode int) {
+	var stdoutBuffer, stderrBuffer strings.Builder
+	exitCode = runCommandLine(t.Context(), arguments, strings.NewReader(""), &stdoutBuffer, &stderrBuffer)
+	return stdoutBuffer.String(), stderrBuffer.String(), exitCode
+}
+
+func TestUsageErrorsNameTheirCause(t *testing.T) {
+	t.Setenv(socketEnvironmentVariable, filepath.Join(t.TempDir(), "missing.sock"))
+	versionID := strings.Repeat("ab", 32)
+	for commandLine, expected := range map[string]string{
+		"frobnicate":                     `unknown command "frobnicate"`,
+		"put one":                        "too few arguments",
+		"put a b c":                      `unexpected argument "c"`,
+		"put a b --replaces=":            "--replaces",
+		"put a b --replaces 1234":        "1234",
+		"put - /directory/":              "standard input has no file name",
+		"get":                            "expected PATH or --version",
+		"get /f --json":                  "--json needs LOCAL",
+		"get /f --at=":                   "WHEN is empty",
+		"get a b --version " + versionID: "takes the place of PATH",
+		"ls --timeout 0":                 "--timeout is 0s",
+		"ls --recursive":                 "unknown flag",
+		"stat ../outside":                "neither inside a mount nor below the tree's root",
+		"mv -T a b c":                    "-T takes one SOURCE",
+		"top --interval 1h":              "--interval is 1h",
+		"save-rules":                     "expected a subcommand",
+		"completion tcsh":                "expected bash, zsh or fish",
+	} {
+		stdout, stderr, exitCode := runInProcess(t, strings.Fields(commandLine)...)
+		assert.Equal(t, exitUsage, exitCode, commandLine)
+		assert.Empty(t, stdout, commandLine)
+		assert.Contains(t, stderr, expected, commandLine)
+		assert.Contains(t, stderr, "--help", commandLine)
+	}
+}
+
+func TestMissingPeerIsUnavailableAndFlagOverridesEnvironment(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv(socketEnvironmentVariable, directory+"/environment.sock")
+	_, stderr, exitCode := runInProcess(t, "ls")
+	assert.Equal(t, exitUnavailable, exitCode)
+	assert.Contains(t, stderr, "environment.sock")
+	assert.Contains(t, stderr, "Start the peer")
+	_, stderr, _ = runInProcess(t, "ls", "--socket", directory+"/flag.sock")
+	assert.Contains(t, stderr, "flag.sock")
+}
+
+func TestExitCodes(t *testing.T) {
+	for err, expected := range map[error]int{
+		errkind.Stale: 3, errkind.Unavailable: 4, context.DeadlineExceeded: 4, errkind.NotFound: 5, fs.ErrNotExist: 5,
+		errkind.OutcomeUnknown: 6, errkind.AccessDenied: 1,
+	} {
+		exitCode, _ := classifyError(t.Context(), newRootCommand(&environment{}), fmt.Errorf("wrapped: %w", err))
+		assert.Equal(t, expected, exitCode, err)
+	}
+}
+
+func TestNamesPrintSafelyAndDistinctly(t *testing.T) {
+	fragments := rapid.SampledFrom([]string{"a", "é", " ", "\n", "\t", "\x1b", "\x7f", "\xff", "\xfe", "\u202e", "\u009b", "\ufffd", "$'", "'", `\`, `\n`, `\xff`})
+	names := rapid.Map(rapid.SliceOfN(fragments, 1, 4), func(parts []string) string { return strings.Join(parts, "") })
+	rapid.Check(t, func(t *rapid.T) {
+		texts, jsonTexts := map[string]bool{}, map[string]bool{}
+		distinctNames := rapid.SliceOfDistinct(names, rapid.ID).Draw(t, "names")
+		for _, name := range distinctNames {
+			encoded, err := encodeJSON(jsonName(name), "")
+			require.NoError(t, err)
+			var decoded string
+			require.NoError(t, json.Unmarshal(encoded, &decoded))
+			for _, character := range formatName(name) + strings.TrimSuffix(string(encoded), "\n") {
+				require.True(t, unicode.IsPrint(character), "name %q", name)
+			}
+			texts[formatName(name)], jsonTexts[decoded] = true, true
+		}
+		require.Len(t, texts, len(distinctNames))
+		require.Len(t, jsonTexts, len(distinctNames))
+	})
+}
+
+func TestBashReadsAQuotedNameBack(t *testing.T) {
+	const name = "a\nb\x1b[2J\xffe'\\$HOME\u202e"
+	output, err := exec.Command("bash", "-c", "printf %s "+formatName(name)).Output()
+	require.NoError(t, err)
+	assert.Equal(t, name, string(output))
+}
+
+func TestTranslatePaths(t *testing.T) {
+	base, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink("studio/shots", base+"/link"))
+	table := mountTable{
+		base + "/studio": newMountEntry("/a.sock", "/"),
+		base + "/bound":  newMountEntry("/a.sock", "/shots/010"),
+		base + "/pinned": newMountEntry("/b.sock@42", "/"),
+	}
+	for _, example := range []struct{ workingDirectory, argument, treePath, socketPath string }{
+		{base, "/shots//010/.", "/shots/010", ""},
+		{base, "studio/shots", "/shots", "/a.sock"},
+		{base, "studio2/f", "/studio2/f", ""},
+		{base, "link/010", "/shots/010", "/a.sock"},
+		{base, "bound/f", "/shots/010/f", "/a.sock"},
+		{base + "/studio/shots", "../f", "/shots/../f", "/a.sock"},
+		{base + "/studio/shots", "/library", "/library", "/a.sock"},
+		{base + "/studio", "../pinned/f", "/.pumalo/at/@42/f", "/b.sock"},
+	} {
+		treePaths, socketPath, err := table.translatePaths(example.workingDirectory, []string{example.argument})
+		require.NoError(t, err, example)
+		assert.Equal(t, []string{example.treePath}, treePaths, example)
+		assert.Equal(t, example.socketPath, socketPath, example)
+	}
+	_, _, err = table.translatePaths(base, []string{"studio/f", "pinned/f"})
+	assert.ErrorContains(t, err, "two peers")
+	_, _, err = table.translatePaths(base+"/studio", []string{"../f"})
+	assert.ErrorContains(t, err, "neither inside a mount")
+}
+
+func TestGetParameterName(t *testing.T) {
+	for useLine, expected := range map[string][]string{
+		"put LOCAL PATH":                         {"LOCAL", "PATH", ""},
+		"get {PATH | --version VERSION} [LOCAL]": {"PATH", "LOCAL", ""},
+		"rm PATH...":                             {"PATH", "PATH", "PATH"},
+		"top":                                    {""},
+	} {
+		for index, name := range expected {
+			assert.Equal(t, name, getParameterName(useLine, index), "%s, argument %d", useLine, index)
+		}
+	}
+}
