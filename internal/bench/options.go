@@ -22,6 +22,9 @@ type Options struct {
 	RequireAtomicSaves bool
 	// Progress, if not nil, receives one line per phase.
 	Progress io.Writer
+	// MetricsAddresses are the Prometheus endpoints of this machine's Pumalo peers. The report holds
+	// the increase of their counters during the measured traffic.
+	MetricsAddresses []string
 
 	// MachineCount processes, normally on separate machines, can share one run. They need the same
 	// options and number of mounts, and each its own MachineIndex. Machine 0 reports for all.

@@ -39,6 +39,8 @@ type Recorder struct {
 	Series   []*Series
 	Failures map[Failure]int
 	Examples []string
+	// Counters holds the increase of each counter on each peer.
+	Counters map[string][]float64
 }
 
 // Series is the latencies of one class of operations.
@@ -108,6 +110,16 @@ func (r *Recorder) Merge(other *Recorder) {
 		r.addFailuresLocked(failure, count)
 	}
 	r.Examples = append(r.Examples, other.Examples...)
+	r.addCountersLocked(other.Counters)
+}
+
+func (r *Recorder) addCountersLocked(counters map[string][]float64) {
+	if r.Counters == nil {
+		r.Counters = map[string][]float64{}
+	}
+	for name, increases := range counters {
+		r.Counters[name] = append(r.Counters[name], increases...)
+	}
 }
 
 // Summarize returns the Measurement of the named series.
@@ -144,6 +156,15 @@ func (r *Recorder) BuildReport(workload string, options Options, mountCount int)
 		Workload: workload, Seed: options.Seed, MountCount: mountCount, Values: map[string]float64{}, Failures: failures, Examples: r.Examples,
 		WrongAnswerCount: failures[Stale] + failures[Mixed] + failures[Corrupt],
 		ErrorCount:       failures[CallFailed] + failures[TimedOut],
+	}
+	for name, increases := range r.Counters {
+		for _, increase := range increases {
+			report.Values[name] += increase
+		}
+	}
+	if total := report.Values[sentBytesCounter]; total > 0 {
+		increases := r.Counters[sentBytesCounter]
+		report.Values[sentBytesCounter+"_max_over_mean"] = slices.Max(increases) * float64(len(increases)) / total
 	}
 	if options.RequireAtomicSaves {
 		report.WrongAnswerCount += failures[RemoteOverlap]

@@ -77,7 +77,7 @@ type shot struct {
 	directories []directory
 	references  []reference
 	editedFiles []*file
-	// isWarm tells, by mount, whether that mount has written the shot or completed a load of it.
+	// isWarm tells, by mount, whether that mount has completed a load of the shot.
 	isWarm []atomic.Bool
 }
 
@@ -147,7 +147,6 @@ func (d *dataset) newShot(shotIndex, fileCount int, maxSize int64) *shot {
 		mountIndex: shotIndex % d.mountCount,
 		isWarm:     make([]atomic.Bool, d.mountCount),
 	}
-	s.isWarm[s.mountIndex].Store(true)
 	var assetIndexes []int
 	for len(assetIndexes) < min(assetsPerShot, fileCount/3/filesPerAsset) {
 		if assetIndex := bench.DrawZipf(random, len(d.library)); !slices.Contains(assetIndexes, assetIndex) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,7 +17,8 @@ import (
 
 // Names of the report's measurements.
 const (
-	// AllLoads is the union of cold, warm and just-published loads.
+	// AllLoads is every load of the current tree: cold, warm and just-published ones, and the first
+	// on the mount that wrote the shot, which is in no other class.
 	AllLoads = "all"
 	// ColdLoads start before their mount has completed a load of that shot.
 	ColdLoads = "cold"
@@ -73,9 +75,6 @@ type Config struct {
 	// PinMount, if not nil, returns the tree of this machine's nth mount as of the call. It adds a
 	// phase of pinned loads.
 	PinMount func(ctx context.Context, localIndex int) (bench.FileSystem, error)
-	// ReadCounters, if not nil, returns cumulative counters of the system under test. The report
-	// holds their increase during the measured traffic.
-	ReadCounters func(ctx context.Context) (map[string]float64, error)
 }
 
 // NewConfig returns the standard workload.
@@ -128,7 +127,7 @@ func Run(ctx context.Context, config Config, mounts []bench.FileSystem) (*bench.
 		}
 		p.PrintProgress("offering %g loads/s and %g saves/s for %v", p.LoadRate, p.SaveRate, p.Duration)
 		p.values["offered_loads_per_second"] = p.LoadRate
-		if err := p.measureCounters(ctx, func() { p.runTraffic(ctx, p.LoadRate) }); err != nil {
+		if err := p.run.MeasureCounters(ctx, func() { p.runTraffic(ctx, p.LoadRate) }); err != nil {
 			return err
 		}
 		if err := p.runPinnedLoads(ctx); err != nil {
@@ -149,7 +148,7 @@ func RunHotShot(ctx context.Context, config Config, mounts []bench.FileSystem, r
 		if v := p.views[len(p.views)-1]; v.FileSystem != nil {
 			p.loadShot(ctx, p.dataset.shots[0], v, time.Now(), 1, "one-reader")
 		}
-		return p.measureCounters(ctx, func() {
+		return p.run.MeasureCounters(ctx, func() {
 			for round := 0; round < roundCount && p.run.WaitForMachines(ctx) == nil; round++ {
 				p.publishAndLoad(ctx, p.addPublishedShot(), (readerCount+len(p.views)-1)/len(p.views))
 			}
@@ -186,7 +185,7 @@ func runJob(ctx context.Context, workload string, config Config, mounts []bench.
 		return nil, err
 	}
 	if report, err = run.BuildReport(ctx, workload); err == nil {
-		report.Values = j.values
+		maps.Copy(report.Values, j.values)
 	}
 	return report, err
 }
@@ -220,25 +219,6 @@ func (j *job) removeData() error {
 	return j.run.RemoveData(paths)
 }
 
-// measureCounters runs traffic, once all machines are ready, and records the increase of the counters.
-func (j *job) measureCounters(ctx context.Context, traffic func()) error {
-	addCounters := func(sign float64) error {
-		if j.ReadCounters == nil {
-			return nil
-		}
-		counters, err := j.ReadCounters(ctx)
-		for name, value := range counters {
-			j.values[name] += sign * value
-		}
-		return err
-	}
-	if err := errors.Join(addCounters(-1), j.run.WaitForMachines(ctx)); err != nil {
-		return err
-	}
-	traffic()
-	return addCounters(1)
-}
-
 // loadAllShots loads each shot once in each view, one load at a time per view.
 func (p phase) loadAllShots(ctx context.Context, views []view, class string) {
 	var loads sync.WaitGroup
@@ -249,7 +229,7 @@ func (p phase) loadAllShots(ctx context.Context, views []view, class string) {
 		loads.Go(func() {
 			for index := range p.dataset.shots {
 				s := p.dataset.shots[(index+v.mountIndex)%len(p.dataset.shots)]
-				if class == ColdLoads && s.isWarm[v.mountIndex].Load() {
+				if class == ColdLoads && s.mountIndex == v.mountIndex {
 					p.loadShot(ctx, s, v, time.Now(), 1)
 				} else {
 					p.loadShot(ctx, s, v, time.Now(), 1, class)

@@ -54,11 +54,13 @@ func (p phase) runTraffic(ctx context.Context, loadRate float64) {
 			return nil
 		}
 		return func(intended time.Time) {
-			class := ColdLoads
+			classes := []string{AllLoads}
 			if s.isWarm[v.mountIndex].Load() {
-				class = WarmLoads
+				classes = append(classes, WarmLoads)
+			} else if v.mountIndex != s.mountIndex {
+				classes = append(classes, ColdLoads)
 			}
-			p.loadShot(ctx, s, v, intended, 1, AllLoads, class)
+			p.loadShot(ctx, s, v, intended, 1, classes...)
 		}
 	})
 	sources.Wait()

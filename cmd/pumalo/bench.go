@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/internal/bench"
+)
+
+func init() { registerCommand(groupOperation, newBenchCommand) }
+
+var workloadConstructors []func(*environment) *cobra.Command
+
+// registerWorkload adds subcommands of bench. It must be called from an init function.
+func registerWorkload(constructors ...func(*environment) *cobra.Command) {
+	workloadConstructors = append(workloadConstructors, constructors...)
+}
+
+func newBenchCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a file system, and check every answer",
+		Long: `Bench runs a workload and prints its latencies and rates. The exit code is 1 if any answer was wrong or any
+call failed. A workload that takes --mounts uses only POSIX calls, so it runs on any file system. It works in a
+new directory, bench-NAME, and removes it afterwards.
+
+To spread one run over several machines, start the same command on each, with the same --run-name and
+--machine-count, equally many --mounts, and its own --machine-index. The machines synchronize through files in the
+run's directory, and machine 0 prints the merged result.`,
+		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b",
+	}
+	for _, newWorkload := range workloadConstructors {
+		command.AddCommand(newWorkload(env))
+	}
+	return command
+}
+
+// printBenchReport prints a workload's report, which may be nil after err. A wrong answer is an error.
+func (e *environment) printBenchReport(report *bench.Report, err error) error {
+	switch {
+	case report == nil:
+		return err
+	case e.isJSON:
+		return errors.Join(e.printJSON(report), report.Err(), err)
+	default:
+		return errors.Join(report.WriteText(e.stdout), report.Err(), err)
+	}
+}
+
+// preparePOSIXWorkload gives command the flags of options and --mounts, and makes it call run.
+func (e *environment) preparePOSIXWorkload(command *cobra.Command, options *bench.Options, run func(context.Context, []bench.Mount) (*bench.Report, error)) {
+	var directories []string
+	flags := command.Flags()
+	flags.StringSliceVar(&directories, "mounts", nil, "comma-separated `directories` that show one tree, each through its own mount")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the data set's shape and the order of operations; content is always new")
+	flags.StringVar(&options.RunName, "run-name", "", "`name` of the run's directory (default random)")
+	flags.BoolVar(&options.KeepData, "keep", false, "leave the run's files in place")
+	flags.BoolVar(&options.RequireAtomicSaves, "require-atomic-saves", false, "count a half-saved file on another mount as a wrong answer (always on for Pumalo)")
+	flags.IntVar(&options.MachineCount, "machine-count", 1, "number of machines that share the run")
+	flags.IntVar(&options.MachineIndex, "machine-index", 0, "index of this machine, from 0")
+	flags.DurationVar(&options.MaxClockSkew, "max-clock-skew", 50*time.Millisecond, "bound on the difference between the machines' clocks")
+	e.addJSONFlag(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		mounts, err := parseBenchMounts(directories)
+		if err != nil {
+			return err
+		}
+		if err := options.Normalize(); err != nil {
+			return &usageError{err}
+		}
+		options.Progress = e.stderr
+		options.RequireAtomicSaves = options.RequireAtomicSaves || isInPumaloMount(mounts[0])
+		return e.printBenchReport(run(command.Context(), mounts))
+	}
+}
+
+func parseBenchMounts(directories []string) ([]bench.Mount, error) {
+	if len(directories) == 0 {
+		return nil, newUsageError("--mounts is required")
+	}
+	var mounts []bench.Mount
+	for _, directory := range directories {
+		if info, err := os.Stat(directory); err != nil {
+			return nil, err
+		} else if !info.IsDir() {
+			return nil, newUsageError("%q in --mounts is not a directory", directory)
+		}
+		absolutePath, err := filepath.Abs(directory)
+		if err != nil {
+			return nil, err
+		}
+		mounts = append(mounts, bench.Mount(absolutePath))
+	}
+	return mounts, nil
+}
+
+func isInPumaloMount(directory bench.Mount) bool {
+	table, _ := loadMountTable() // Without a mount table there is no Pumalo mount.
+	_, _, isFound := table.findMount(string(directory))
+	return isFound
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/internal/bench"
+	"github.com/pumalo/pumalo/internal/bench/workload"
+)
+
+// posixWorkload is a subcommand of bench. It has a flag for each field that is set in defaults.
+type posixWorkload struct {
+	name, summary string
+	run           func(context.Context, workload.Config, []bench.Mount) (*bench.Report, error)
+	defaults      workload.Config
+	savesFiles    bool
+}
+
+func init() {
+	const duration = 10 * time.Second
+	for _, w := range []posixWorkload{
+		{"create", "Create, write and close 4 KiB files, each thread in its own directory",
+			workload.RunCreate, workload.Config{ThreadCount: 16, Duration: duration}, false},
+		{"shared-directory", "Create 4 KiB files in one directory from many threads",
+			workload.RunSharedDirectory, workload.Config{ThreadCount: 500, Duration: duration}, false},
+		{"saves", "Save existing 4 KiB files of Zipf popularity",
+			workload.RunSaves, workload.Config{ThreadCount: 64, Duration: duration}, true},
+		{"metadata", "Stat, read and save in a large tree of small files, which --keep leaves for later runs",
+			workload.RunMetadata, workload.Config{ThreadCount: 16, Duration: duration, FileCount: 200_000}, true},
+		{"large-file", "Write one large file on the first mount, and read it on the second",
+			workload.RunLargeFile, workload.Config{FileSize: 2 << 30}, false},
+		{"search-path", "Import modules along 200 search directories, as an interpreter does at start-up",
+			workload.RunSearchPath, workload.Config{ThreadCount: 8, FileCount: 200}, false},
+	} {
+		registerWorkload(w.newCommand)
+	}
+}
+
+func (w posixWorkload) newCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: w.name, Short: w.summary, Example: "  pumalo bench " + w.name + " --mounts /mnt/a,/mnt/b"}
+	config, flags := w.defaults, command.Flags()
+	if config.ThreadCount != 0 {
+		flags.IntVar(&config.ThreadCount, "threads", config.ThreadCount, "callers on all mounts together")
+	}
+	if config.Duration != 0 {
+		flags.DurationVar(&config.Duration, "duration", config.Duration, "duration of each measured phase")
+	}
+	if config.FileCount != 0 {
+		flags.IntVar(&config.FileCount, "files", config.FileCount, "number of files")
+	}
+	if config.FileSize != 0 {
+		flags.Var((*byteCountFlag)(&config.FileSize), "size", "size of the file")
+	}
+	if w.savesFiles {
+		flags.BoolVar(&config.SaveByRename, "rename", false, "save by temporary file and rename instead of in place")
+	}
+	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
+		return w.run(ctx, config, mounts)
+	})
+	return command
+}
+
+// byteCountFlag is a flag whose value is a size such as 64MiB.
+type byteCountFlag int64
+
+func (f *byteCountFlag) Set(text string) error {
+	byteCount, err := humanize.ParseBytes(text)
+	*f = byteCountFlag(min(byteCount, math.MaxInt64))
+	return err
+}
+
+func (f *byteCountFlag) String() string { return formatSize(int64(*f)) }
+
+func (*byteCountFlag) Type() string { return "size" }

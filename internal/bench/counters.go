@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	sentBytesCounter = "peer_sent_bytes"
+	scrapeTimeout    = 10 * time.Second
+)
+
+// counterNames maps a peer's metric to its name in a report.
+var counterNames = map[string]string{
+	"pumalo_rpc_sent_bytes_total":     sentBytesCounter,
+	"pumalo_rpc_received_bytes_total": "peer_received_bytes",
+}
+
+// MeasureCounters runs traffic, once all machines are ready, and records the increase of the counters
+// at MetricsAddresses. A peer that stops answering or restarts meanwhile is left out.
+func (r *Run) MeasureCounters(ctx context.Context, traffic func()) error {
+	before := make([]map[string]float64, len(r.MetricsAddresses))
+	err := RunParallel(ctx, SetupThreadCount, len(before), func(index int) (err error) {
+		before[index], err = scrapeCounters(ctx, r.MetricsAddresses[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.WaitForMachines(ctx); err != nil {
+		return err
+	}
+	traffic()
+	return RunParallel(ctx, SetupThreadCount, len(before), func(index int) error {
+		after, err := scrapeCounters(ctx, r.MetricsAddresses[index])
+		if err != nil {
+			r.PrintProgress("leaving out a peer's counters: %v", err)
+			return nil
+		}
+		increases := map[string][]float64{}
+		for name, value := range after {
+			if value < before[index][name] {
+				return nil
+			}
+			increases[name] = []float64{value - before[index][name]}
+		}
+		r.Recorder.mutex.Lock()
+		defer r.Recorder.mutex.Unlock()
+		r.Recorder.addCountersLocked(increases)
+		return nil
+	})
+}
+
+// scrapeCounters returns the values of counterNames at a Prometheus endpoint.
+func scrapeCounters(ctx context.Context, address string) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("get %s: %s", request.URL, response.Status)
+	}
+	counters := map[string]float64{}
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		metric, value, _ := strings.Cut(lines.Text(), " ")
+		if name, isReported := counterNames[metric]; isReported {
+			if counters[name], err = strconv.ParseFloat(value, 64); err != nil {
+				return nil, fmt.Errorf("parse metric %s of %s: %w", metric, address, err)
+			}
+		}
+	}
+	return counters, lines.Err()
+}
