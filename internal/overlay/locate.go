@@ -206,14 +206,12 @@ func (n *Node) forwardLookup(ctx context.Context, state *lookup, hop *member, in
 	if len(response.IsAnswered) != len(indexes) {
 		return errkind.Invalid.Errorf("node %s returned %d answers for %d keys", hop.Name, len(response.IsAnswered), len(indexes))
 	}
+	pointersByKey := make(map[ID][]pointer, len(indexes))
+	for _, received := range pointers {
+		pointersByKey[received.key] = append(pointersByKey[received.key], received)
+	}
 	state.addAnswers(indexes, func(position int) ([]pointer, bool) {
-		count := 0 // the pointers are in the order of the keys
-		for count < len(pointers) && pointers[count].key == state.keys[indexes[position]] {
-			count++
-		}
-		answer := pointers[:count]
-		pointers = pointers[count:]
-		return answer, response.IsAnswered[position]
+		return pointersByKey[state.keys[indexes[position]]], response.IsAnswered[position]
 	})
 	return nil
 }

@@ -21,30 +21,33 @@ const (
 // runPositionLoop merges overlays. Probes repair a table from the tables of nodes with the same prefix, which cannot
 // connect two groups with that prefix that know nothing of each other. A position check can: it routes to this
 // node's own ID from elsewhere, and the node at the end of that route must know this one.
+//
+// A requested check leaves the schedule alone: this node's seed may be the only link to another overlay.
 func (n *Node) runPositionLoop() {
-	interval := minimumPositionInterval
-	for checkCount := 0; waitForSignal(n.ctx, n.positionSignal, addJitter(interval)); checkCount++ {
-		n.mu.Lock()
-		gateway := n.mu.gateway
-		n.mu.gateway = ""
-		n.mu.Unlock()
-
-		neighbors := selectRandom(n.table.listPrimaries(0), 1)
+	interval, scheduledCount := minimumPositionInterval, 0
+	nextCheckTime := time.Now().Add(addJitter(interval))
+	for waitForSignal(n.ctx, n.positionSignal, time.Until(nextCheckTime)) {
 		var addresses []string
-		switch {
-		case gateway != "":
-			addresses = []string{gateway}
-		case checkCount%2 == 0 || len(neighbors) == 0:
-			addresses = n.listSeeds()
-		default:
-			addresses = []string{neighbors[0].Address}
-		}
-		interval = min(2*interval, maximumPositionInterval)
-		if len(neighbors) == 0 {
-			interval = min(interval, isolatedPositionInterval)
+		if time.Now().Before(nextCheckTime) {
+			n.mu.Lock()
+			addresses = []string{n.mu.gateway}
+			n.mu.Unlock()
+		} else {
+			neighbors := selectRandom(n.table.listPrimaries(0), 1)
+			addresses, interval = n.listSeeds(), min(2*interval, maximumPositionInterval)
+			if len(neighbors) == 0 {
+				interval = min(interval, isolatedPositionInterval)
+			} else if scheduledCount%2 == 1 {
+				addresses = []string{neighbors[0].Address}
+			}
+			scheduledCount++
+			nextCheckTime = time.Now().Add(addJitter(interval))
 		}
 		if n.repairPosition(addresses) {
 			interval = minimumPositionInterval
+			if time.Until(nextCheckTime) > interval {
+				nextCheckTime = time.Now().Add(interval)
+			}
 		}
 		waitForSignal(n.ctx, nil, roundInterval)
 	}
