@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,7 @@ type Credentials struct {
 	authorityKey ed25519.PublicKey
 	key          ed25519.PrivateKey
 	certificate  atomic.Pointer[tls.Certificate]
-	revokedKeys  atomic.Pointer[map[string]bool]
+	revokedKeys  sync.Map // a set of public keys, as strings
 }
 
 var _ rpc.Credentials = (*Credentials)(nil)
@@ -30,7 +31,6 @@ var _ rpc.Credentials = (*Credentials)(nil)
 // NewCredentials checks that the authority issued the DER certificate for key. The certificate may have expired.
 func NewCredentials(authorityKey ed25519.PublicKey, key ed25519.PrivateKey, certificate []byte) (*Credentials, error) {
 	c := &Credentials{authorityKey: authorityKey, key: key}
-	c.SetRevokedKeys(nil)
 	if err := c.SetCertificate(certificate); err != nil {
 		return nil, err
 	}
@@ -67,18 +67,30 @@ func (c *Credentials) GetAuthorityKey() ed25519.PublicKey { return c.authorityKe
 // GetExpiry returns the time at which the certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.GetCertificate().Leaf.NotAfter }
 
-// SetRevokedKeys replaces the public keys whose certificates are refused.
-func (c *Credentials) SetRevokedKeys(keys [][]byte) {
-	revokedKeys := make(map[string]bool, len(keys))
+// AddRevokedKeys refuses the certificates of keys from now on, and reports whether any key is new.
+// A revocation is permanent, so a list from a member that lags behind cannot restore access.
+func (c *Credentials) AddRevokedKeys(keys [][]byte) (hasChanged bool) {
 	for _, key := range keys {
-		revokedKeys[string(key)] = true
+		if len(key) == ed25519.PublicKeySize {
+			_, isKnown := c.revokedKeys.LoadOrStore(string(key), nil)
+			hasChanged = hasChanged || !isKnown
+		}
 	}
-	c.revokedKeys.Store(&revokedKeys)
+	return hasChanged
+}
+
+// ListRevokedKeys returns the revoked public keys in no particular order.
+func (c *Credentials) ListRevokedKeys() (keys [][]byte) {
+	for key := range c.revokedKeys.Range {
+		keys = append(keys, []byte(key.(string)))
+	}
+	return keys
 }
 
 // CheckRevocation returns errkind.AccessDenied if the key of certificate has been revoked.
 func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
-	if key, _ := certificate.PublicKey.(ed25519.PublicKey); (*c.revokedKeys.Load())[string(key)] {
+	key, _ := certificate.PublicKey.(ed25519.PublicKey)
+	if _, isRevoked := c.revokedKeys.Load(string(key)); isRevoked {
 		return errkind.AccessDenied.Errorf("certificate %q has been revoked", certificate.Subject.CommonName)
 	}
 	return nil

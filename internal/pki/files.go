@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -21,6 +22,7 @@ var (
 	authorityKeyFile       = pemFile{"authority.key", "PRIVATE KEY"}
 	nodeKeyFile            = pemFile{"node.key", "PRIVATE KEY"}
 	certificateFile        = pemFile{"node.crt", "CERTIFICATE"}
+	revokedKeysFile        = pemFile{"revoked.keys", "PUMALO REVOKED KEYS"}
 )
 
 func (f pemFile) write(directory string, data []byte) error {
@@ -96,6 +98,9 @@ func (c *Credentials) Save(directory string) error {
 	if err := SaveNodeKey(directory, c.key); err != nil {
 		return err
 	}
+	if err := revokedKeysFile.write(directory, slices.Concat(c.ListRevokedKeys()...)); err != nil {
+		return err
+	}
 	return certificateFile.write(directory, c.GetCertificate().Leaf.Raw)
 }
 
@@ -113,5 +118,14 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewCredentials(authorityKey, key, certificate)
+	revokedKeys, err := revokedKeysFile.read(directory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := NewCredentials(authorityKey, key, certificate)
+	if err != nil {
+		return nil, err
+	}
+	credentials.AddRevokedKeys(slices.Collect(slices.Chunk(revokedKeys, ed25519.PublicKeySize)))
+	return credentials, nil
 }

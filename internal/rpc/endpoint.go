@@ -44,6 +44,7 @@ type Endpoint struct {
 	address     string
 	credentials Credentials
 	tlsConfig   *tls.Config
+	dialer      net.Dialer
 	pool        connectionPool
 	server      *server // nil without a ListenAddress
 }
@@ -60,6 +61,7 @@ func Listen(config Config) (*Endpoint, error) {
 		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
 	}
 	e.pool.initialize()
+	e.dialer = net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	if config.ListenAddress != "" {
 		listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
 		listenConfig.SetMultipathTCP(false)
@@ -68,6 +70,10 @@ func Listen(config Config) (*Endpoint, error) {
 			return nil, err
 		}
 		e.address = cmp.Or(e.address, listener.Addr().String())
+		// Connections leave from the address that the node listens on, so that a firewall sees one address per node.
+		if bound := listener.Addr().(*net.TCPAddr); !bound.IP.IsUnspecified() {
+			e.dialer.LocalAddr = &net.TCPAddr{IP: bound.IP, Zone: bound.Zone}
+		}
 		e.server = startServer(listener, e.authenticate, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), e.pool.metrics)
 	}
 	return e, nil
@@ -91,8 +97,7 @@ func newTLSConfig(credentials Credentials) *tls.Config {
 }
 
 func (e *Endpoint) dial(ctx context.Context, address string) (*stream, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := e.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

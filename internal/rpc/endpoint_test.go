@@ -69,7 +69,7 @@ func TestTransportSuite(t *testing.T) {
 func TestUntrustedCertificatesAreRefusedInBothDirections(t *testing.T) {
 	revoked := issueCredentials(t, authority, rpc.RolePeer, time.Hour)
 	trustedCredentials := issueCredentials(t, authority, rpc.RolePeer, time.Hour)
-	trustedCredentials.SetRevokedKeys([][]byte{revoked.GetPublicKey()})
+	trustedCredentials.AddRevokedKeys([][]byte{revoked.GetPublicKey()})
 	trusted := startEndpoint(t, rpc.Config{Credentials: trustedCredentials})
 	for expectedText, credentials := range map[string]*pki.Credentials{
 		"not issued by this cluster": issueCredentials(t, pki.NewAuthority(), rpc.RolePeer, time.Hour),

@@ -1,0 +1,110 @@
+// Package enrollment manages which machines belong to a cluster: it enrolls them with tokens, renews their
+// certificates, distributes revocations, and tells a starting peer where to find the overlay.
+//
+// The ring records each node's name and key. Every ring member runs a Server, and every peer an Agent that checks in
+// with one member. A check-in needs no ring majority.
+package enrollment
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	enrolledPrefix = "enrolled/" // followed by the node's name
+	revokedPrefix  = "revoked/"  // followed by the hexadecimal public key
+)
+
+// Node is an enrolled or revoked node.
+type Node struct {
+	Name      string
+	Role      rpc.Role
+	PublicKey []byte
+	IsRevoked bool
+	Time      time.Time // of the enrollment, or of the revocation
+}
+
+func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
+	var message enrollmentpb.Enrollment
+	if err := message.UnmarshalVT(record.Value); err != nil {
+		return Node{}, errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
+	}
+	return Node{Name: message.Name, Role: rpc.Role(message.Role), PublicKey: message.PublicKey, IsRevoked: isRevoked, Time: record.Time}, nil
+}
+
+func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.EncodeToString(publicKey) }
+
+// registerNode binds name to publicKey. Repeating it is harmless; any other use of the name is refused.
+func registerNode(ctx context.Context, ring pointer.Ring, name string, role rpc.Role, publicKey []byte) error {
+	value, err := (&enrollmentpb.Enrollment{Name: name, Role: uint32(role), PublicKey: publicKey}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	for {
+		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name, getRevocationKey(publicKey)})
+		switch {
+		case err != nil:
+			return err
+		case records[1].Revision != 0:
+			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", name)
+		case bytes.Equal(records[0].Value, value):
+			return nil
+		case records[0].Revision != 0:
+			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %s`", name, name)
+		}
+		_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
+			{Key: enrolledPrefix + name, Value: value},
+			{Action: pointer.CheckRecord, Key: getRevocationKey(publicKey)},
+		}})
+		if !errors.Is(err, errkind.Stale) {
+			return err
+		}
+	}
+}
+
+// RevokeNode permanently revokes the key that is enrolled under name, and releases the name.
+func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
+	records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name})
+	if err != nil {
+		return err
+	}
+	if records[0].Revision == 0 {
+		return errkind.NotFound.Errorf("no enrolled node is named %q", name)
+	}
+	node, err := decodeNode(records[0], false)
+	if err != nil {
+		return err
+	}
+	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
+		{Action: pointer.DeleteRecord, Key: enrolledPrefix + name, ExpectedRevision: records[0].Revision},
+		{Key: getRevocationKey(node.PublicKey), Value: records[0].Value, ExpectedRevision: pointer.AnyRevision},
+	}})
+	return err
+}
+
+// ListNodes returns the enrolled nodes in name order, or the revoked ones. It needs a ring majority.
+func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, error) {
+	prefix := enrolledPrefix
+	if isRevoked {
+		prefix = revokedPrefix
+	}
+	records, err := ring.ListRecords(ctx, prefix, false)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]Node, len(records))
+	for index, record := range records {
+		if nodes[index], err = decodeNode(record, isRevoked); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}

@@ -1,0 +1,166 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	maxSeedCount = 16
+
+	// bootstrapInterval separates two permissions to form a new overlay, so that peers that start together join the
+	// first one's overlay instead of forming many.
+	bootstrapInterval = 5 * time.Second
+
+	registrationTimeout = 10 * time.Second
+)
+
+// ServerConfig holds the parts of a ring member that a Server uses.
+type ServerConfig struct {
+	Identity       *Identity
+	Authority      *pki.Authority
+	Ring           pointer.Ring
+	GetRingMembers func(context.Context) ([]RingMember, error)
+	Settings       ClusterSettings
+}
+
+// Server answers enrollments and check-ins on a ring member.
+type Server struct {
+	config ServerConfig
+	// registeredKeys is the set of public keys, as strings, that the ring has recorded or is about to.
+	registeredKeys sync.Map
+
+	mu struct {
+		sync.Mutex
+		seedAddresses []string // of the peers that checked in last, newest first
+		bootstrapTime time.Time
+		refreshTime   time.Time
+	}
+}
+
+// NewServer registers the handlers on registry. The caller runs Run.
+func NewServer(registry rpc.Registry, config ServerConfig) *Server {
+	s := &Server{config: config}
+	rpc.Handle(registry, enrollMethod, s.handleEnroll)
+	rpc.Handle(registry, checkInMethod, s.handleCheckIn)
+	return s
+}
+
+// Run keeps the member's revocations and its own certificate current until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	credentials := s.config.Identity.Credentials
+	for {
+		// Renewal comes first, because a member with an expired certificate cannot reach the ring.
+		s.config.Identity.update(nil, s.renewIfDue(credentials.GetCertificate().Leaf, rpc.RoleRing))
+		if s.refreshRevocations(ctx) == nil {
+			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing)
+		}
+		select {
+		case <-time.After(refreshInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) refreshRevocations(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxRevocationAge)
+	defer cancel()
+	startTime := time.Now()
+	nodes, err := ListNodes(ctx, s.config.Ring, true)
+	if err != nil {
+		return err
+	}
+	keys := make([][]byte, len(nodes))
+	for index, node := range nodes {
+		keys[index] = node.PublicKey
+	}
+	s.config.Identity.update(keys, nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.refreshTime = startTime
+	return nil
+}
+
+// renewIfDue returns nil unless certificate is due for renewal.
+func (s *Server) renewIfDue(certificate *x509.Certificate, role rpc.Role) []byte {
+	if time.Until(certificate.NotAfter) > RenewalThreshold {
+		return nil
+	}
+	renewed, err := s.config.Authority.IssueCertificate(certificate.Subject.CommonName, role,
+		certificate.PublicKey.(ed25519.PublicKey), time.Now().Add(pki.CertificateLifetime))
+	if err != nil {
+		s.config.Identity.Logger.Error("cannot renew a certificate", "name", certificate.Subject.CommonName, "error", err)
+	}
+	return renewed
+}
+
+// ensureRegistered records a node that has a certificate without a record, so that it can be revoked by name: a
+// founding node, or one that enrolled after the backup from which the ring was restored.
+func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certificate, role rpc.Role) {
+	publicKey := certificate.PublicKey.(ed25519.PublicKey)
+	if _, isRegistered := s.registeredKeys.LoadOrStore(string(publicKey), nil); isRegistered {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), registrationTimeout)
+		defer cancel()
+		if err := registerNode(ctx, s.config.Ring, certificate.Subject.CommonName, role, publicKey); err != nil {
+			s.registeredKeys.Delete(string(publicKey))
+			s.config.Identity.Logger.Debug("cannot record a node yet", "name", certificate.Subject.CommonName, "error", err)
+		}
+	}()
+}
+
+func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.EnrollRequest) (*enrollmentpb.EnrollResponse, error) {
+	response := &enrollmentpb.EnrollResponse{BucketBits: uint32(s.config.Settings.BucketBits), AllowSameMachine: s.config.Settings.AllowSameMachine}
+	role := rpc.RolePeer
+	if caller.Role == rpc.RoleRingToken {
+		role, response.AuthorityKeySeed = rpc.RoleRing, s.config.Authority.Key.Seed()
+	}
+	var err error
+	if response.Certificate, err = s.config.Authority.IssueCertificate(request.Name, role, request.PublicKey, time.Now().Add(pki.CertificateLifetime)); err != nil {
+		return nil, err
+	}
+	if err := registerNode(ctx, s.config.Ring, request.Name, role, request.PublicKey); err != nil {
+		return nil, err
+	}
+	members, err := s.config.GetRingMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range members {
+		response.RingMembers = append(response.RingMembers, &enrollmentpb.RingMember{Name: member.Name, Address: member.Address})
+	}
+	s.config.Identity.Logger.Info("enrolled a node", "name", request.Name, "role", role.String(), "token", caller.Name)
+	return response, nil
+}
+
+func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.CheckInRequest) (*enrollmentpb.CheckInResponse, error) {
+	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer)
+	response := &enrollmentpb.CheckInResponse{RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer)}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response.IsCurrent = time.Since(s.mu.refreshTime) < maxRevocationAge
+	response.RevokedKeys = s.config.Identity.Credentials.ListRevokedKeys()
+	if request.IsRequestingBootstrap && time.Since(s.mu.bootstrapTime) > bootstrapInterval {
+		response.MayBootstrap, s.mu.bootstrapTime = true, time.Now()
+	}
+	seeds := slices.DeleteFunc(s.mu.seedAddresses, func(address string) bool { return address == request.Address })
+	response.SeedAddresses = slices.Clone(seeds)
+	if request.IsInOverlay || response.MayBootstrap {
+		seeds = slices.Insert(seeds[:min(len(seeds), maxSeedCount-1)], 0, request.Address)
+	}
+	s.mu.seedAddresses = seeds
+	return response, nil
+}
