@@ -19,7 +19,7 @@ import (
 //	32 bytes  the seed of the token's private key
 //	 2 bytes  big-endian certificate size n
 //	 n bytes  the token's DER certificate
-//	 the rest ring addresses, separated by commas
+//	 the rest ring addresses, separated by commas, and a final newline that reveals truncation
 const (
 	tokenPrefix     = "pumalo1-"
 	tokenHeaderSize = ed25519.PublicKeySize + ed25519.SeedSize + 2
@@ -42,7 +42,7 @@ func (a *Authority) IssueToken(role rpc.Role, expiry time.Time, ringAddresses []
 func (t *Token) Encode() string {
 	certificate := t.Credentials.GetCertificate().Leaf.Raw
 	data := slices.Concat(t.Credentials.authorityKey, t.Credentials.key.Seed(),
-		binary.BigEndian.AppendUint16(nil, uint16(len(certificate))), certificate, []byte(strings.Join(t.RingAddresses, ",")))
+		binary.BigEndian.AppendUint16(nil, uint16(len(certificate))), certificate, []byte(strings.Join(t.RingAddresses, ",")+"\n"))
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(data)
 }
 
@@ -58,7 +58,7 @@ func ParseToken(text string) (*Token, error) {
 		return nil, errDamaged
 	}
 	certificateEnd := tokenHeaderSize + int(binary.BigEndian.Uint16(data[tokenHeaderSize-2:]))
-	if len(data) <= certificateEnd {
+	if len(data) <= certificateEnd || data[len(data)-1] != '\n' {
 		return nil, errDamaged
 	}
 	key := ed25519.NewKeyFromSeed(data[ed25519.PublicKeySize:][:ed25519.SeedSize])
@@ -66,5 +66,5 @@ func ParseToken(text string) (*Token, error) {
 	if err != nil || credentials.Role&(rpc.RoleRingToken|rpc.RolePeerToken) == 0 {
 		return nil, errDamaged
 	}
-	return &Token{Credentials: credentials, RingAddresses: strings.Split(string(data[certificateEnd:]), ",")}, nil
+	return &Token{Credentials: credentials, RingAddresses: strings.Split(string(data[certificateEnd:len(data)-1]), ",")}, nil
 }

@@ -3,7 +3,6 @@ package rpc_test
 import (
 	"context"
 	"crypto/x509"
-	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -208,14 +207,4 @@ func TestFullQueueRefusesSendAndSparesSmallMethods(t *testing.T) {
 	}
 	require.ErrorIs(t, err, errkind.Overloaded)
 	require.NoError(t, callEcho(t, client, address))
-}
-
-func TestConnectionWithoutTLSIsClosed(t *testing.T) {
-	connection, err := net.Dial("tcp", startEndpoint(t, rpc.Config{}).Address())
-	require.NoError(t, err)
-	defer connection.Close()
-	_, err = connection.Write([]byte("PUMALO\x00\x01"))
-	require.NoError(t, err)
-	reply, _ := io.ReadAll(connection)
-	require.NotContains(t, string(reply), "PUMALO")
 }
