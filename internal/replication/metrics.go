@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "pumalo_replication_"
+
+type metrics struct {
+	memoryReadBytes, diskCacheReadBytes, storeReadBytes, peerReadBytes prometheus.Counter
+
+	servedBytes, uploadedBytes                              prometheus.Counter
+	hedgedFetches, corruptFetches, searches, locatedBuckets prometheus.Counter
+	substituteWrites                                        prometheus.Counter
+}
+
+func newMetrics(s *Service) *metrics {
+	factory := promauto.With(s.config.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	for state := statePartial; state < stateCount; state++ {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: metricPrefix + "buckets", Help: "Buckets that this peer holds, by its state.", ConstLabels: prometheus.Labels{"state": state.String()},
+		}, func() float64 {
+			counts, _ := s.holdings.getStateCounts()
+			return float64(counts[state])
+		})
+	}
+	readBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "read_bytes_total", Help: "Bytes of blocks that this peer read, by where it found them.",
+	}, []string{"source"})
+	return &metrics{
+		memoryReadBytes:    readBytes.WithLabelValues("memory_cache"),
+		diskCacheReadBytes: readBytes.WithLabelValues("disk_cache"),
+		storeReadBytes:     readBytes.WithLabelValues("store"),
+		peerReadBytes:      readBytes.WithLabelValues("peer"),
+		servedBytes:        newCounter("served_bytes_total", "Bytes of blocks sent to readers on other peers."),
+		uploadedBytes:      newCounter("uploaded_bytes_total", "Bytes of blocks that this peer wrote, counted once when three copies are synced."),
+		hedgedFetches:      newCounter("hedged_fetches_total", "Requests for blocks that were repeated elsewhere because the answer was late."),
+		corruptFetches:     newCounter("corrupt_fetches_total", "Blocks received that did not match their hashes."),
+		searches:           newCounter("searches_total", "Multicasts for blocks that their published holders lacked."),
+		locatedBuckets:     newCounter("located_buckets_total", "Buckets looked up in the overlay."),
+		substituteWrites:   newCounter("substitute_writes_total", "Writes accepted for a bucket of which this peer is not a member."),
+	}
+}

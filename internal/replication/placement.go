@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// candidateSampleSize is the number of overlay neighbours among which a member is chosen.
+	candidateSampleSize = 12
+
+	loadTimeout   = time.Second
+	assignTimeout = 10 * time.Second
+
+	// A peer that has just started counts as newPeerPenalty more loaded than one that has run for stableUptime.
+	newPeerPenalty = 0.2
+	stableUptime   = time.Hour
+)
+
+// candidate is a peer that could become a member.
+type candidate struct {
+	*peer
+	load *replicationpb.Load // nil once it has failed
+}
+
+// getUsableBytes returns how many bytes of blocks a peer could store in total.
+func getUsableBytes(load *replicationpb.Load) float64 {
+	return float64(load.LiveBytes + load.FreeBytes + 1)
+}
+
+// getCost ranks c for addedCount more buckets: the share of its space that it would then use, up to a constant.
+func (c *candidate) getCost(addedCount int) float64 {
+	penalty := newPeerPenalty * max(0, 1-float64(c.load.UptimeSeconds)/stableUptime.Seconds())
+	return float64(int(c.load.BucketCount)+addedCount) / getUsableBytes(c.load) * (1 + penalty)
+}
+
+func (s *Service) getLoad() *replicationpb.Load {
+	usage := s.config.Store.GetUsage()
+	counts, isDraining := s.holdings.getStateCounts()
+	return &replicationpb.Load{
+		Contact: s.self.encode(), BucketCount: uint32(counts[stateJoining] + counts[stateComplete]), BucketBits: uint32(s.layout.bits),
+		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
+		UptimeSeconds: int64(s.getUptime().Seconds()), IsDraining: isDraining, IsRestarted: s.holdings.isRestarted,
+	}
+}
+
+func (s *Service) handleGetLoad(context.Context, *rpc.Caller, *replicationpb.Empty) (*replicationpb.Load, error) {
+	return s.getLoad(), nil
+}
+
+// sampleNeighbors returns up to count random overlay neighbours, in as many zones and on as many machines as possible.
+func (s *Service) sampleNeighbors(count int) []*peer {
+	neighbors := s.config.Overlay.GetNeighbors()
+	var inNewZone, onNewMachine, others []*peer
+	hasZone, hasMachine := map[string]bool{}, map[string]bool{}
+	for _, index := range rand.Perm(len(neighbors)) {
+		neighbor := s.getPeer(neighbors[index])
+		switch {
+		case !hasZone[neighbor.Zone]:
+			inNewZone = append(inNewZone, neighbor)
+		case !hasMachine[neighbor.Machine]:
+			onNewMachine = append(onNewMachine, neighbor)
+		default:
+			others = append(others, neighbor)
+		}
+		hasZone[neighbor.Zone], hasMachine[neighbor.Machine] = true, true
+	}
+	return slices.Concat(inNewZone, onNewMachine, others)[:min(count, len(neighbors))]
+}
+
+// sampleCandidates returns the loads of included and of some neighbours, without those that cannot take buckets.
+func (s *Service) sampleCandidates(ctx context.Context, included []*peer) []*candidate {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	sampled := slices.DeleteFunc(s.sampleNeighbors(candidateSampleSize), func(p *peer) bool { return slices.Contains(included, p) })
+	candidates := mapSlice(append(sampled, included...), func(p *peer) *candidate { return &candidate{peer: p} })
+	runInParallel(candidates, func(c *candidate) {
+		if c.peer == s.self {
+			c.load = s.getLoad()
+		} else if load := new(replicationpb.Load); s.callPeer(ctx, c.peer, getLoadMethod, &replicationpb.Empty{}, load) == nil {
+			c.load = load
+		}
+	})
+	return filterSlice(candidates, func(c *candidate) bool {
+		return c.load != nil && !c.load.IsDraining && int(c.load.BucketBits) == s.layout.bits
+	})
+}
+
+// recruitment describes buckets that have the same members, and too few.
+type recruitment struct {
+	buckets       []bucket
+	members       []*peer // the reachable members that stay
+	leaving       []*peer // the reachable members that are being replaced
+	requiredBytes int64
+	isNew         bool
+}
+
+// recruitMembers adds members from candidates until there are CopyCount, and updates the candidates' loads.
+func (s *Service) recruitMembers(ctx context.Context, r recruitment, candidates []*candidate) error {
+	for s.countCopies(r.members) < CopyCount {
+		chosen := s.chooseCandidate(r, candidates)
+		if chosen == nil {
+			return errkind.Unavailable.Errorf("%d buckets have %d of %d members, and no other reachable machine has %d bytes free",
+				len(r.buckets), len(r.members), CopyCount, r.requiredBytes)
+		}
+		if s.assignBuckets(ctx, r, chosen) {
+			r.members = append(slices.Clip(r.members), chosen.peer)
+		}
+	}
+	return nil
+}
+
+// chooseCandidate returns the least loaded eligible candidate, in a zone without a member if there is one.
+func (s *Service) chooseCandidate(r recruitment, candidates []*candidate) *candidate {
+	eligible := filterSlice(candidates, func(c *candidate) bool {
+		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.requiredBytes &&
+			s.isIndependent(c.peer, r.members) && !slices.Contains(r.leaving, c.peer)
+	})
+	if len(eligible) == 0 {
+		return nil
+	}
+	return slices.MinFunc(eligible, func(a, b *candidate) int {
+		return cmp.Or(countInZone(r.members, a.Zone)-countInZone(r.members, b.Zone), cmp.Compare(a.getCost(len(r.buckets)), b.getCost(len(r.buckets))))
+	})
+}
+
+// countInZone returns how many of members are in zone. A peer without a zone shares it with no other.
+func countInZone(members []*peer, zone string) int {
+	return len(filterSlice(members, func(member *peer) bool { return zone != "" && member.Zone == zone }))
+}
+
+// assignBuckets asks chosen to become a member. It refuses if its load has grown since it was sampled, so that
+// concurrent recruiters do not all choose the same peer.
+func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *candidate) bool {
+	ctx, cancel := context.WithTimeout(ctx, assignTimeout)
+	defer cancel()
+	request := &replicationpb.AssignRequest{
+		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets), Members: mapSlice(slices.Concat(r.members, r.leaving), (*peer).encode),
+		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew,
+	}
+	response := &replicationpb.AssignResponse{}
+	var err error
+	if chosen.peer == s.self {
+		response, err = s.handleAssign(ctx, nil, request)
+	} else {
+		err = s.callPeer(ctx, chosen.peer, assignMethod, request, response)
+	}
+	chosen.load = response.GetLoad()
+	return err == nil && response.IsAccepted
+}
+
+func (s *Service) handleAssign(ctx context.Context, _ *rpc.Caller, request *replicationpb.AssignRequest) (*replicationpb.AssignResponse, error) {
+	if err := s.checkTarget(request.Target); err != nil {
+		return nil, err
+	}
+	buckets, err := s.layout.decodeBuckets(request.Buckets)
+	if err != nil {
+		return nil, err
+	}
+	partners := make([]*peer, len(request.Members))
+	for index, member := range request.Members {
+		if partners[index], err = s.decodePeer(member); err != nil {
+			return nil, err
+		}
+	}
+	state := stateJoining
+	if request.IsNew {
+		state = stateComplete
+	}
+	isAccepted := s.holdings.joinBuckets(buckets, state, partners, int(request.MaxBucketCount))
+	if isAccepted {
+		err = s.syncPublications(ctx, buckets)
+	}
+	return &replicationpb.AssignResponse{IsAccepted: isAccepted, Load: s.getLoad()}, err
+}

@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+const (
+	// searchesPerSecond limits the multicasts of one peer, each of which reaches every other.
+	searchesPerSecond = 10
+	searchTimeout     = 5 * time.Second
+
+	// unavailableTimeout is how long a read is retried while the holders of its block do not answer.
+	unavailableTimeout = 10 * time.Second
+	fetchRetryDelay    = 100 * time.Millisecond
+)
+
+// fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks every peer.
+func (s *Service) fetchFromPeers(ctx context.Context, fetches []*fetch) {
+	startTime := s.getUptime()
+	s.fetchFromHolders(ctx, fetches)
+	for fetches = selectUnfinished(fetches); len(fetches) > 0 && ctx.Err() == nil && s.lifetime.Err() == nil; {
+		for batch := range slices.Chunk(fetches, maxHashesPerRequest) {
+			s.fetchByMulticast(ctx, batch)
+		}
+		// A block that was handed over during the multicast may have evaded it, and is now at the members.
+		s.fetchFromHolders(ctx, selectUnfinished(fetches))
+		if ctx.Err() != nil {
+			break
+		}
+		elapsed := s.getUptime() - startTime
+		for _, f := range selectUnfinished(fetches) {
+			if f.isAbsent() {
+				s.fetches.finishFetch(f, nil, errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash))
+			} else if elapsed >= unavailableTimeout {
+				s.fetches.finishFetch(f, nil, errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer",
+					f.hash, s.layout.getBucket(f.hash)))
+			}
+		}
+		if fetches = selectUnfinished(fetches); len(fetches) > 0 {
+			sleepFor(ctx, addJitter(fetchRetryDelay+elapsed/4))
+		}
+	}
+	for _, f := range fetches {
+		s.fetches.finishFetch(f, nil, errFetchAbandoned)
+	}
+}
+
+// isAbsent reports whether the last round would have found a block with three copies.
+func (p *fetchProgress) isAbsent() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isLocatedAtRoots && p.isDeniedByMember && p.failureCount < CopyCount
+}
+
+// fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
+func (s *Service) fetchByMulticast(ctx context.Context, fetches []*fetch) {
+	reservation := s.searchLimiter.Reserve()
+	if !sleepFor(ctx, reservation.Delay()) {
+		reservation.Cancel()
+		return
+	}
+	s.metrics.searches.Inc()
+	searchCtx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	result, err := s.config.Overlay.Multicast(searchCtx, searchTopic, encodeHashes(listHashes(fetches)))
+	if err != nil {
+		s.config.Logger.Debug("cannot search for blocks", "error", err)
+	}
+	locations := map[id.Hash][]location{}
+	for _, reply := range result.Replies {
+		hashes, _ := decodeHashes(reply.Payload) // a malformed reply names no block
+		for _, hash := range hashes {
+			locations[hash] = append(locations[hash], location{s.getPeer(reply.Contact), statePartial})
+		}
+	}
+	for _, f := range fetches {
+		f.startRound(locations[f.hash], true)
+	}
+	s.fetchFromUntried(ctx, fetches, 0)
+}
+
+// handleSearch replies with those of the hashes whose blocks are in the store or the cache.
+func (s *Service) handleSearch(_ context.Context, payload []byte) []byte {
+	hashes, _ := decodeHashes(payload) // a malformed request names no block
+	return encodeHashes(filterSlice(hashes, func(hash id.Hash) bool { return s.isStored(hash) || s.config.Cache.Contains(hash) }))
+}

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Small and large blocks are queued separately, so that a save does not wait behind a large file.
+const (
+	smallLane = iota
+	largeLane
+	laneCount
+)
+
+const (
+	smallBlockLimit = 32 << 10
+
+	// A request or response takes no further block once it has maxBatchBytes.
+	maxBatchBytes = 1 << 20
+
+	// maxSendersPerLane limits the concurrent requests to one peer. Blocks that arrive beyond it form batches.
+	maxSendersPerLane = 8
+
+	storeTimeout = 30 * time.Second
+)
+
+func getLane(data []byte) int {
+	if len(data) <= smallBlockLimit {
+		return smallLane
+	}
+	return largeLane
+}
+
+// sendLane is a queue of blocks for one peer. maxUploadingBytes bounds it.
+type sendLane struct {
+	mu          sync.Mutex
+	queue       []queuedBlock
+	senderCount int
+}
+
+type queuedBlock struct {
+	*outgoingBlock
+	cost int64
+}
+
+// enqueueBlock queues block, whose lock the caller holds, for target.
+func (s *Service) enqueueBlock(target *peer, block *outgoingBlock) {
+	lane := &target.lanes[block.lane]
+	lane.mu.Lock()
+	defer lane.mu.Unlock()
+	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
+	if lane.senderCount < maxSendersPerLane {
+		lane.senderCount++
+		go s.runSender(target, block.lane)
+	}
+}
+
+// takeBatch removes blocks from the head of the queue. If there are none, the calling sender must exit.
+func (l *sendLane) takeBatch() []queuedBlock {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	count := 0
+	for size := int64(0); count < len(l.queue) && size < maxBatchBytes; count++ {
+		size += l.queue[count].cost
+	}
+	batch := l.queue[:count:count]
+	if l.queue = l.queue[count:]; len(l.queue) == 0 {
+		l.queue = nil
+	}
+	if count == 0 {
+		l.senderCount--
+	}
+	return batch
+}
+
+func (l *sendLane) takeAll() []queuedBlock {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue := l.queue
+	l.queue = nil
+	return queue
+}
+
+func (s *Service) runSender(target *peer, laneIndex int) {
+	lane := &target.lanes[laneIndex]
+	for batch := lane.takeBatch(); len(batch) > 0; batch = lane.takeBatch() {
+		blocks := make([]blockstore.Block, 0, len(batch))
+		for _, queued := range batch {
+			if block, isNeeded := queued.getBlock(); isNeeded {
+				blocks = append(blocks, block)
+			}
+		}
+		if len(blocks) == 0 {
+			continue
+		}
+		startTime := s.getUptime()
+		isSubstitute, err := s.storeAtPeer(target, blocks)
+		if now, estimator := s.getUptime(), &s.storeLatencies[laneIndex]; err != nil {
+			target.writeBackoff.recordFailure(now)
+		} else if !target.writeBackoff.isActive(now) {
+			estimator.addSample(min(now-startTime, max(minimumStoreHedgeDelays[laneIndex], estimator.getUpperBound())))
+		}
+		if errors.Is(err, rpc.ErrTransport) {
+			batch = append(batch, lane.takeAll()...)
+		}
+		for _, queued := range batch {
+			if isSubstitute {
+				s.hints.markStale(queued.bucket)
+			}
+			queued.recordResult(target, err)
+		}
+	}
+}
+
+// storeAtPeer returns once target has synced blocks and published their buckets.
+func (s *Service) storeAtPeer(target *peer, blocks []blockstore.Block) (isSubstitute bool, err error) {
+	if s.lifetime.Err() != nil {
+		return false, errClosed
+	}
+	ctx, cancel := context.WithTimeout(s.lifetime, storeTimeout)
+	defer cancel()
+	if target == s.self {
+		return s.storeLocally(ctx, blocks)
+	}
+	messages := make([]replicationpb.Block, len(blocks))
+	request := &replicationpb.StoreRequest{Target: target.ID[:], Blocks: make([]*replicationpb.Block, len(blocks))}
+	for index := range blocks {
+		block, message := &blocks[index], &messages[index]
+		message.Hash, message.Data, message.Epoch, message.UseReserve = block.Hash[:], block.Data, uint32(block.Epoch), block.UseReserve
+		request.Blocks[index] = message
+	}
+	var response replicationpb.StoreResponse
+	err = s.callPeer(ctx, target, storeMethod, request, &response)
+	return response.IsSubstitute, err
+}

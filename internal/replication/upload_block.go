@@ -1,0 +1,248 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+const (
+	// uploadTimeout is how long a block is retried while too few peers accept it.
+	uploadTimeout    = 15 * time.Second
+	uploadRetryDelay = 250 * time.Millisecond
+
+	// maxTargetCount limits the peers to which one round of attempts sends a block.
+	maxTargetCount = 16
+
+	// unansweredHedgeDelay is how long a block waits for its first copy before it is sent to substitutes.
+	unansweredHedgeDelay = 5 * time.Second
+)
+
+// minimumStoreHedgeDelays is how long, by lane, the other copies may take at least after one is synced.
+var minimumStoreHedgeDelays = [laneCount]time.Duration{smallLane: 30 * time.Millisecond, largeLane: 500 * time.Millisecond}
+
+type copyStatus byte
+
+const (
+	copyInFlight copyStatus = iota
+	copyLate                // still in flight, and another peer was asked in its place
+	copySynced
+	copyFailed
+)
+
+type copyAttempt struct {
+	target *peer
+	status copyStatus
+}
+
+// outgoingBlock is the state machine that obtains three synced copies of one block. It has no goroutine: the senders
+// and its timer drive it.
+type outgoingBlock struct {
+	upload    *Upload
+	bucket    bucket
+	lane      int
+	startTime time.Duration
+	done      chan struct{}
+
+	mu         sync.Mutex
+	block      blockstore.Block
+	isFinished bool
+	attempts   []copyAttempt // of the current round
+	hedgeTimer *time.Timer
+	lastError  error // of the current round; errkind.NoSpace takes precedence
+}
+
+func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
+	s := upload.service
+	return &outgoingBlock{
+		upload: upload, block: block, bucket: s.layout.getBucket(block.Hash), lane: getLane(block.Data), startTime: s.getUptime(),
+		done: make(chan struct{}),
+	}
+}
+
+func (b *outgoingBlock) start() {
+	s := b.upload.service
+	if countMembers(s.hints.getLocations(b.bucket)) > 0 {
+		b.startRound(nil)
+		return
+	}
+	s.hints.recordMisses(bulkLoadMissCount)
+	go b.resolveAndStartRound()
+}
+
+func (b *outgoingBlock) resolveAndStartRound() {
+	s := b.upload.service
+	ctx, cancel := context.WithTimeout(s.lifetime, unansweredHedgeDelay)
+	defer cancel()
+	b.startRound(s.resolveMembers(ctx, []bucket{b.bucket}, false)) // without members, substitutes take the block
+}
+
+func (b *outgoingBlock) startRound(resolveErr error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.attempts, b.lastError = make([]copyAttempt, 0, CopyCount), resolveErr
+	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelay, b.hedgeLateCopies)
+	b.advanceLocked()
+}
+
+// getBlock returns the block, unless it needs no further copy.
+func (b *outgoingBlock) getBlock() (block blockstore.Block, isNeeded bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.block, !b.isFinished
+}
+
+// recordResult is called once for each attempt.
+func (b *outgoingBlock) recordResult(target *peer, err error) {
+	s := b.upload.service
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isFinished {
+		return
+	}
+	attempt := &b.attempts[b.findAttemptLocked(target)]
+	if err != nil {
+		if attempt.status = copyFailed; !errors.Is(b.lastError, errkind.NoSpace) {
+			b.lastError = err
+		}
+	} else {
+		if attempt.status == copyInFlight {
+			target.writeBackoff.recordSuccess()
+		}
+		attempt.status = copySynced
+		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
+		b.hedgeTimer.Reset(max(minimumStoreHedgeDelays[b.lane], 2*(s.getUptime()-b.startTime), 2*s.storeLatencies[b.lane].getUpperBound()))
+	}
+	b.advanceLocked()
+}
+
+func (b *outgoingBlock) hedgeLateCopies() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isFinished || len(b.attempts) == 0 {
+		return
+	}
+	now := b.upload.service.getUptime()
+	for index := range b.attempts {
+		if attempt := &b.attempts[index]; attempt.status == copyInFlight {
+			attempt.status = copyLate
+			attempt.target.writeBackoff.recordFailure(now)
+		}
+	}
+	b.hedgeTimer.Reset(now - b.startTime)
+	b.advanceLocked()
+}
+
+// advanceLocked finishes the block, or sends it to further peers until three copies are synced or on time.
+func (b *outgoingBlock) advanceLocked() {
+	s := b.upload.service
+	counted := make([]*peer, 0, maxTargetCount)
+	counted = b.appendTargetsLocked(counted, copySynced)
+	syncedCount := s.countCopies(counted)
+	if syncedCount >= CopyCount {
+		b.finishLocked(nil)
+		return
+	}
+	counted = b.appendTargetsLocked(counted, copyInFlight)
+	for s.countCopies(counted) < CopyCount && len(b.attempts) < maxTargetCount {
+		target := b.chooseTargetLocked(counted)
+		if target == nil {
+			break
+		}
+		counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target})
+		s.enqueueBlock(target, b)
+	}
+	if !slices.ContainsFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.status <= copyLate }) {
+		b.endRoundLocked(syncedCount)
+	}
+}
+
+// endRoundLocked fails the block or schedules another round, after every attempt has ended.
+func (b *outgoingBlock) endRoundLocked(syncedCount int) {
+	s := b.upload.service
+	kind, cause := errkind.Unavailable, b.lastError
+	if errors.Is(cause, errkind.NoSpace) {
+		kind = errkind.NoSpace
+	} else if cause == nil {
+		cause = errors.New("no peer on another machine is reachable")
+	}
+	if kind == errkind.NoSpace || s.getUptime()-b.startTime > uploadTimeout || s.lifetime.Err() != nil || b.upload.getFailure() != nil {
+		b.finishLocked(kind.Errorf("block %s is stored on %d of the required %d peers: %w", b.block.Hash, syncedCount, CopyCount, cause))
+		return
+	}
+	b.hedgeTimer.Stop()
+	b.attempts = nil
+	go func() {
+		sleepFor(s.lifetime, addJitter(uploadRetryDelay+(s.getUptime()-b.startTime)/4))
+		b.resolveAndStartRound()
+	}()
+}
+
+func (b *outgoingBlock) finishLocked(err error) {
+	b.hedgeTimer.Stop()
+	b.upload.finishBlock(b.block, err)
+	b.isFinished, b.block.Data = true, nil
+	close(b.done)
+}
+
+func (b *outgoingBlock) findAttemptLocked(target *peer) int {
+	return slices.IndexFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.target == target })
+}
+
+func (b *outgoingBlock) appendTargetsLocked(targets []*peer, status copyStatus) []*peer {
+	for _, attempt := range b.attempts {
+		if attempt.status == status {
+			targets = append(targets, attempt.target)
+		}
+	}
+	return targets
+}
+
+// chooseTargetLocked returns an untried peer that is independent of counted, or nil. Peers in backoff come last.
+func (b *outgoingBlock) chooseTargetLocked(counted []*peer) *peer {
+	s := b.upload.service
+	now := s.getUptime()
+	for _, allowsBackoff := range []bool{false, true} {
+		target := s.chooseWriteTarget(b.bucket, func(p *peer) bool {
+			return b.findAttemptLocked(p) < 0 && s.isIndependent(p, counted) && (allowsBackoff || !p.writeBackoff.isActive(now))
+		})
+		if target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// chooseWriteTarget returns an eligible member of b, else a substitute, else nil. A substitute is a peer that already
+// publishes b, or else the neighbour nearest to its key, so that different writers tend to choose the same one.
+func (s *Service) chooseWriteTarget(b bucket, isEligible func(*peer) bool) *peer {
+	var substitute *peer
+	for _, holder := range s.hints.getLocations(b) {
+		if !isEligible(holder.peer) {
+			continue
+		}
+		if holder.state.isMember() {
+			return holder.peer
+		}
+		substitute = holder.peer
+	}
+	s.hints.markStale(b)
+	if substitute != nil {
+		return substitute
+	}
+	key, leastDistance := b.getKey(), uint64(math.MaxUint64)
+	for _, contact := range append(s.config.Overlay.GetNeighbors(), s.self.Contact) {
+		distance := binary.BigEndian.Uint64(contact.ID[:]) ^ binary.BigEndian.Uint64(key[:])
+		if distance <= leastDistance && isEligible(s.getPeer(contact)) {
+			substitute, leastDistance = s.getPeer(contact), distance
+		}
+	}
+	return substitute
+}
