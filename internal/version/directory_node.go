@@ -157,7 +157,7 @@ func (s *Store) loadDirectoryChild(ctx context.Context, reference *directoryRefe
 	}
 	n, err := loadBlock(ctx, s, reference.hash, decodeDirectoryNode)
 	if err != nil {
-		return nil, err
+		return nil, classifyChildError(err)
 	}
 	return n, n.checkChild(reference, parentLevel)
 }
@@ -172,7 +172,7 @@ func (s *Store) loadDirectoryChildren(ctx context.Context, references []director
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		err = nodes[index].checkChild(&references[index], parentLevel)
 	}
-	return nodes, err
+	return nodes, classifyChildError(err)
 }
 
 // findEntry returns the index of the first entry whose name is at least name.

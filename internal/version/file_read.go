@@ -139,10 +139,6 @@ func (s *Store) Seek(ctx context.Context, content Content, offset int64, findHol
 	})
 	switch {
 	case err != nil && !errors.Is(err, errStopVisiting):
-		// The kind changes so that a missing tree node is never mistaken for a hole.
-		if errors.Is(err, errkind.NotFound) {
-			err = errkind.Unavailable.Errorf("seek from offset %d: %w", offset, err)
-		}
 		return 0, err
 	case err == nil && !findHole:
 		return 0, errkind.NotFound.Errorf("no data follows offset %d", offset)

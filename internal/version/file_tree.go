@@ -157,7 +157,7 @@ func (s *Store) loadFileChild(ctx context.Context, parent *fileNode, slot int) (
 	if err == nil && n.level != parent.level-1 {
 		return nil, errkind.Corrupt.Errorf("file node %s has level %d, expected %d", hash, n.level, parent.level-1)
 	}
-	return n, err
+	return n, classifyChildError(err)
 }
 
 // visitDataBlocks calls visit, in order, for each data block in blocks below n, whose first block index is base.
@@ -202,7 +202,7 @@ func (s *Store) getDataBlocks(ctx context.Context, t *fileTree, references []fil
 	}
 	fetched, err := s.getBlocks(ctx, hashes)
 	if err != nil {
-		return nil, err
+		return nil, classifyChildError(err)
 	}
 	blocks := make([][]byte, len(references))
 	for index, reference := range references {

@@ -2,6 +2,7 @@ package version
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/maypok86/otter/v2"
@@ -24,7 +25,8 @@ type Putter interface {
 	Put(ctx context.Context, data []byte) (id.Hash, error)
 }
 
-// Store reads and builds versions. It is safe for concurrent use.
+// Store reads and builds versions. It is safe for concurrent use. A block that is missing below a root is
+// errkind.Unavailable.
 type Store struct {
 	getter Getter
 	cache  *otter.Cache[id.Hash, cachedBlock]
@@ -120,6 +122,15 @@ func (s *Store) getBlocks(ctx context.Context, hashes []id.Hash) ([][]byte, erro
 		return [][]byte{block}, err
 	}
 	return s.getter.GetMany(ctx, hashes)
+}
+
+// classifyChildError changes the kind of the error for a missing block that a root or node refers to, so that no
+// caller mistakes it for "no such file" or for a hole.
+func classifyChildError(err error) error {
+	if errors.Is(err, errkind.NotFound) {
+		return errkind.Unavailable.Errorf("a block of the version is on no reachable peer: %w", err)
+	}
+	return err
 }
 
 // putBlock stores and caches an encoded root or node. It decodes the block first, so that nothing unreadable is
