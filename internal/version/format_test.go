@@ -1,0 +1,110 @@
+package version
+
+import (
+	"encoding/hex"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// The golden blocks are transcribed from docs/formats/version.md. A change to them needs a new format version.
+var (
+	goldenRootPrefix = "504d4c52 01" + padHex("a1", 16) + padHex("a2", 32) + padHex("a3", 32) + padHex("a4", 16) + "ac02 02"
+	goldenAttributes = "a403 e807 64 01 00" + "0000000000000001 00000002 ffffffffffffffff 00000000 0000000100000000 3b9ac9ff" +
+		"03616e61 03777331" + "01 06757365722e61 0176"
+	goldenFileNode  = "00 02 00 808010" + padHex("b1", 32) + "02 05" + padHex("b2", 32)
+	goldenLeafNode  = "00 02 0161" + padHex("c1", 16) + "01 01ff" + padHex("c2", 16) + "02"
+	goldenInnerNode = "01 02 0161" + padHex("d1", 32) + "c801 016d" + padHex("d2", 32) + "64"
+)
+
+func padHex(prefix string, byteCount int) string {
+	return prefix + strings.Repeat("0", 2*byteCount-len(prefix))
+}
+
+// getGoldenBlocks returns pairs of a golden block and the encoding of the value that it stands for.
+func getGoldenBlocks(t require.TestingT) (pairs [][2][]byte) {
+	file := &fileNode{children: []fileReference{{id.Hash{0xb1}, BlockSize}, {}, {id.Hash{0xb2}, 5}}}
+	leaf := newLeafNode([]Entry{{"a", id.Identity{0xc1}, KindFile}, {"\xff", id.Identity{0xc2}, KindDirectory}})
+	inner := newInnerNode(1, []directoryReference{{"a", 200, id.Hash{0xd1}, nil}, {"m", 100, id.Hash{0xd2}, nil}})
+	addBlock := func(golden string, encoded []byte) {
+		block, err := hex.DecodeString(strings.ReplaceAll(golden, " ", ""))
+		require.NoError(t, err)
+		pairs = append(pairs, [2][]byte{block, encoded})
+	}
+	addRoot := func(goldenKind, goldenContent string, kind Kind, content Content) {
+		root := Root{Identity: id.Identity{0xa1}, Parent: id.Version{0xa2}, Replaced: id.Version{0xa3}, ParentDirectory: id.Identity{0xa4},
+			Sequence: 300, ContentSequence: 2, Kind: kind, Mode: 0o644, UID: 1000, GID: 100, LinkCount: 1,
+			AccessTime: time.Unix(1, 2), ModifyTime: time.Unix(-1, 0), ChangeTime: time.Unix(1<<32, 999_999_999),
+			Author: "ana", Host: "ws1", Xattrs: []Xattr{{"user.a", []byte("v")}}, Content: content}
+		addBlock(goldenRootPrefix+goldenKind+goldenAttributes+goldenContent, root.Encode())
+	}
+	addRoot("01", "02 00 6869", KindFile, NewInlineContent([]byte("hi")))
+	addRoot("03", "01 00 2e", KindSymlink, NewInlineContent([]byte(".")))
+	addRoot("01", "858020 01 12"+goldenFileNode, KindFile, Content{Size: 2*BlockSize + 5, file: &fileTree{defaultBlockShift, file}})
+	addRoot("02", "00 00", KindDirectory, Content{})
+	addRoot("02", "ac02 02"+goldenInnerNode, KindDirectory, Content{Size: 300, directory: inner})
+	addBlock("504d4c46 01"+goldenFileNode, file.appendTo(appendHeader(nil, fileNodeMagic)))
+	addBlock("504d4c44 01"+goldenLeafNode, leaf.appendTo(appendHeader(nil, directoryNodeMagic)))
+	return pairs
+}
+
+// reencodeBlock decodes a root or tree node, and encodes it again.
+func reencodeBlock(block []byte) ([]byte, error) {
+	switch {
+	case hasMagic(block, fileNodeMagic):
+		n, err := decodeFileNode(block)
+		return n.appendTo(appendHeader(nil, fileNodeMagic)), err
+	case hasMagic(block, directoryNodeMagic):
+		n, err := decodeDirectoryNode(block)
+		return n.appendTo(appendHeader(nil, directoryNodeMagic)), err
+	}
+	root, err := DecodeRoot(block)
+	if err != nil {
+		return nil, err
+	}
+	return root.Encode(), nil
+}
+
+func TestFormatMatchesGoldenBlocks(t *testing.T) {
+	require.Equal(t, "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262", id.HashBlock(nil).String())
+	for _, pair := range getGoldenBlocks(t) {
+		require.Equal(t, pair[0], pair[1])
+		reencoded, err := reencodeBlock(pair[0])
+		require.NoError(t, err)
+		require.Equal(t, pair[0], reencoded)
+	}
+}
+
+func TestDecodersRefuseMalformedBlocks(t *testing.T) {
+	for _, pair := range getGoldenBlocks(t) {
+		block := pair[0]
+		for length := range block {
+			_, err := reencodeBlock(block[:length])
+			require.ErrorIs(t, err, errkind.Corrupt)
+		}
+		_, err := reencodeBlock(append(block, 0))
+		require.ErrorIs(t, err, errkind.Corrupt)
+		block[headerSize-1]++
+		_, err = reencodeBlock(block)
+		require.ErrorIs(t, err, errkind.Unsupported)
+	}
+}
+
+// FuzzDecodeBlock checks that the decoders never panic, and accept only the canonical encoding.
+func FuzzDecodeBlock(f *testing.F) {
+	for _, pair := range getGoldenBlocks(f) {
+		f.Add(pair[0])
+	}
+	f.Fuzz(func(t *testing.T, block []byte) {
+		if reencoded, err := reencodeBlock(block); err == nil {
+			require.Equal(t, block, reencoded)
+		} else {
+			require.Contains(t, []errkind.Kind{errkind.Corrupt, errkind.Unsupported}, errkind.Of(err))
+		}
+	})
+}
