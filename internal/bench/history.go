@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"math"
 	"sort"
 	"sync"
@@ -87,8 +88,12 @@ func (h *History) Check(recorder *Recorder, maxClockSkew time.Duration) {
 			if observation.IsStat {
 				operation = "stat"
 			}
-			recorder.AddFailure(failure, "%s of %s on mount %d gave generation %d, expected %d to %d intact",
-				operation, observation.Path, observation.MountIndex, observation.Generation, oldest, newest)
+			answer := fmt.Sprint("generation ", observation.Generation)
+			if observation.Damage != "" {
+				answer = "no whole generation"
+			}
+			recorder.AddFailure(failure, "%s of %s on mount %d gave %s, expected generation %d to %d",
+				operation, observation.Path, observation.MountIndex, answer, oldest, newest)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+// Package fuselimit is an in-memory file system with Pumalo's kernel cache settings. Its handlers
+// do almost no work, so a workload's time on it is the cost of FUSE itself. It supports only the
+// calls that the benchmarks make: a file is always written whole, from its start.
+package fuselimit
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const (
+	directoryEntryTimeout = time.Second
+	fileAttributeTimeout  = 24 * time.Hour
+	maxTransferSize       = 1 << 20
+)
+
+// fileSystem is one tree, which any number of kernel connections share.
+type fileSystem struct {
+	fuse.RawFileSystem
+
+	mutex sync.Mutex // Serializes changes to the tree. Lookups and reads take no lock.
+	// lastID numbers nodes and handles.
+	lastID uint64
+	// nodes maps a node ID to its *node, and handles a handle to its *node or []fuse.DirEntry.
+	nodes, handles sync.Map
+}
+
+// Mount shows one new, empty tree at each directory, until unmount is called.
+func Mount(directories []string) (unmount func() error, err error) {
+	files := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
+	files.registerNodeLocked(&node{mode: syscall.S_IFDIR})
+	var servers []*fuse.Server
+	unmount = func() (err error) {
+		for _, server := range servers {
+			err = errors.Join(err, server.Unmount())
+		}
+		return err
+	}
+	for _, directory := range directories {
+		server, err := fuse.NewServer(files, directory, &fuse.MountOptions{
+			Name: "fuse-limit", DirectMount: true, MaxWrite: maxTransferSize, MaxBackground: 64,
+			DisableSplice: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+		})
+		if err == nil {
+			servers = append(servers, server)
+			go server.Serve()
+			err = server.WaitMount()
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("mount %s: %w", directory, err), unmount())
+		}
+	}
+	return unmount, nil
+}
