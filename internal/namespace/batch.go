@@ -1,0 +1,267 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+const (
+	maxBatchSize   = 512
+	maxQueueLength = 16384
+	// contendedAttemptCount is how many conflicts in a row mark a directory as contended. One is only an outdated hint.
+	contendedAttemptCount = 2
+	// contentionPeriod is how long after the last sign of contention operations go to the directory's batcher.
+	contentionPeriod = 2 * time.Second
+)
+
+// errContended hands an operation back to its caller, to be sent to the directory's batcher.
+var errContended = errors.New("the directory is contended")
+
+// batchTable queues operations by directory. One transaction at a time commits all that are queued for a directory,
+// so changes to different names do not conflict.
+type batchTable struct {
+	mu sync.Mutex
+	// queues has an entry, which may be empty, for each directory whose batch is running.
+	queues         map[id.Identity][]*pendingOperation
+	contendedUntil map[id.Identity]time.Time
+}
+
+type pendingOperation struct {
+	operation  *namespacepb.Operation
+	upload     *replication.Upload // nil if the blocks are durable already, with the stamp operation.Epoch
+	mayForward bool
+
+	result operationResult
+	done   chan struct{}
+}
+
+type operationResult struct {
+	Outcome
+	err error
+	// isSettled is set if the ring confirmed the result, whether success or refusal.
+	isSettled bool
+}
+
+func (t *batchTable) initialize() {
+	t.queues = make(map[id.Identity][]*pendingOperation)
+	t.contendedUntil = make(map[id.Identity]time.Time)
+}
+
+func (t *batchTable) isContended(directory id.Identity) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	until, isMarked := t.contendedUntil[directory]
+	return isMarked && time.Now().Before(until)
+}
+
+func (t *batchTable) markContended(directory id.Identity) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if _, isMarked := t.contendedUntil[directory]; !isMarked {
+		for other, until := range t.contendedUntil {
+			if now.After(until) {
+				delete(t.contendedUntil, other)
+			}
+		}
+	}
+	t.contendedUntil[directory] = now.Add(contentionPeriod)
+}
+
+// takeBatch returns the next batch of directory, or nil after which no batch is running for it.
+func (t *batchTable) takeBatch(directory id.Identity) []*pendingOperation {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	queue := t.queues[directory]
+	if len(queue) == 0 {
+		delete(t.queues, directory)
+		return nil
+	}
+	size := min(len(queue), maxBatchSize)
+	t.queues[directory] = slices.Clone(queue[size:])
+	return queue[:size]
+}
+
+// withdraw removes an operation that is still queued, and reports whether it was.
+func (t *batchTable) withdraw(directory id.Identity, pending *pendingOperation) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	position := slices.Index(t.queues[directory], pending)
+	if position >= 0 {
+		t.queues[directory] = slices.Delete(t.queues[directory], position, position+1)
+	}
+	return position >= 0
+}
+
+// submit commits an operation on this peer. A lone operation runs on the caller's goroutine.
+func (n *Namespace) submit(ctx context.Context, pending *pendingOperation) operationResult {
+	directory := id.Identity(pending.operation.Directory)
+	pending.done = make(chan struct{})
+	table := &n.batches
+	table.mu.Lock()
+	queue, isRunning := table.queues[directory]
+	if len(queue) >= maxQueueLength {
+		table.mu.Unlock()
+		return operationResult{err: errkind.Overloaded.Errorf("%d operations are queued for the directory", len(queue))}
+	}
+	if isRunning {
+		queue = append(queue, pending)
+	}
+	table.queues[directory] = queue
+	table.mu.Unlock()
+
+	if !isRunning {
+		n.runBatch(ctx, directory, []*pendingOperation{pending})
+		if batch := table.takeBatch(directory); batch != nil {
+			n.background.Go(func() { n.drainQueue(directory, batch) })
+		}
+		return pending.result
+	}
+	select {
+	case <-pending.done:
+		return pending.result
+	case <-ctx.Done():
+		if table.withdraw(directory, pending) {
+			return operationResult{err: ctx.Err()}
+		}
+		return operationResult{err: errkind.OutcomeUnknown.Errorf("the operation's batch did not finish: %w", ctx.Err())}
+	}
+}
+
+func (n *Namespace) drainQueue(directory id.Identity, batch []*pendingOperation) {
+	for ; batch != nil; batch = n.batches.takeBatch(directory) {
+		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
+		n.runBatch(ctx, directory, batch)
+		cancel()
+	}
+}
+
+// runBatch finishes every operation of batch.
+func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch []*pendingOperation) {
+	if len(batch) > 1 {
+		// One operation's failed upload must not fail the others.
+		batch = finishWhere(batch, func(pending *pendingOperation) error {
+			if pending.upload == nil {
+				return nil
+			}
+			return pending.upload.Wait(ctx)
+		})
+	}
+	for attempt := 0; ; attempt++ {
+		batch = finishWhere(batch, func(pending *pendingOperation) error {
+			if pending.mayForward && attempt >= contendedAttemptCount {
+				n.batches.markContended(directory)
+				return errContended
+			}
+			if pending.hasForeignBlocks() && id.Epoch(pending.operation.Epoch)+1 < n.Tree.Ring.GetEpoch() {
+				return pointer.ErrEpochExpired
+			}
+			return nil
+		})
+		if len(batch) == 0 {
+			return
+		}
+		change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
+			applyBatch(ctx, change, batch)
+			return nil
+		})
+		if duplicate, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
+			batch = n.finishDuplicates(ctx, batch, duplicate)
+			continue
+		}
+		if errors.Is(err, tree.ErrRetry) {
+			if err = tree.WaitBeforeRetry(ctx, attempt); err == nil {
+				continue
+			}
+		}
+		for _, pending := range batch {
+			if err != nil {
+				pending.finish(operationResult{err: err})
+			} else {
+				pending.finishCommitted(change)
+			}
+		}
+		return
+	}
+}
+
+func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
+	if len(batch) > 1 {
+		preloadTargets(ctx, change, batch)
+	}
+	for _, pending := range batch {
+		pending.result.Outcome, pending.result.err = applyOperation(ctx, change, pending.operation)
+		if requestID, hasID := getRequestID(pending.operation); hasID {
+			operation := pointer.Operation{ID: requestID, Outcome: errkind.Of(pending.result.err)}
+			change.Transaction.Operations = append(change.Transaction.Operations, operation)
+		}
+		if pending.result.err != nil {
+			continue
+		}
+		change.RequireUpload(pending.upload)
+		if pending.hasForeignBlocks() {
+			change.Transaction.Epoch = min(change.Transaction.Epoch, id.Epoch(pending.operation.Epoch))
+		}
+	}
+}
+
+// preloadTargets loads the nodes that a batch names in one request. Each operation meets any error again by itself.
+func preloadTargets(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
+	directory, err := change.Load(ctx, id.Identity(batch[0].operation.Directory))
+	if err != nil {
+		return
+	}
+	var identities []id.Identity
+	for _, pending := range batch {
+		for _, name := range [][]byte{pending.operation.Name, pending.operation.SourceName} {
+			if entry, err := change.LookupEntry(ctx, directory, string(name)); err == nil && !entry.Identity.IsZero() {
+				identities = append(identities, entry.Identity)
+			}
+		}
+	}
+	_ = change.Preload(ctx, identities)
+}
+
+// finishWhere fails the operations for which check returns an error, and returns the others.
+func finishWhere(batch []*pendingOperation, check func(*pendingOperation) error) []*pendingOperation {
+	return slices.DeleteFunc(batch, func(pending *pendingOperation) bool {
+		err := check(pending)
+		if err != nil {
+			pending.finish(operationResult{err: err})
+		}
+		return err != nil
+	})
+}
+
+func (p *pendingOperation) hasForeignBlocks() bool {
+	return p.upload == nil && len(p.operation.RequestSession) > 0
+}
+
+func (p *pendingOperation) finish(result operationResult) {
+	p.result = result
+	close(p.done)
+}
+
+// finishCommitted replaces the drafts in the result by the committed nodes.
+func (p *pendingOperation) finishCommitted(change *tree.Change) {
+	result := p.result
+	result.isSettled = true
+	// A node that a later operation of the batch deleted keeps its draft, which describes what this one did.
+	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
+		result.Node = committed
+	}
+	if committed := change.GetResult(result.Target.Identity); !committed.Identity.IsZero() {
+		result.Target = committed
+	}
+	p.finish(result)
+}

@@ -1,0 +1,225 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Writers of a contended directory send their operations to its batcher, the overlay root of its identity. Each
+// such operation has a request ID that the ring records with its outcome, refusals included. So when the batcher
+// is slow or dead the origin can attempt the operation itself, and it still takes effect at most once.
+
+const (
+	// forwardTimeout is how long an origin waits for the batcher before it attempts the operation itself.
+	forwardTimeout = time.Second
+	// batcherLifetime is how long the address of a directory's batcher is reused.
+	batcherLifetime       = 2 * time.Second
+	maxTrackedDirectories = 4096
+)
+
+var applyOperationMethod = &rpc.Method{ID: 400, Name: "namespace.ApplyOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
+
+// peerObservation is a peer that was associated with a directory at some time.
+type peerObservation struct {
+	peer string
+	time time.Time
+}
+
+func newPeerObservations() *otter.Cache[id.Identity, peerObservation] {
+	return otter.Must(&otter.Options[id.Identity, peerObservation]{MaximumSize: maxTrackedDirectories})
+}
+
+func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID, hasID bool) {
+	if len(operation.RequestSession) != len(requestID.Session) {
+		return requestID, false
+	}
+	return pointer.RequestID{Session: [16]byte(operation.RequestSession), Sequence: operation.RequestSequence}, true
+}
+
+// forward has the directory's batcher commit operation, and commits it on this peer if that fails.
+func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload *replication.Upload) operationResult {
+	directory := id.Identity(operation.Directory)
+	address := n.findBatcher(ctx, directory)
+	if address == "" || address == n.Transport.Address() {
+		n.observeOrigin(directory, n.host)
+		return n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
+	}
+
+	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
+	if upload != nil {
+		if err := upload.Wait(ctx); err != nil {
+			return operationResult{err: err}
+		}
+		operation.Epoch = uint32(upload.GetEpoch())
+	}
+	requestID, release := n.Tree.Ring.NewRequestID()
+	defer release()
+	operation.RequestSession, operation.RequestSequence = requestID.Session[:], requestID.Sequence
+
+	callContext, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	var reply namespacepb.OperationReply
+	callErr := n.Transport.Call(callContext, address, applyOperationMethod, operation, &reply)
+	if callErr == nil {
+		if reply.IsContended {
+			n.batches.markContended(directory)
+		}
+		return n.decodeReply(&reply)
+	}
+
+	// An empty address keeps further operations from waiting for the same batcher.
+	n.batchers.Set(directory, peerObservation{time: time.Now()})
+	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
+	result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
+	if !result.isSettled && !(errors.Is(callErr, rpc.ErrTransport) && errkind.Of(callErr) == errkind.Unavailable) {
+		result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", address, result.err)
+	}
+	return result
+}
+
+// findBatcher returns the address of the directory's batcher, or "" if there is none to use.
+func (n *Namespace) findBatcher(ctx context.Context, directory id.Identity) string {
+	if known, isKnown := n.batchers.GetIfPresent(directory); isKnown && time.Since(known.time) < batcherLifetime {
+		return known.peer
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	contact, _ := n.Overlay.FindRoot(ctx, overlay.HashID(directory[:]))
+	n.batchers.Set(directory, peerObservation{peer: contact.Address, time: time.Now()})
+	return contact.Address
+}
+
+// observeOrigin marks directory as contended if its last two operations came from different peers.
+func (n *Namespace) observeOrigin(directory id.Identity, origin string) {
+	last, isKnown := n.origins.GetIfPresent(directory)
+	n.origins.Set(directory, peerObservation{peer: origin, time: time.Now()})
+	if isKnown && last.peer != origin && time.Since(last.time) < contentionPeriod {
+		n.batches.markContended(directory)
+	}
+}
+
+func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Caller, operation *namespacepb.Operation) (*namespacepb.OperationReply, error) {
+	directory, err := id.IdentityFromBytes(operation.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if _, hasID := getRequestID(operation); !hasID {
+		return nil, errkind.Invalid.Errorf("forwarded operation has no request ID")
+	}
+	n.observeOrigin(directory, caller.Name)
+	result := n.submit(ctx, &pendingOperation{operation: operation})
+	if !result.isSettled {
+		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) //nolint:errorlint // The cause must not pass for a transport error.
+	}
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
+	if result.err != nil {
+		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
+	} else {
+		reply.Node, reply.Target = encodeNode(result.Node), encodeNode(result.Target)
+	}
+	return reply, nil
+}
+
+func (n *Namespace) decodeReply(reply *namespacepb.OperationReply) operationResult {
+	result := operationResult{isSettled: true}
+	if reply.ErrorKind != 0 {
+		result.err = errkind.Kind(reply.ErrorKind).Errorf("%s", reply.ErrorText)
+		return result
+	}
+	var nodeErr, targetErr error
+	result.Node, nodeErr = decodeNode(reply.Node)
+	result.Target, targetErr = decodeNode(reply.Target)
+	if err := errors.Join(nodeErr, targetErr); err != nil {
+		result.err = errkind.OutcomeUnknown.Errorf("decode the batcher's reply: %w", err)
+	}
+	return result
+}
+
+func encodeNode(node tree.Node) *namespacepb.Node {
+	if node.Identity.IsZero() {
+		return nil
+	}
+	encoded := &namespacepb.Node{Identity: node.Identity[:], CommitIndex: uint64(node.Pointer.Index), CommitUnixNano: node.Pointer.UnixNano}
+	if node.Exists() {
+		encoded.Root = node.Root.Encode()
+	}
+	return encoded
+}
+
+func decodeNode(encoded *namespacepb.Node) (node tree.Node, err error) {
+	if encoded == nil {
+		return node, nil
+	}
+	if node.Identity, err = id.IdentityFromBytes(encoded.Identity); err != nil || len(encoded.Root) == 0 {
+		return node, err
+	}
+	node.Pointer = pointer.Pointer{Version: id.Version(id.HashBlock(encoded.Root)), Index: id.CommitIndex(encoded.CommitIndex), UnixNano: encoded.CommitUnixNano}
+	node.Root, err = version.DecodeRoot(encoded.Root)
+	return node, err
+}
+
+// finishDuplicates finishes the operations that another attempt settled, and returns the others.
+func (n *Namespace) finishDuplicates(ctx context.Context, batch []*pendingOperation, duplicate *pointer.DuplicateError) []*pendingOperation {
+	return slices.DeleteFunc(batch, func(pending *pendingOperation) bool {
+		requestID, hasID := getRequestID(pending.operation)
+		settlement, isSettled := duplicate.Settlements[requestID]
+		if !hasID || !isSettled {
+			return false
+		}
+		result := operationResult{isSettled: true}
+		if settlement.Outcome != errkind.None {
+			result.err = settlement.Outcome
+		} else if result.Outcome, result.err = n.recoverOutcome(ctx, pending.operation, settlement.Commit.Index); result.err != nil {
+			result.err = errkind.OutcomeUnknown.Errorf("the operation committed at index %d, but its result cannot be read: %w", settlement.Commit.Index, result.err)
+		}
+		pending.finish(result)
+		return true
+	})
+}
+
+// recoverOutcome reads from history the outcome of an operation that committed at index.
+func (n *Namespace) recoverOutcome(ctx context.Context, operation *namespacepb.Operation, index id.CommitIndex) (outcome Outcome, err error) {
+	before, after := n.Tree.At(index-1), n.Tree.At(index)
+	if outcome.Target, err = lookupAt(ctx, before, operation.Directory, operation.Name); err != nil {
+		return outcome, err
+	}
+	if outcome.Target.Exists() {
+		if outcome.Target, err = after.Load(ctx, outcome.Target.Identity); err != nil {
+			return outcome, err
+		}
+	}
+	if operation.Kind == namespacepb.Operation_KIND_CREATE {
+		root, err := version.DecodeRoot(operation.NewRoot)
+		if err != nil {
+			return outcome, err
+		}
+		if outcome.Node, err = after.Load(ctx, root.Identity); err == nil && !outcome.Node.Exists() {
+			outcome.Node.Root = root // A later operation of the same batch deleted it.
+		}
+		return outcome, err
+	}
+	outcome.Node, err = lookupAt(ctx, after, operation.Directory, operation.Name)
+	return outcome, err
+}
+
+func lookupAt(ctx context.Context, snapshot *tree.Snapshot, directoryField, name []byte) (tree.Node, error) {
+	directory, err := snapshot.Load(ctx, id.Identity(directoryField))
+	if err != nil {
+		return tree.Node{}, err
+	}
+	return snapshot.Lookup(ctx, directory, string(name))
+}

@@ -1,0 +1,85 @@
+// Package namespace gives the tree POSIX semantics: paths, permissions, directory operations, open files, locks,
+// and the rule that a stale update is refused. The mount and the local API are adapters over it.
+package namespace
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// DefaultTimeout is how long work that has no caller's deadline waits through a failover.
+const DefaultTimeout = 30 * time.Second
+
+// Config holds the dependencies of a Namespace.
+type Config struct {
+	Tree *tree.Tree
+	// Transport and Overlay find and reach the peer that batches the operations on a contended directory.
+	Transport rpc.Transport
+	Overlay   *overlay.Node
+	// GetRetention returns the ring's retention period.
+	GetRetention func(context.Context) (time.Duration, error)
+	Logger       *slog.Logger
+}
+
+// Namespace is one peer's POSIX view of the tree. It is safe for concurrent use.
+type Namespace struct {
+	Config
+
+	host string
+	// lifetime ends at Close, and with it all background work.
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	batches   batchTable
+	openFiles openFileTable
+	locks     lockClient
+	rules     ruleCache
+	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
+	// one to batch an operation on it.
+	batchers, origins *otter.Cache[id.Identity, peerObservation]
+}
+
+// New returns a Namespace and registers its RPC handlers.
+func New(config Config) *Namespace {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
+	n.lifetime, n.stop = context.WithCancel(context.Background())
+	n.batches.initialize()
+	n.openFiles.initialize()
+	n.locks.initialize()
+	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
+	return n
+}
+
+// Close stops background work. Locks and pins then expire.
+func (n *Namespace) Close() {
+	n.stop()
+	n.background.Wait()
+}
+
+// GetAuthor returns the author that versions made with credentials record.
+func (n *Namespace) GetAuthor(credentials *Credentials) tree.Author {
+	return tree.Author{User: credentials.User, Host: n.host}
+}
+
+// sleep waits for duration, and reports false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

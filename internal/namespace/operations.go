@@ -1,0 +1,135 @@
+package namespace
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Entry addresses a name in a directory.
+type Entry struct {
+	Directory id.Identity
+	Name      string
+	// Base, if not zero, is the content that the caller believes the entry to have. Replacing, moving or removing
+	// other content fails with errkind.Stale.
+	Base Base
+}
+
+// NewNode describes a file, directory, symlink or special file to create.
+type NewNode struct {
+	Kind   version.Kind
+	Mode   uint32
+	Device uint64
+	// Content is the data or the symlink target. Upload, which may be nil, holds its new blocks.
+	Content version.Content
+	Upload  *replication.Upload
+	// SourceIndex is as in pointer.Transaction.
+	SourceIndex id.CommitIndex
+	// ModifyTime defaults to the present.
+	ModifyTime time.Time
+}
+
+// RenameMode selects what Rename does about an existing target.
+type RenameMode uint8
+
+// The rename modes.
+const (
+	RenameReplace RenameMode = iota
+	RenameNoReplace
+	RenameExchange
+)
+
+var renameKinds = [...]namespacepb.Operation_Kind{
+	RenameReplace:   namespacepb.Operation_KIND_RENAME,
+	RenameNoReplace: namespacepb.Operation_KIND_RENAME_NO_REPLACE,
+	RenameExchange:  namespacepb.Operation_KIND_EXCHANGE,
+}
+
+// Outcome is the state after a directory operation.
+type Outcome struct {
+	// Node is the created, linked or renamed node.
+	Node tree.Node
+	// Target is the node that had the name before. It has no Root if the operation deleted it, and no Identity
+	// if the name was unused.
+	Target tree.Node
+}
+
+// Create adds a new node under an unused name.
+func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry Entry, node NewNode) (tree.Node, error) {
+	if node.Kind == version.KindSymlink && (node.Content.Size == 0 || node.Content.Size >= MaxPathLength) {
+		return tree.Node{}, errkind.NameTooLong.Errorf("symlink target has %d bytes; expected 1 to %d", node.Content.Size, MaxPathLength-1)
+	}
+	now := n.Tree.Now()
+	root := version.Root{
+		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Kind: node.Kind, Mode: node.Mode & 0o7777, Device: node.Device,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, Content: node.Content,
+	}
+	if !node.ModifyTime.IsZero() {
+		root.ModifyTime = node.ModifyTime
+	}
+	operation := n.newOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
+	operation.NewRoot, operation.SourceIndex = root.Encode(), uint64(node.SourceIndex)
+	outcome, err := n.execute(ctx, operation, node.Upload)
+	return outcome.Node, err
+}
+
+// Link gives an existing file an additional name.
+func (n *Namespace) Link(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) (tree.Node, error) {
+	operation := n.newOperation(namespacepb.Operation_KIND_LINK, credentials, entry)
+	operation.Identity = file[:]
+	outcome, err := n.execute(ctx, operation, nil)
+	return outcome.Node, err
+}
+
+// Unlink removes a name of anything but a directory.
+func (n *Namespace) Unlink(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
+	return n.execute(ctx, n.newOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry), nil)
+}
+
+// RemoveDirectory removes an empty directory.
+func (n *Namespace) RemoveDirectory(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
+	return n.execute(ctx, n.newOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry), nil)
+}
+
+// Rename moves source to target atomically.
+func (n *Namespace) Rename(ctx context.Context, credentials *Credentials, source, target Entry, mode RenameMode) (Outcome, error) {
+	if err := CheckName(source.Directory, source.Name); err != nil {
+		return Outcome{}, err
+	}
+	operation := n.newOperation(renameKinds[mode], credentials, target)
+	operation.SourceDirectory, operation.SourceName, operation.SourceBase = source.Directory[:], []byte(source.Name), source.Base.encode()
+	return n.execute(ctx, operation, nil)
+}
+
+func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *namespacepb.Operation {
+	return &namespacepb.Operation{
+		Kind: kind, Directory: entry.Directory[:], Name: []byte(entry.Name), TargetBase: entry.Base.encode(),
+		Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups, User: credentials.User, Host: n.host,
+	}
+}
+
+// execute commits operation, at the directory's batcher if the directory is contended.
+func (n *Namespace) execute(ctx context.Context, operation *namespacepb.Operation, upload *replication.Upload) (Outcome, error) {
+	directory := id.Identity(operation.Directory)
+	if err := CheckName(directory, string(operation.Name)); err != nil {
+		return Outcome{}, err
+	}
+	var result operationResult
+	if result.err = errContended; !n.batches.isContended(directory) {
+		result = n.submit(ctx, &pendingOperation{operation: operation, upload: upload, mayForward: true})
+	}
+	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.
+		result = n.forward(ctx, operation, upload)
+	}
+	if result.err == nil {
+		n.openFiles.observe(result.Node)
+		n.openFiles.observe(result.Target)
+	}
+	return result.Outcome, result.err
+}

@@ -1,0 +1,111 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Credentials identify the user on whose behalf an operation runs. UID 0 passes every permission check.
+type Credentials struct {
+	UID, GID uint32
+	Groups   []uint32
+	User     string // the name that versions record as their author
+}
+
+// Access is a set of permission bits, with the values of access(2).
+type Access uint32
+
+// The kinds of access.
+const (
+	AccessExecute Access = 1 << iota // search, for a directory
+	AccessWrite
+	AccessRead
+)
+
+const (
+	modeSetUID       = 0o4000
+	modeSetGID       = 0o2000
+	modeSticky       = 0o1000
+	modeGroupExecute = 0o010
+	modeAnyExecute   = 0o111
+)
+
+// IsRoot reports whether the credentials are the superuser's.
+func (c *Credentials) IsRoot() bool { return c.UID == 0 }
+
+func (c *Credentials) isInGroup(gid uint32) bool {
+	return c.GID == gid || slices.Contains(c.Groups, gid)
+}
+
+func (c *Credentials) isOwnerOrRoot(root *version.Root) bool { return c.IsRoot() || c.UID == root.UID }
+
+// CheckAccess fails with errkind.AccessDenied unless the mode of root grants every bit of access.
+func (c *Credentials) CheckAccess(root *version.Root, access Access) error {
+	var granted Access
+	switch {
+	case c.IsRoot():
+		granted = AccessRead | AccessWrite
+		if root.Kind == version.KindDirectory || root.Mode&modeAnyExecute != 0 {
+			granted |= AccessExecute
+		}
+	case c.UID == root.UID:
+		granted = Access(root.Mode >> 6)
+	case c.isInGroup(root.GID):
+		granted = Access(root.Mode >> 3)
+	default:
+		granted = Access(root.Mode)
+	}
+	if access&^granted&7 != 0 {
+		return errkind.AccessDenied
+	}
+	return nil
+}
+
+// CheckDirectory fails unless directory is an existing directory that grants access.
+func (c *Credentials) CheckDirectory(directory tree.Node, access Access) error {
+	if err := tree.RequireDirectory(directory); err != nil {
+		return err
+	}
+	return c.CheckAccess(directory.Root, access)
+}
+
+// CheckRemoval fails unless the credentials may remove or rename the entry of child in directory.
+func (c *Credentials) CheckRemoval(directory, child tree.Node) error {
+	if err := c.CheckDirectory(directory, AccessWrite|AccessExecute); err != nil {
+		return err
+	}
+	if directory.Root.Mode&modeSticky != 0 && !c.isOwnerOrRoot(directory.Root) && !c.isOwnerOrRoot(child.Root) {
+		return errkind.NotPermitted
+	}
+	return nil
+}
+
+// InitializeOwnership sets the owner, group, link count and parent of root, which is new in directory, and applies
+// the rules of a set-group-ID directory to its mode.
+func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Node) {
+	root.UID, root.GID, root.LinkCount = c.UID, c.GID, 1
+	isDirectory := root.Kind == version.KindDirectory
+	if isDirectory {
+		root.LinkCount, root.ParentDirectory = 2, directory.Identity
+	}
+	if directory.Root.Mode&modeSetGID == 0 {
+		return
+	}
+	root.GID = directory.Root.GID
+	if isDirectory {
+		root.Mode |= modeSetGID
+	} else if !c.IsRoot() && !c.isInGroup(root.GID) {
+		root.Mode &^= modeSetGID
+	}
+}
+
+// clearSetID removes the privileges that a write or a change of owner revokes.
+func clearSetID(root *version.Root) {
+	root.Mode &^= modeSetUID
+	if root.Mode&modeGroupExecute != 0 {
+		root.Mode &^= modeSetGID
+	}
+}

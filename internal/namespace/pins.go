@@ -1,0 +1,129 @@
+package namespace
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+// A pin is a ring record that retains versions, and expires one retention period after its last renewal.
+const (
+	pinKeyPrefix = "pin/"
+	// pinRenewalsPerRetention leaves room for several failed renewals before a pin expires.
+	pinRenewalsPerRetention = 8
+	maxPinInterval          = time.Minute
+	// pinRetryInterval applies while the retention period is unknown.
+	pinRetryInterval  = time.Second
+	maxVersionsPerPin = 1024
+)
+
+// getPinInterval returns the time between renewals, and the time to live of a pin.
+func (n *Namespace) getPinInterval(ctx context.Context) (interval, timeToLive time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	retention, err := n.GetRetention(ctx)
+	if err != nil {
+		return pinRetryInterval, 0, err
+	}
+	return min(retention/pinRenewalsPerRetention, maxPinInterval), retention, nil
+}
+
+// maintainPins pins the versions of the open files for as long as there are any. A version that was current when
+// it was opened stays for a retention period anyway, so a file that is closed within one interval costs nothing.
+func (n *Namespace) maintainPins() {
+	key := pinKeyPrefix + n.host + "/" + rand.Text()
+	recordCount := 0
+	for {
+		interval, timeToLive, err := n.getPinInterval(n.lifetime)
+		if !sleep(n.lifetime, interval) {
+			return
+		}
+		files := n.openFiles.listAll()
+		if err == nil {
+			recordCount, err = n.pinFiles(key, recordCount, files, timeToLive)
+		}
+		if err != nil && n.lifetime.Err() == nil {
+			n.Logger.Warn("renewing the pins of open files failed", "error", err)
+		}
+		if len(files) == 0 {
+			return
+		}
+	}
+}
+
+// pinFiles replaces the previousCount records under key by the versions of files, and returns the new record count.
+func (n *Namespace) pinFiles(key string, previousCount int, files []*File, timeToLive time.Duration) (int, error) {
+	ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
+	defer cancel()
+	var versions []id.Version
+	for _, file := range files {
+		if pinned := file.GetState().Node.Pointer.Version; !pinned.IsZero() {
+			versions = append(versions, pinned)
+		}
+	}
+	var writes []pointer.RecordWrite
+	for chunk := range slices.Chunk(versions, maxVersionsPerPin) {
+		writes = append(writes, pointer.RecordWrite{TimeToLive: timeToLive, PinnedVersions: chunk})
+	}
+	recordCount := len(writes)
+	for len(writes) < previousCount {
+		writes = append(writes, pointer.RecordWrite{Action: pointer.DeleteRecord})
+	}
+	for index := range writes {
+		writes[index].Key, writes[index].ExpectedRevision = fmt.Sprintf("%s/%d", key, index), pointer.AnyRevision
+	}
+	if len(writes) == 0 {
+		return 0, nil
+	}
+	if err := n.commitRecords(ctx, writes...); err != nil {
+		return len(writes), err
+	}
+	var err error
+	for _, file := range files {
+		err = errors.Join(err, file.restampBlocks(ctx, n.Tree.Ring.GetEpoch()))
+	}
+	return recordCount, err
+}
+
+// PinIndex retains the tree as of index until release is called. The pin is written in the background, so it
+// needs no ring majority at first.
+func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
+	write := pointer.RecordWrite{Key: pinKeyPrefix + n.host + "/" + rand.Text(), ExpectedRevision: pointer.AnyRevision, PinnedIndex: index}
+	pinned, release := context.WithCancel(n.lifetime)
+	commit := func() error {
+		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
+		defer cancel()
+		return n.commitRecords(ctx, write)
+	}
+	n.background.Go(func() {
+		for isPinned := true; isPinned; {
+			interval, timeToLive, err := n.getPinInterval(pinned)
+			if write.TimeToLive = timeToLive; err == nil {
+				err = commit()
+			}
+			if err != nil && pinned.Err() == nil {
+				n.Logger.Warn("renewing a pin failed", "commit_index", index, "error", err)
+			}
+			isPinned = sleep(pinned, interval)
+		}
+		write = pointer.RecordWrite{Action: pointer.DeleteRecord, Key: write.Key, ExpectedRevision: pointer.AnyRevision}
+		_ = commit() // A pin that is not deleted expires.
+	})
+	return release
+}
+
+// commitRecords commits record writes that name no new block.
+func (n *Namespace) commitRecords(ctx context.Context, writes ...pointer.RecordWrite) error {
+	for {
+		_, err := n.Tree.Ring.Commit(ctx, &pointer.Transaction{RecordWrites: writes, Epoch: n.Tree.Ring.GetEpoch()})
+		if !errors.Is(err, pointer.ErrEpochExpired) {
+			return err
+		}
+	}
+}

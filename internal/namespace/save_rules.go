@@ -1,0 +1,125 @@
+package namespace
+
+import (
+	"context"
+	"encoding/json"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+const (
+	saveRulesKey = "setting/save-rules"
+	// saveRulesLifetime is how long a changed setting takes to reach every peer.
+	saveRulesLifetime = 10 * time.Second
+	maxPatternCount   = 128
+)
+
+// SaveRules is the cluster setting that says how strictly the saves of a file name are checked. Patterns are those
+// of path.Match, and match the name without regard to case.
+type SaveRules struct {
+	// ScenePatterns name files for which a process's own save counts as a read, and which it may not rename away or
+	// unlink after someone else has saved them.
+	ScenePatterns []string `json:"scene_patterns"`
+	// DescriptorOnlyPatterns name files whose saves are checked only against the version that the descriptor opened.
+	// They take precedence.
+	DescriptorOnlyPatterns []string `json:"descriptor_only_patterns"`
+}
+
+// SaveRule is the rule for one file name.
+type SaveRule uint8
+
+// The save rules.
+const (
+	RuleDefault SaveRule = iota
+	RuleScene
+	RuleDescriptorOnly
+)
+
+var defaultSaveRules = SaveRules{ScenePatterns: []string{
+	"*.blend", "*.c4d", "*.hip", "*.hiplc", "*.hipnc", "*.katana", "*.kra", "*.ma", "*.max", "*.mb", "*.nk", "*.psd", "*.spp",
+	"*.usd", "*.usda", "*.usdc", "*.ztl",
+}}
+
+// Classify returns the rule for a file name.
+func (r *SaveRules) Classify(name string) SaveRule {
+	name = strings.ToLower(name)
+	matches := func(pattern string) bool {
+		isMatch, _ := path.Match(strings.ToLower(pattern), name)
+		return isMatch
+	}
+	switch {
+	case slices.ContainsFunc(r.DescriptorOnlyPatterns, matches):
+		return RuleDescriptorOnly
+	case slices.ContainsFunc(r.ScenePatterns, matches):
+		return RuleScene
+	}
+	return RuleDefault
+}
+
+type loadedRules struct {
+	rules *SaveRules
+	time  time.Time
+}
+
+type ruleCache struct {
+	loaded atomic.Pointer[loadedRules]
+}
+
+// GetCachedSaveRules returns the rules that this peer loaded last, without a network call.
+func (n *Namespace) GetCachedSaveRules() *SaveRules {
+	if loaded := n.rules.loaded.Load(); loaded != nil {
+		return loaded.rules
+	}
+	return &defaultSaveRules
+}
+
+// GetSaveRules returns the cluster's rules as they were at most ten seconds ago.
+func (n *Namespace) GetSaveRules(ctx context.Context) (*SaveRules, error) {
+	if loaded := n.rules.loaded.Load(); loaded != nil && time.Since(loaded.time) < saveRulesLifetime {
+		return loaded.rules, nil
+	}
+	return n.ReadSaveRules(ctx)
+}
+
+// ReadSaveRules returns the cluster's current rules.
+func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
+	start := time.Now()
+	records, err := n.Tree.Ring.ReadRecords(ctx, []string{saveRulesKey})
+	if err != nil {
+		return nil, err
+	}
+	rules := &defaultSaveRules
+	if records[0].Revision != 0 {
+		rules = new(SaveRules)
+		if err := json.Unmarshal(records[0].Value, rules); err != nil {
+			return nil, errkind.Corrupt.Errorf("decode the save rules: %w", err)
+		}
+	}
+	n.rules.loaded.Store(&loadedRules{rules: rules, time: start})
+	return rules, nil
+}
+
+// SetSaveRules replaces the cluster's rules. The caller checks that the user is an administrator.
+func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
+	patterns := slices.Concat(rules.ScenePatterns, rules.DescriptorOnlyPatterns)
+	if len(patterns) > maxPatternCount {
+		return errkind.Invalid.Errorf("%d patterns were given; the limit is %d", len(patterns), maxPatternCount)
+	}
+	for _, pattern := range patterns {
+		if _, err := path.Match(pattern, ""); err != nil || pattern == "" || len(pattern) > MaxNameLength || strings.Contains(pattern, "/") {
+			return errkind.Invalid.Errorf("%q is not a file name pattern such as *.blend", pattern)
+		}
+	}
+	value, err := json.Marshal(rules)
+	if err != nil {
+		return err
+	}
+	defer n.rules.loaded.Store(nil)
+	return n.commitRecords(ctx, pointer.RecordWrite{Key: saveRulesKey, ExpectedRevision: pointer.AnyRevision, Value: value})
+}

@@ -1,0 +1,236 @@
+package tree
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Author is who a version is attributed to.
+type Author struct {
+	User, Host string
+}
+
+// Change collects the new versions of one atomic transaction. Every node that it loads becomes a condition of the
+// transaction. It is not safe for concurrent use.
+type Change struct {
+	// Author is recorded in the versions that Create and Modify draft from now on.
+	Author Author
+	// Time is the change time of every version of this transaction.
+	Time time.Time
+	// Transaction accepts RecordWrites, Operations, extra Conditions, a SourceIndex and an older Epoch.
+	Transaction pointer.Transaction
+
+	snapshot *Snapshot
+	drafts   map[id.Identity]*draft
+	order    []*draft
+	upload   *replication.Upload   // the blocks that the change itself stores
+	uploads  []*replication.Upload // every upload that must be durable before the commit
+}
+
+// draft is the next version of one identity.
+type draft struct {
+	base    Node
+	root    *version.Root // nil: deleted
+	entries map[string]version.Entry
+	result  Node // set by the commit
+}
+
+// Load returns the node of identity, with this change's drafts applied. The Pointer of a drafted node is that of
+// the version that it replaces, and the Content of a drafted directory excludes the drafted entries.
+func (c *Change) Load(ctx context.Context, identity id.Identity) (Node, error) {
+	if drafted := c.drafts[identity]; drafted != nil {
+		return Node{Identity: identity, Pointer: drafted.base.Pointer, Root: drafted.root}, nil
+	}
+	return c.snapshot.Load(ctx, identity)
+}
+
+// Preload loads identities in one batch, so that later calls of Load need no I/O.
+func (c *Change) Preload(ctx context.Context, identities []id.Identity) error {
+	_, err := c.snapshot.LoadMany(ctx, identities)
+	return err
+}
+
+// LookupEntry returns the entry that name has in directory, with this change's drafts applied. A missing name
+// gives an entry with a zero Identity.
+func (c *Change) LookupEntry(ctx context.Context, directory Node, name string) (version.Entry, error) {
+	if err := RequireDirectory(directory); err != nil {
+		return version.Entry{}, err
+	}
+	if drafted := c.drafts[directory.Identity]; drafted != nil {
+		if entry, isEdited := drafted.entries[name]; isEdited {
+			return entry, nil
+		}
+	}
+	entry, _, err := c.snapshot.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
+	return entry, ClassifyBlockError(err)
+}
+
+// Lookup is LookupEntry followed by Load. A missing name gives a node that does not exist.
+func (c *Change) Lookup(ctx context.Context, directory Node, name string) (Node, error) {
+	entry, err := c.LookupEntry(ctx, directory, name)
+	if err != nil || entry.Identity.IsZero() {
+		return Node{}, err
+	}
+	node, err := c.Load(ctx, entry.Identity)
+	if err == nil && !node.Exists() {
+		err = newDanglingEntryError(entry)
+	}
+	return node, err
+}
+
+// IsEmptyDirectory reports whether directory has no entries, with this change's drafts applied.
+func (c *Change) IsEmptyDirectory(ctx context.Context, directory Node) (bool, error) {
+	entryCount := directory.Root.Content.Size
+	if drafted := c.drafts[directory.Identity]; drafted != nil {
+		for name, entry := range drafted.entries {
+			_, wasPresent, err := c.snapshot.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
+			if err != nil {
+				return false, ClassifyBlockError(err)
+			}
+			if !entry.Identity.IsZero() {
+				return false, nil
+			}
+			if wasPresent {
+				entryCount--
+			}
+		}
+	}
+	return entryCount == 0, nil
+}
+
+// Create drafts the first version of root.Identity, which must be new, and takes ownership of root. It sets the
+// sequence numbers, the change time and the author.
+func (c *Change) Create(root *version.Root) Node {
+	root.Sequence, root.ContentSequence, root.Parent = 1, 1, id.Version{}
+	c.stamp(root)
+	c.addDraft(&draft{base: Node{Identity: root.Identity}, root: root})
+	return Node{Identity: root.Identity, Root: root}
+}
+
+// Modify drafts the next version of node, and returns it for the caller to edit. Slices in it are shared with the
+// previous version. node may come from another snapshot: the transaction then requires that it is still current.
+// A changed Content gets a new ContentSequence at the commit.
+func (c *Change) Modify(node Node) *version.Root {
+	drafted := c.drafts[node.Identity]
+	if drafted == nil {
+		next := *node.Root
+		next.Sequence, next.Parent, next.Replaced = node.Root.Sequence+1, node.Pointer.Version, id.Version{}
+		drafted = c.addDraft(&draft{base: node, root: &next})
+	}
+	c.stamp(drafted.root)
+	return drafted.root
+}
+
+// Delete drafts the deletion of node. It changes no directory.
+func (c *Change) Delete(node Node) {
+	drafted := c.drafts[node.Identity]
+	if drafted == nil {
+		drafted = c.addDraft(&draft{base: node})
+	}
+	drafted.root, drafted.entries = nil, nil
+}
+
+// SetEntry drafts an entry of directory and updates its modification time. A zero entry.Identity removes the name.
+// The caller maintains link counts.
+func (c *Change) SetEntry(directory Node, entry version.Entry) {
+	c.Modify(directory).ModifyTime = c.Time
+	drafted := c.drafts[directory.Identity]
+	if drafted.entries == nil {
+		drafted.entries = make(map[string]version.Entry)
+	}
+	drafted.entries[entry.Name] = entry
+}
+
+// GetUpload returns the upload for blocks that belong to this attempt alone. The change closes it.
+func (c *Change) GetUpload() *replication.Upload {
+	if c.upload == nil {
+		c.upload = c.snapshot.tree.NewUpload()
+		c.RequireUpload(c.upload)
+	}
+	return c.upload
+}
+
+// RequireUpload makes the commit wait until the blocks of upload, which may be nil, are durable.
+func (c *Change) RequireUpload(upload *replication.Upload) {
+	if upload != nil {
+		c.uploads = append(c.uploads, upload)
+	}
+}
+
+// RequireSource makes the commit conditional on index, if not zero, being retained.
+func (c *Change) RequireSource(index id.CommitIndex) {
+	if index != 0 && (c.Transaction.SourceIndex == 0 || index < c.Transaction.SourceIndex) {
+		c.Transaction.SourceIndex = index
+	}
+}
+
+// GetResult returns the committed node of an identity that this change drafted.
+func (c *Change) GetResult(identity id.Identity) Node {
+	if drafted := c.drafts[identity]; drafted != nil {
+		return drafted.result
+	}
+	return Node{}
+}
+
+func (c *Change) stamp(root *version.Root) {
+	root.ChangeTime, root.Author, root.Host = c.Time, c.Author.User, c.Author.Host
+}
+
+func (c *Change) addDraft(drafted *draft) *draft {
+	c.drafts[drafted.base.Identity] = drafted
+	c.order = append(c.order, drafted)
+	return drafted
+}
+
+// storeDraft stores the blocks of a draft and sets the version of its result.
+func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
+	drafted.result = Node{Identity: drafted.base.Identity, Root: drafted.root}
+	root, versions := drafted.root, c.snapshot.tree.Versions
+	if root == nil {
+		return nil
+	}
+	var err error
+	if len(drafted.entries) > 0 {
+		edits := make([]version.Entry, 0, len(drafted.entries))
+		for _, entry := range drafted.entries {
+			edits = append(edits, entry)
+		}
+		if root.Content, err = versions.EditEntries(ctx, c.GetUpload(), root.Content, edits); err != nil {
+			return ClassifyBlockError(err)
+		}
+	}
+	if drafted.base.Exists() && !root.Content.Equal(drafted.base.Root.Content) {
+		root.ContentSequence = root.Sequence
+	}
+	drafted.result.Pointer.Version, err = versions.PutRoot(ctx, c.GetUpload(), root)
+	return err
+}
+
+// buildTransaction stores the drafts, and completes Transaction with their swaps and the read set.
+func (c *Change) buildTransaction(ctx context.Context) error {
+	if size := len(c.order) + len(c.snapshot.identities); size > 2*pointer.MaxTransactionSize {
+		return errkind.TooLarge.Errorf("the change touches %d files and directories; the limit is %d", len(c.order), pointer.MaxTransactionSize)
+	}
+	for _, drafted := range c.order {
+		if err := c.storeDraft(ctx, drafted); err != nil {
+			return err
+		}
+		swap := pointer.Swap{Identity: drafted.base.Identity, Expected: drafted.base.Pointer.Version, New: drafted.result.Pointer.Version}
+		if swap.Expected != swap.New {
+			c.Transaction.Swaps = append(c.Transaction.Swaps, swap)
+		}
+	}
+	for position, identity := range c.snapshot.identities {
+		if c.drafts[identity] == nil {
+			condition := pointer.Condition{Identity: identity, Expected: c.snapshot.pointers[position].Version}
+			c.Transaction.Conditions = append(c.Transaction.Conditions, condition)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,310 @@
+package tree
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+type snapshotMode uint8
+
+const (
+	modeOptimistic snapshotMode = iota // runs on hints and records its read set
+	modeRepeated                       // the second run of a Read: the confirmed read set, and the rest as of index
+	modeFixed                          // as of index
+)
+
+const (
+	// inlineReadCount is the read set size that needs no further allocation and no index map: a typical path.
+	inlineReadCount = 12
+	// maxPointersPerRequest bounds one ring read.
+	maxPointersPerRequest = 8192
+)
+
+// Snapshot is a view of the whole tree at one moment.
+type Snapshot struct {
+	tree  *Tree
+	mode  snapshotMode
+	index id.CommitIndex
+
+	// The read set: pointers[i] is the pointer that this snapshot uses for identities[i].
+	identities []id.Identity
+	pointers   []pointer.Pointer
+	positions  map[id.Identity]int // nil while the read set is small
+
+	// ringErr is a failure to reach the ring, which no further run can cure.
+	ringErr error
+
+	inlineIdentities [inlineReadCount]id.Identity
+	inlinePointers   [inlineReadCount]pointer.Pointer
+}
+
+// Child is a directory entry with its node.
+type Child struct {
+	Name string
+	Node
+}
+
+func (t *Tree) newOptimisticSnapshot() *Snapshot {
+	snapshot := &Snapshot{tree: t}
+	snapshot.identities = snapshot.inlineIdentities[:0]
+	snapshot.pointers = snapshot.inlinePointers[:0]
+	return snapshot
+}
+
+// GetIndex returns the commit index of a snapshot from At or Pin.
+func (s *Snapshot) GetIndex() id.CommitIndex { return s.index }
+
+// Load returns the node of identity, which may not exist.
+func (s *Snapshot) Load(ctx context.Context, identity id.Identity) (Node, error) {
+	if node, isCached := s.getCachedNode(identity); isCached {
+		return node, nil
+	}
+	nodes, err := s.LoadMany(ctx, []id.Identity{identity})
+	if err != nil {
+		return Node{}, err
+	}
+	return nodes[0], nil
+}
+
+// LoadMany returns the nodes of identities, with one ring request and one batch of block fetches.
+func (s *Snapshot) LoadMany(ctx context.Context, identities []id.Identity) ([]Node, error) {
+	nodes := make([]Node, len(identities))
+	var missing []int
+	for position, identity := range identities {
+		var isCached bool
+		if nodes[position], isCached = s.getCachedNode(identity); !isCached {
+			nodes[position] = Node{Identity: identity}
+			missing = append(missing, position)
+		}
+	}
+	for positions := range slices.Chunk(missing, maxPointersPerRequest) {
+		if err := s.fetchPointers(ctx, nodes, positions); err != nil {
+			return nil, err
+		}
+		if err := s.fetchRoots(ctx, nodes, positions); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}
+
+// LoadEntry returns the node that a directory entry names.
+func (s *Snapshot) LoadEntry(ctx context.Context, entry version.Entry) (Node, error) {
+	node, err := s.Load(ctx, entry.Identity)
+	if err == nil && !node.Exists() {
+		err = newDanglingEntryError(entry)
+	}
+	return node, err
+}
+
+// Lookup returns the node that name has in directory. A missing name gives a node that does not exist.
+func (s *Snapshot) Lookup(ctx context.Context, directory Node, name string) (Node, error) {
+	if err := RequireDirectory(directory); err != nil {
+		return Node{}, err
+	}
+	entry, isFound, err := s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
+	if err != nil || !isFound {
+		return Node{}, err
+	}
+	return s.LoadEntry(ctx, entry)
+}
+
+// List returns up to limit children of directory whose names sort after the given one.
+func (s *Snapshot) List(ctx context.Context, directory Node, after string, limit int) ([]Child, error) {
+	if err := RequireDirectory(directory); err != nil {
+		return nil, err
+	}
+	entries, err := s.tree.Versions.ListEntries(ctx, directory.Root.Content, after, limit)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := s.LoadMany(ctx, getIdentities(entries))
+	if err != nil {
+		return nil, err
+	}
+	children := make([]Child, len(entries))
+	for position, entry := range entries {
+		if !nodes[position].Exists() {
+			return nil, newDanglingEntryError(entry)
+		}
+		children[position] = Child{Name: entry.Name, Node: nodes[position]}
+	}
+	return children, nil
+}
+
+// RequireDirectory fails unless node is an existing directory.
+func RequireDirectory(node Node) error {
+	switch {
+	case !node.Exists():
+		return errkind.NotFound
+	case !node.IsDirectory():
+		return errkind.NotDirectory
+	}
+	return nil
+}
+
+func getIdentities(entries []version.Entry) []id.Identity {
+	identities := make([]id.Identity, len(entries))
+	for position, entry := range entries {
+		identities[position] = entry.Identity
+	}
+	return identities
+}
+
+// newDanglingEntryError is harmless in a run on outdated hints, which is repeated. In a confirmed run it is corruption.
+func newDanglingEntryError(entry version.Entry) error {
+	return errkind.Corrupt.Errorf("directory entry %q names identity %s, which has no version", entry.Name, entry.Identity)
+}
+
+// getCachedNode returns the node of identity if that needs no I/O. A hint whose root is not cached is left unused,
+// because the version may be long outdated and fetching it would be wasted.
+func (s *Snapshot) getCachedNode(identity id.Identity) (Node, bool) {
+	if known, isKnown := s.findPointer(identity); isKnown {
+		return s.tree.getCachedNode(identity, known)
+	}
+	if s.mode != modeOptimistic {
+		return Node{}, false
+	}
+	hint, hasHint := s.tree.hints.GetIfPresent(identity)
+	if !hasHint {
+		return Node{}, false
+	}
+	node, isCached := s.tree.getCachedNode(identity, hint)
+	if isCached {
+		s.addRead(identity, hint)
+	}
+	return node, isCached
+}
+
+// findPointer returns the pointer to which this snapshot is already bound for identity.
+func (s *Snapshot) findPointer(identity id.Identity) (pointer.Pointer, bool) {
+	if s.mode == modeFixed {
+		return s.tree.fixedPointers.GetIfPresent(fixedKey{s.index, identity})
+	}
+	position, isKnown := s.positions[identity]
+	if s.positions == nil {
+		position = slices.Index(s.identities, identity)
+		isKnown = position >= 0
+	}
+	if !isKnown {
+		return pointer.Pointer{}, false
+	}
+	return s.pointers[position], true
+}
+
+func (s *Snapshot) addRead(identity id.Identity, used pointer.Pointer) {
+	s.identities = append(s.identities, identity)
+	s.pointers = append(s.pointers, used)
+	if len(s.identities) <= inlineReadCount {
+		return
+	}
+	if s.positions == nil {
+		s.positions = make(map[id.Identity]int)
+	}
+	for position := len(s.positions); position < len(s.identities); position++ {
+		s.positions[s.identities[position]] = position
+	}
+}
+
+// fetchPointers sets the Pointer of the nodes at positions.
+func (s *Snapshot) fetchPointers(ctx context.Context, nodes []Node, positions []int) error {
+	var unknown []id.Identity
+	var unknownPositions []int
+	for _, position := range positions {
+		var isKnown bool
+		if nodes[position].Pointer, isKnown = s.findPointer(nodes[position].Identity); !isKnown {
+			unknown = append(unknown, nodes[position].Identity)
+			unknownPositions = append(unknownPositions, position)
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	var pointers []pointer.Pointer
+	var err error
+	switch s.mode {
+	case modeOptimistic:
+		pointers, err = s.tree.readCurrent(ctx, unknown)
+		s.ringErr = err
+	case modeRepeated:
+		pointers, err = s.tree.Ring.ReadAt(ctx, s.index, unknown)
+	case modeFixed:
+		pointers, err = s.tree.readFixed(ctx, s.index, unknown)
+	}
+	if err != nil {
+		return err
+	}
+	for index, position := range unknownPositions {
+		nodes[position].Pointer = pointers[index]
+		if s.mode == modeFixed {
+			continue
+		}
+		// Hard links can repeat an identity within one request.
+		if known, isKnown := s.findPointer(unknown[index]); isKnown {
+			nodes[position].Pointer = known
+		} else {
+			s.addRead(unknown[index], pointers[index])
+		}
+	}
+	return nil
+}
+
+// fetchRoots sets the Root of the nodes at positions from their pointers.
+func (s *Snapshot) fetchRoots(ctx context.Context, nodes []Node, positions []int) error {
+	var versions []id.Version
+	var versionPositions []int
+	for _, position := range positions {
+		var isCached bool
+		if nodes[position], isCached = s.tree.getCachedNode(nodes[position].Identity, nodes[position].Pointer); !isCached {
+			versions = append(versions, nodes[position].Pointer.Version)
+			versionPositions = append(versionPositions, position)
+		}
+	}
+	if len(versions) == 0 {
+		return nil
+	}
+	roots, err := s.tree.Versions.LoadRoots(ctx, versions)
+	if err != nil {
+		return ClassifyBlockError(err)
+	}
+	for index, position := range versionPositions {
+		nodes[position].Root = roots[index]
+	}
+	return nil
+}
+
+// ClassifyBlockError keeps a missing block of a committed version from being reported as a missing file.
+func ClassifyBlockError(err error) error {
+	if errkind.Of(err) == errkind.NotFound {
+		return errkind.Unavailable.Errorf("a block of a committed version is on no reachable peer: %w", err)
+	}
+	return err
+}
+
+// confirm reports whether the whole read set is current. Each pointer was committed before the call and a replaced
+// version never returns, so confirmed pointers were all current at the start of the call. Otherwise the read set
+// is replaced by the current pointers, and index by their commit index if they share one.
+func (s *Snapshot) confirm(ctx context.Context) (bool, error) {
+	if len(s.identities) == 0 {
+		return true, nil
+	}
+	current, index, err := s.tree.ReadCurrent(ctx, s.identities)
+	if err != nil {
+		return false, err
+	}
+	isConfirmed := true
+	for position, identity := range s.identities {
+		if current[position].Version != s.pointers[position].Version {
+			isConfirmed = false
+			s.pointers[position] = current[position]
+			s.tree.Remember(identity, current[position])
+		}
+	}
+	s.index = index
+	return isConfirmed, nil
+}

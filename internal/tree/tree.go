@@ -1,0 +1,162 @@
+// Package tree joins the ring's pointers and the stored versions into one tree that is read and changed in
+// transactions. It enforces no permissions.
+//
+// Reads and changes are optimistic. They run on hints, the pointers that this peer saw last, and the ring then
+// confirms every pointer that was used, in one request: a linearizable read for Read, the transaction's conditions
+// for Update. A hint is never the authority for an answer.
+package tree
+
+import (
+	"context"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// maxCachedPointers bounds the hints, and separately the pointers cached for fixed commit indexes.
+const maxCachedPointers = 500_000
+
+// Config holds the dependencies of a Tree.
+type Config struct {
+	Ring     pointer.Ring
+	Blocks   *replication.Service
+	Versions *version.Store
+
+	// Now is the wall clock for file times; nil means time.Now.
+	Now func() time.Time
+
+	// ReadCurrent returns pointers that were each current at some instant during the call. If they are all as of
+	// one commit index it returns that index, else zero. It does not retain identities. Nil means Ring.Read.
+	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
+}
+
+// Tree is one peer's access to the shared tree. It is safe for concurrent use.
+type Tree struct {
+	Config
+
+	hints         *otter.Cache[id.Identity, pointer.Pointer]
+	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
+}
+
+type fixedKey struct {
+	index    id.CommitIndex
+	identity id.Identity
+}
+
+// Node is one version of a file or directory. Root is nil if the identity has no version.
+type Node struct {
+	Identity id.Identity
+	Pointer  pointer.Pointer
+	Root     *version.Root
+}
+
+// Exists reports whether the identity has a version.
+func (n Node) Exists() bool { return n.Root != nil }
+
+// IsDirectory reports whether the node exists and is a directory.
+func (n Node) IsDirectory() bool { return n.Root != nil && n.Root.Kind == version.KindDirectory }
+
+// emptyRootDirectory stands for the root directory until its first change commits. Like the root of a new tmpfs,
+// it is world-writable and sticky.
+var emptyRootDirectory = &version.Root{
+	Identity: id.RootIdentity, ParentDirectory: id.RootIdentity, Kind: version.KindDirectory, Mode: 0o1777, LinkCount: 2,
+	AccessTime: time.Unix(0, 0), ModifyTime: time.Unix(0, 0), ChangeTime: time.Unix(0, 0),
+}
+
+// New returns a Tree over the given ring and stores.
+func New(config Config) *Tree {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.ReadCurrent == nil {
+		config.ReadCurrent = config.Ring.Read
+	}
+	return &Tree{
+		Config:        config,
+		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+	}
+}
+
+// NewUpload starts an upload in the newest known epoch. The caller closes it.
+func (t *Tree) NewUpload() *replication.Upload { return t.Blocks.NewUpload(t.Ring.GetEpoch()) }
+
+// At returns the tree as of index. The snapshot is immutable, needs no ring majority, and is safe for concurrent use.
+func (t *Tree) At(index id.CommitIndex) *Snapshot {
+	return &Snapshot{tree: t, index: index, mode: modeFixed}
+}
+
+// Pin returns the tree as of the current commit index, for reads that are too large for Read.
+func (t *Tree) Pin(ctx context.Context) (*Snapshot, error) {
+	_, index, err := t.Ring.Read(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return t.At(index), nil
+}
+
+// Read runs read on the current tree, linearizably. read may run more than once, and all runs but the last may see
+// outdated or inconsistent nodes, so it must have no effect other than to set its results. The error of the last
+// run is returned.
+func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
+	for {
+		snapshot := t.newOptimisticSnapshot()
+		readErr := read(snapshot)
+		if snapshot.ringErr != nil {
+			return snapshot.ringErr
+		}
+		isConfirmed, err := snapshot.confirm(ctx)
+		switch {
+		case err != nil:
+			return err
+		case isConfirmed:
+			return readErr
+		case snapshot.index != 0:
+			// The confirming read fixed a commit index, so a second run is final however often the pointers change.
+			snapshot.mode = modeRepeated
+			return read(snapshot)
+		}
+	}
+}
+
+// Remember records a committed pointer as a hint.
+func (t *Tree) Remember(identity id.Identity, current pointer.Pointer) {
+	t.hints.Set(identity, current)
+}
+
+// readCurrent reads current pointers and records them as hints.
+func (t *Tree) readCurrent(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, error) {
+	pointers, _, err := t.ReadCurrent(ctx, identities)
+	for index, current := range pointers {
+		t.Remember(identities[index], current)
+	}
+	return pointers, err
+}
+
+// readFixed reads the pointers as of index and caches them.
+func (t *Tree) readFixed(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
+	pointers, err := t.Ring.ReadAt(ctx, index, identities)
+	for position, fixed := range pointers {
+		t.fixedPointers.Set(fixedKey{index, identities[position]}, fixed)
+	}
+	return pointers, err
+}
+
+// getCachedNode returns the node that a pointer names, if that needs no I/O.
+func (t *Tree) getCachedNode(identity id.Identity, named pointer.Pointer) (Node, bool) {
+	node := Node{Identity: identity, Pointer: named}
+	if named.Version.IsZero() {
+		if identity == id.RootIdentity {
+			node.Root = emptyRootDirectory
+		}
+		return node, true
+	}
+	var isCached bool
+	node.Root, isCached = t.Versions.GetCachedRoot(named.Version)
+	return node, isCached
+}

@@ -1,0 +1,130 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+// ErrRetry reports that an attempt ran on outdated state and changed nothing. Another attempt sees newer state.
+var ErrRetry = errors.New("the attempt conflicted with a concurrent change")
+
+// Update runs build on the current tree and commits what it drafts, repeating both while other commits interfere.
+// An error from build is returned once the nodes that it saw are confirmed as current, and nothing is committed.
+//
+// A conflict on a record, or on a node that build did not load through the change, is returned as a
+// *pointer.ConflictError. The returned Commit is zero if build drafted nothing.
+func (t *Tree) Update(ctx context.Context, build func(*Change) error) (*Change, pointer.Commit, error) {
+	for attempt := 0; ; attempt++ {
+		change, commit, err := t.TryUpdate(ctx, build)
+		if !errors.Is(err, ErrRetry) {
+			return change, commit, err
+		}
+		if err := WaitBeforeRetry(ctx, attempt); err != nil {
+			return nil, pointer.Commit{}, err
+		}
+	}
+}
+
+// TryUpdate makes one attempt of Update, and returns ErrRetry where Update would repeat.
+func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Change, pointer.Commit, error) {
+	change := &Change{Time: t.Now(), snapshot: t.newOptimisticSnapshot(), drafts: make(map[id.Identity]*draft)}
+	change.Transaction.Epoch = math.MaxUint32
+	defer func() {
+		if change.upload != nil {
+			change.upload.Close()
+		}
+	}()
+	err := build(change)
+	if change.snapshot.ringErr != nil {
+		return nil, pointer.Commit{}, change.snapshot.ringErr
+	}
+	transaction := &change.Transaction
+	if err != nil || len(change.order)+len(transaction.RecordWrites)+len(transaction.Operations) == 0 {
+		isConfirmed, confirmErr := change.snapshot.confirm(ctx)
+		switch {
+		case confirmErr != nil:
+			err = confirmErr
+		case !isConfirmed:
+			err = ErrRetry
+		}
+		return change, pointer.Commit{}, err
+	}
+	commit, err := t.commitChange(ctx, change)
+	return change, commit, err
+}
+
+func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit, error) {
+	if err := change.buildTransaction(ctx); err != nil {
+		return pointer.Commit{}, err
+	}
+	transaction := &change.Transaction
+	transaction.Epoch = min(transaction.Epoch, t.Ring.GetEpoch())
+	for _, upload := range change.uploads {
+		if err := upload.Wait(ctx); err != nil {
+			return pointer.Commit{}, err
+		}
+		transaction.Epoch = min(transaction.Epoch, upload.GetEpoch())
+	}
+
+	commit, err := t.Ring.Commit(ctx, transaction)
+	if errors.Is(err, pointer.ErrEpochExpired) {
+		return commit, t.reconfirmUploads(ctx, change)
+	}
+	if conflict, isConflict := errors.AsType[*pointer.ConflictError](err); isConflict {
+		return commit, t.classifyConflict(change, conflict)
+	}
+	if err != nil {
+		return commit, err
+	}
+	for _, drafted := range change.order {
+		drafted.result.Pointer.Index, drafted.result.Pointer.UnixNano = commit.Index, commit.Time.UnixNano()
+		t.Remember(drafted.result.Identity, drafted.result.Pointer)
+	}
+	return commit, nil
+}
+
+// reconfirmUploads restamps the uploads that outlive the attempt, and returns ErrRetry if that succeeds.
+func (t *Tree) reconfirmUploads(ctx context.Context, change *Change) error {
+	for _, upload := range change.uploads {
+		if epoch := t.Ring.GetEpoch(); upload != change.upload && upload.GetEpoch() < epoch {
+			if err := upload.Reconfirm(ctx, epoch); err != nil {
+				return ClassifyBlockError(err)
+			}
+		}
+	}
+	return ErrRetry
+}
+
+// classifyConflict returns ErrRetry if the change loaded a mismatched identity, since the next attempt then differs.
+func (t *Tree) classifyConflict(change *Change, conflict *pointer.ConflictError) error {
+	var err error = conflict
+	for identity, current := range conflict.Pointers {
+		t.Remember(identity, current)
+		if _, wasLoaded := change.snapshot.findPointer(identity); wasLoaded {
+			err = ErrRetry
+		}
+	}
+	return err
+}
+
+// WaitBeforeRetry sleeps for a random, exponentially growing time of at most 64 ms. The first retry is immediate,
+// because a first conflict usually means an outdated hint rather than contention.
+func WaitBeforeRetry(ctx context.Context, attempt int) error {
+	if attempt > 0 {
+		select {
+		case <-time.After(rand.N(time.Millisecond << min(attempt-1, 6))):
+		case <-ctx.Done():
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return errkind.Of(err).Errorf("no commit after %d conflicting attempts: %w", attempt+1, err)
+	}
+	return nil
+}
