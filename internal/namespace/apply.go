@@ -123,6 +123,7 @@ func (a *application) remove(ctx context.Context) error {
 	if err := a.checkReplaceable(ctx, a.operation.Kind == namespacepb.Operation_KIND_REMOVE_DIRECTORY); err != nil {
 		return err
 	}
+	a.change.GetUpload().UseReserve() // Removing files is how a full cluster regains space.
 	RemoveEntry(a.change, a.directory, a.name, a.target)
 	DropLink(a.change, a.target)
 	return nil

@@ -36,6 +36,8 @@ type FileState struct {
 	// IsPrivate reports that the content is not that of any version, nor will be: a save failed, or appended data
 	// was applied to a newer version.
 	IsPrivate bool
+	// HasFailed reports that a write or save failed, after which all do.
+	HasFailed bool
 	// IsUnlinked reports that this workstation removed the last name. Writes are then never committed.
 	IsUnlinked bool
 

@@ -163,7 +163,7 @@ func (f *File) fail(err error) error {
 		err = errkind.Unavailable.Errorf("the write was interrupted: %w", err)
 	}
 	f.edit.failure = err
-	f.updateState(func(state *FileState) { state.IsPrivate, state.isSaving = true, false })
+	f.updateState(func(state *FileState) { state.IsPrivate, state.HasFailed, state.isSaving = true, true, false })
 	return err
 }
 

@@ -109,7 +109,7 @@ func (s *Snapshot) Lookup(ctx context.Context, directory Node, name string) (Nod
 	}
 	entry, isFound, err := s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
 	if err != nil || !isFound {
-		return Node{}, err
+		return Node{}, ClassifyBlockError(err)
 	}
 	return s.LoadEntry(ctx, entry)
 }
@@ -121,7 +121,7 @@ func (s *Snapshot) List(ctx context.Context, directory Node, after string, limit
 	}
 	entries, err := s.tree.Versions.ListEntries(ctx, directory.Root.Content, after, limit)
 	if err != nil {
-		return nil, err
+		return nil, ClassifyBlockError(err)
 	}
 	nodes, err := s.LoadMany(ctx, getIdentities(entries))
 	if err != nil {

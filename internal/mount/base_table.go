@@ -1,0 +1,148 @@
+package mount
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/process"
+)
+
+const (
+	// basesPerGeneration bounds the memory of a process that reads the whole tree. It keeps the bases of at least
+	// this many of the names that it read last, and separately of as many scene files.
+	basesPerGeneration = 100_000
+	// baseSweepInterval is how often the tables of processes that have exited are dropped.
+	baseSweepInterval = 10 * time.Second
+)
+
+// entryKey is a name in a directory. Unlike a path, it survives the renaming of that directory.
+type entryKey struct {
+	directory id.Identity
+	name      string
+}
+
+func (d dentry) getKey() entryKey { return entryKey{d.parent.identity, d.name} }
+
+// baseTable has the content that one process read last under each name, which its saves to that name replace.
+// A nil table, that of an unknown process, stays empty.
+type baseTable struct {
+	mu sync.Mutex
+	// generations are searched in order: recent names, older names, and scene files older than those.
+	generations [3]map[entryKey]namespace.Base
+	// lastWritten is the file that the process saved last.
+	lastWritten entryKey
+}
+
+func (t *baseTable) get(key entryKey) namespace.Base {
+	if t == nil {
+		return namespace.Base{}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, generation := range t.generations {
+		if base, isKnown := generation[key]; isKnown {
+			return base
+		}
+	}
+	return namespace.Base{}
+}
+
+func (t *baseTable) set(key entryKey, base namespace.Base, rules *namespace.SaveRules) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if recent, older, scenes := t.generations[0], t.generations[1], t.generations[2]; len(recent) >= basesPerGeneration {
+		for key, base := range older {
+			if delete(scenes, key); len(scenes) < basesPerGeneration && rules.Classify(key.name) == namespace.RuleScene {
+				scenes[key] = base
+			}
+		}
+		clear(older)
+		t.generations[0], t.generations[1] = older, recent
+	}
+	t.generations[0][key] = base
+}
+
+func (t *baseTable) delete(key entryKey) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, generation := range t.generations {
+		delete(generation, key)
+	}
+}
+
+// advance records that the process has itself taken the file under key from the content previous to next.
+func (t *baseTable) advance(key entryKey, previous, next namespace.Base) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastWritten = key
+	for _, generation := range t.generations {
+		if generation[key] == previous {
+			generation[key] = next
+		}
+	}
+}
+
+func (t *baseTable) getLastWritten() entryKey {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lastWritten
+}
+
+// processKey distinguishes a process from a later one with the same ID.
+type processKey struct {
+	id        uint32
+	startTime uint64
+}
+
+// baseRegistry has the base table of each live process that used the mount. The zero value is empty.
+type baseRegistry struct {
+	mu     sync.Mutex
+	tables map[processKey]*baseTable // nil while no sweep is scheduled
+}
+
+func (r *baseRegistry) getTable(processID uint32) *baseTable {
+	startTime, err := process.ReadStartTime(processID)
+	if err != nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.tables == nil {
+		r.tables = make(map[processKey]*baseTable)
+		time.AfterFunc(baseSweepInterval, r.sweep)
+	}
+	key := processKey{processID, startTime}
+	if r.tables[key] == nil {
+		r.tables[key] = &baseTable{generations: [3]map[entryKey]namespace.Base{{}, {}, {}}}
+	}
+	return r.tables[key]
+}
+
+func (r *baseRegistry) sweep() {
+	r.mu.Lock()
+	exited := maps.Clone(r.tables)
+	r.mu.Unlock()
+	maps.DeleteFunc(exited, func(key processKey, _ *baseTable) bool { return !process.HasExited(key.id, key.startTime) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key := range exited {
+		delete(r.tables, key)
+	}
+	if len(r.tables) == 0 {
+		r.tables = nil
+	} else {
+		time.AfterFunc(baseSweepInterval, r.sweep)
+	}
+}

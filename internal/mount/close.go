@@ -1,0 +1,109 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/process"
+)
+
+// descriptorCheckTimeout bounds the search in /proc, which blocks if the opener itself is closing in execve.
+const descriptorCheckTimeout = time.Second
+
+// Flush implements fuse.RawFileSystem. It arrives for each close of a writable descriptor, duplicates included, and
+// is the acknowledgement of a save. It ignores signals, because the caller cannot repeat a close.
+func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	if fs.isPinned() {
+		return fuse.ENOSYS
+	}
+	return fs.serve(nil, &input.InHeader, "close", func(r *request) error {
+		handle := fs.files.get(input.Fh)
+		owner := lockOwner{id: input.LockOwner}
+		r.inode.assignLockOwner(owner, nil)
+		if fs.Namespace.HoldsLock(r.inode.identity, owner.id) {
+			return r.releaseLocks(handle, owner)
+		}
+		if !handle.isWritable || r.mayDeferSave(handle) {
+			return nil
+		}
+		return r.save(handle)
+	})
+}
+
+// mayDeferSave reports whether this close is of a mere duplicate, such as a shell's redirection or a child's
+// inherited descriptor: the caller did not write, and the opener provably still holds the descriptor.
+func (r *request) mayDeferSave(handle *fileHandle) bool {
+	if !handle.file.GetState().IsDirty {
+		return false
+	}
+	closerID, openerID := r.getThread().processID, handle.opener.processID
+	handle.mu.Lock()
+	hasWritten := slices.Contains(handle.writerProcessIDs, closerID)
+	handle.mu.Unlock()
+	if hasWritten || closerID == 0 {
+		return false
+	}
+	r.inode.openMu.Lock()
+	isAmbiguous := r.inode.hasWriter(func(other *fileHandle) bool { return other != handle && other.opener.processID == openerID })
+	r.inode.openMu.Unlock()
+	if isAmbiguous {
+		return false
+	}
+	result, inodeNumber := make(chan bool, 1), r.inode.identity.InodeNumber()
+	go func() { result <- process.HoldsWritableDescriptor(openerID, inodeNumber) }()
+	select {
+	case isHeld := <-result:
+		return isHeld
+	case <-time.After(descriptorCheckTimeout):
+		return false
+	}
+}
+
+// save commits the uncommitted writes to the file of handle.
+func (r *request) save(handle *fileHandle) error {
+	handle.mu.Lock()
+	handle.writerProcessIDs, handle.lastWriterThreadID = nil, 0
+	handle.mu.Unlock()
+	isSaved, err := handle.file.Save(r)
+	if err != nil {
+		return err
+	}
+	if isSaved {
+		r.recordActivity(activity.Change, 0)
+	}
+	if handle.isWritable {
+		handle.advanceBase()
+	}
+	return nil
+}
+
+// Fsync implements fuse.RawFileSystem.
+func (fs *fileSystem) Fsync(interrupt <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	if fs.isPinned() {
+		return fuse.ENOSYS
+	}
+	return fs.serve(interrupt, &input.InHeader, "fsync", func(r *request) error { return r.save(fs.files.get(input.Fh)) })
+}
+
+// Release implements fuse.RawFileSystem. It arrives after the last close or munmap has returned, so its failures
+// reach only the log and the list of refused saves.
+func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	fs.serve(nil, &input.InHeader, "release", func(r *request) (err error) {
+		handle := fs.files.remove(input.Fh)
+		r.inode.openMu.Lock()
+		defer r.inode.openMu.Unlock()
+		defer fs.removeHandle(handle)
+		for _, owner := range handle.lockOwners {
+			err = cmp.Or(err, r.releaseLocks(handle, owner))
+		}
+		// What is left came through a mapping. While another writer is open, it may be part of that writer's save.
+		if state := handle.file.GetState(); state.IsDirty && !state.HasFailed && !r.inode.hasWriter(func(other *fileHandle) bool { return other != handle }) {
+			err = cmp.Or(err, r.save(handle))
+		}
+		return err
+	})
+}

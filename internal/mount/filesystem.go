@@ -1,0 +1,100 @@
+package mount
+
+import (
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// kernelCache changes what the kernel has cached for an inode.
+type kernelCache interface {
+	// InodeNotify drops the attributes, and the pages from offset on unless offset is negative.
+	InodeNotify(nodeID uint64, offset, length int64) fuse.Status
+	InodeNotifyStoreCache(nodeID uint64, offset int64, data []byte) fuse.Status
+}
+
+// fileSystem implements fuse.RawFileSystem.
+type fileSystem struct {
+	fuse.RawFileSystem // answers ENOSYS
+	Config
+
+	tree     *tree.Tree
+	kernel   kernelCache
+	inodes   inodeTable
+	threads  *otter.Cache[fuse.Caller, *thread]
+	bases    baseRegistry
+	capacity capacityCache
+
+	files       handleTable[fileHandle]
+	directories handleTable[directoryHandle]
+
+	// rootAttributes are those that the root directory had last.
+	rootAttributes atomic.Pointer[fuse.Attr]
+
+	failures *prometheus.CounterVec
+}
+
+func newFileSystem(config Config) *fileSystem {
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
+		threads: otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
+	}
+	root := &inode{kind: currentDirectory, identity: id.RootIdentity}
+	registerer := config.Metrics
+	if fs.isPinned() {
+		// A peer may have any number of pinned mounts, whose metrics would collide.
+		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
+	}
+	fs.inodes.initialize(root)
+	fs.rootAttributes.Store(new(newSyntheticAttributes(root.identity.InodeNumber())))
+	fs.failures = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "pumalo_mount_failures_total", Help: "Calls on the mount that failed with EIO, ENOSPC or ESTALE.",
+	}, []string{"errno"})
+	return fs
+}
+
+func (fs *fileSystem) String() string { return "pumalo" }
+
+func (fs *fileSystem) isPinned() bool { return fs.PinnedIndex != 0 }
+
+// serve runs handle for one request and translates its error. A bare errno is a deliberate answer to the kernel.
+func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation string, handle func(*request) error) fuse.Status {
+	r := &request{fs: fs, caller: header.Caller, interrupt: interrupt, deadline: time.Now().Add(fs.Timeout)}
+	if r.inode = fs.inodes.get(header.NodeId); r.inode == nil {
+		return fuse.Status(syscall.ESTALE)
+	}
+	err := handle(r)
+	r.finish()
+	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.
+		return fuse.Status(errno)
+	}
+	errno := errkind.Of(err).Errno()
+	if errno == syscall.EIO || errno == syscall.ENOSPC || errno == syscall.ESTALE {
+		fs.failures.WithLabelValues(unix.ErrnoName(errno)).Inc()
+		fs.Logger.Warn("a call on the mount failed", "operation", operation, "path", fs.inodes.getPath(r.inode), "uid", header.Uid, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// recordActivity counts the request for `pumalo top`.
+func (r *request) recordActivity(operation activity.Operation, byteCount int) {
+	if recorder := r.fs.Activity; recorder.IsRecording() {
+		recorder.Record(operation, r.fs.inodes.getPath(r.inode), int64(byteCount))
+	}
+}
+
+// Ioctl answers the terminal probes that interpreters make on every file.
+func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(syscall.ENOTTY)
+}

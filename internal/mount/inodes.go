@@ -1,0 +1,218 @@
+package mount
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+)
+
+// maxDepth bounds walks toward the root. Concurrent renames can briefly leave a cycle among the recorded entries.
+const maxDepth = namespace.MaxPathLength / 2
+
+type inodeKind uint8
+
+const (
+	currentFile inodeKind = iota // anything but a directory
+	currentDirectory
+	pastFile
+	pastDirectory
+	controlDirectory  // .pumalo
+	momentsDirectory  // .pumalo/at
+	versionsDirectory // .pumalo/versions
+)
+
+// dentry is a name under which the kernel may have cached an inode.
+type dentry struct {
+	parent *inode
+	name   string
+}
+
+// inode is the daemon's record of a kernel inode. A directory has one for each location at which it was found,
+// because the kernel allows a directory only one name. A file has one for each content version.
+type inode struct {
+	nodeID   uint64
+	kind     inodeKind
+	identity id.Identity
+	view     pastView // of a pastDirectory
+
+	// These are guarded by inodeTable.mu.
+	lookupCount uint64
+	dentries    []dentry            // the most recently used is last
+	children    map[string][]*inode // the inverse of dentries
+	hint        hintState
+	content     contentState
+
+	// openMu orders the opens and releases of a file. It is taken before inodeTable.mu.
+	openMu    sync.Mutex
+	handles   []*fileHandle
+	readahead readahead
+}
+
+// inodeTable has every inode that the kernel knows.
+type inodeTable struct {
+	clock hintClock
+
+	mu         sync.Mutex
+	lastNodeID uint64
+	byNodeID   map[uint64]*inode
+	// currentFiles has, for each identity, the inode with the newest content.
+	currentFiles map[id.Identity]*inode
+	pastFiles    map[id.Version]*inode
+	// truncations has the identity that a thread is about to truncate, for which its lookups get a new inode.
+	truncations map[uint32]id.Identity
+}
+
+func (t *inodeTable) initialize(root *inode) {
+	t.byNodeID = make(map[uint64]*inode)
+	t.currentFiles = make(map[id.Identity]*inode)
+	t.pastFiles = make(map[id.Version]*inode)
+	t.truncations = make(map[uint32]id.Identity)
+	t.addLocked(root).lookupCount = 1
+}
+
+func (t *inodeTable) get(nodeID uint64) *inode {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byNodeID[nodeID]
+}
+
+func (t *inodeTable) addLocked(added *inode) *inode {
+	t.lastNodeID++
+	added.nodeID = t.lastNodeID
+	t.byNodeID[added.nodeID] = added
+	return added
+}
+
+// attachLocked counts one reply that gives child to the kernel under entry.
+func (t *inodeTable) attachLocked(entry dentry, child *inode) {
+	child.lookupCount++
+	if count := len(child.dentries); count == 0 || child.dentries[count-1] != entry {
+		entry.unlink(child)
+		entry.link(child)
+	}
+}
+
+func (d dentry) link(child *inode) {
+	if d.parent.children == nil {
+		d.parent.children = make(map[string][]*inode)
+	}
+	d.parent.children[d.name] = append(d.parent.children[d.name], child)
+	child.dentries = append(child.dentries, d)
+}
+
+func (d dentry) unlink(child *inode) {
+	child.dentries = deleteValue(child.dentries, d)
+	if remaining := deleteValue(d.parent.children[d.name], child); len(remaining) > 0 {
+		d.parent.children[d.name] = remaining
+	} else {
+		delete(d.parent.children, d.name)
+	}
+}
+
+func deleteValue[Value comparable](values []Value, deleted Value) []Value {
+	return slices.DeleteFunc(values, func(value Value) bool { return value == deleted })
+}
+
+// attachDirectory returns the node ID of the directory that entry names. isHint states that the kernel will keep
+// the entry for hintTimeout.
+func (t *inodeTable) attachDirectory(entry dentry, kind inodeKind, identity id.Identity, view pastView, isHint bool) (nodeID uint64, mayHint bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var directory *inode
+	for _, known := range entry.parent.children[entry.name] {
+		if known.kind == kind && known.identity == identity && known.view == view {
+			directory = known
+		}
+	}
+	if directory == nil {
+		directory = t.addLocked(&inode{kind: kind, identity: identity, view: view})
+	}
+	t.attachLocked(entry, directory)
+	if mayHint = isHint && !directory.hint.isSuppressed; mayHint {
+		directory.hint = hintState{expiryTick: t.clock.scheduleExpiry()}
+	}
+	return directory.nodeID, mayHint
+}
+
+// Forget implements fuse.RawFileSystem.
+func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
+	t := &fs.inodes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	forgotten := t.byNodeID[nodeID]
+	if forgotten == nil || nodeID == fuse.FUSE_ROOT_ID {
+		return
+	}
+	if forgotten.lookupCount -= lookupCount; forgotten.lookupCount > 0 {
+		return
+	}
+	delete(t.byNodeID, nodeID)
+	for len(forgotten.dentries) > 0 {
+		forgotten.dentries[0].unlink(forgotten)
+	}
+	if t.currentFiles[forgotten.identity] == forgotten {
+		delete(t.currentFiles, forgotten.identity)
+	}
+	if forgotten.kind == pastFile {
+		delete(t.pastFiles, forgotten.content.pointer.Version)
+	}
+}
+
+// findIdentity returns the identity that entry named when it was last looked up, or zero.
+func (t *inodeTable) findIdentity(entry dentry) id.Identity {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if known := entry.parent.children[entry.name]; len(known) > 0 {
+		return known[len(known)-1].identity
+	}
+	return id.Identity{}
+}
+
+// move records that the kernel renames its entry source to target.
+func (t *inodeTable) move(source, target dentry, isExchange bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	relink := func(moved []*inode, from, to dentry) {
+		for _, child := range moved {
+			from.unlink(child)
+			to.unlink(child)
+			to.link(child)
+		}
+	}
+	displaced := slices.Clone(target.parent.children[target.name])
+	relink(slices.Clone(source.parent.children[source.name]), source, target)
+	if isExchange {
+		relink(displaced, target, source)
+	}
+}
+
+// getDentry returns the entry by which child was found last. Its parent is nil for the root.
+func (t *inodeTable) getDentry(child *inode) dentry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return child.getDentryLocked()
+}
+
+func (i *inode) getDentryLocked() dentry {
+	if len(i.dentries) == 0 {
+		return dentry{}
+	}
+	return i.dentries[len(i.dentries)-1]
+}
+
+// getPath returns the path from the tree's root by which child was found last.
+func (t *inodeTable) getPath(child *inode) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var names []string
+	for entry := child.getDentryLocked(); entry.parent != nil && len(names) < maxDepth; entry = entry.parent.getDentryLocked() {
+		names = append(names, entry.name)
+	}
+	slices.Reverse(names)
+	return "/" + strings.Join(names, "/")
+}

@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/namespace"
+)
+
+const (
+	minLockPollInterval = 2 * time.Millisecond
+	maxLockPollInterval = 100 * time.Millisecond
+	// releaseDelay is how long a non-blocking flock is retried. The kernel reports the close that ends an flock
+	// only after that close has returned, so a holder may appear to outlive its process.
+	releaseDelay = 100 * time.Millisecond
+)
+
+var lockTypes = [...]uint32{namespace.Unlock: syscall.F_UNLCK, namespace.LockShared: syscall.F_RDLCK, namespace.LockExclusive: syscall.F_WRLCK}
+
+type lockOwner struct {
+	id      uint64
+	isFlock bool
+}
+
+func decodeLock(input *fuse.LkIn) namespace.Lock {
+	return namespace.Lock{
+		Owner: input.Owner, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Type: namespace.LockType(slices.Index(lockTypes[:], input.Lk.Typ)),
+		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid,
+	}
+}
+
+// GetLk implements fuse.RawFileSystem. Files from history never change, so their locks exclude nobody.
+func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "getlk", func(r *request) (err error) {
+		var conflict namespace.Lock
+		if r.inode.kind == currentFile {
+			conflict, err = fs.Namespace.TestLock(r, r.inode.identity, decodeLock(input))
+		}
+		out.Lk = fuse.FileLock{Typ: lockTypes[conflict.Type], Start: conflict.Start, End: conflict.End, Pid: conflict.PID}
+		return err
+	})
+}
+
+// SetLk implements fuse.RawFileSystem.
+func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	if input.LkFlags&fuse.LK_FLOCK == 0 {
+		return fs.tryLock(interrupt, input)
+	}
+	return fs.waitForLock(nil, time.After(releaseDelay), input)
+}
+
+// SetLkw implements fuse.RawFileSystem.
+func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	return fs.waitForLock(interrupt, nil, input)
+}
+
+func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, timeout <-chan time.Time, input *fuse.LkIn) fuse.Status {
+	for interval := minLockPollInterval; ; interval = min(2*interval, maxLockPollInterval) {
+		if status := fs.tryLock(interrupt, input); status != fuse.EAGAIN {
+			return status
+		}
+		select {
+		case <-interrupt:
+			return fuse.EINTR
+		case <-timeout:
+			return fuse.EAGAIN
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "lock", func(r *request) error {
+		if r.inode.kind != currentFile {
+			return nil
+		}
+		return r.setLock(fs.files.get(input.Fh), decodeLock(input))
+	})
+}
+
+// setLock saves before it releases or weakens a lock, and moves the file to the current version after it takes one.
+func (r *request) setLock(handle *fileHandle, lock namespace.Lock) error {
+	identity := r.inode.identity
+	if lock.Type == namespace.Unlock {
+		if !r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+			return nil
+		}
+		return cmp.Or(r.save(handle), r.fs.Namespace.SetLock(r, identity, lock))
+	}
+	if lock.Type == namespace.LockShared && r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+		if err := r.save(handle); err != nil {
+			return err
+		}
+	}
+	r.inode.assignLockOwner(lockOwner{lock.Owner, lock.IsFlock}, handle)
+	if err := r.fs.Namespace.SetLock(r, identity, lock); err != nil {
+		return err
+	}
+	isChanged, err := handle.file.Refresh(r)
+	if err != nil {
+		return err
+	}
+	handle.advanceBase()
+	if !isChanged {
+		return nil
+	}
+	return r.replaceCachedContent(handle.file)
+}
+
+// replaceCachedContent makes the kernel forget the previous version of the request's file.
+func (r *request) replaceCachedContent(file *namespace.File) error {
+	defer r.fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
+	size := file.GetState().Size
+	if size == 0 {
+		return nil
+	}
+	// The kernel appends at its cached size even when the attributes are invalid. Storing the last byte raises it.
+	lastByte, err := file.Read(r, make([]byte, 1), size-1, 1)
+	if err == nil {
+		r.fs.kernel.InodeNotifyStoreCache(r.inode.nodeID, size-1, slices.Concat(lastByte...))
+	}
+	return err
+}
+
+// releaseLocks saves the file of handle and releases every lock of owner on it.
+func (r *request) releaseLocks(handle *fileHandle, owner lockOwner) error {
+	return r.setLock(handle, namespace.Lock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxInt64})
+}
+
+// assignLockOwner makes the release of assigned, and of no other handle of the inode, end the locks of owner. A late
+// release of a closed handle would otherwise end the locks that its process has taken since.
+func (i *inode) assignLockOwner(owner lockOwner, assigned *fileHandle) {
+	i.openMu.Lock()
+	defer i.openMu.Unlock()
+	for _, handle := range i.handles {
+		if handle.lockOwners = deleteValue(handle.lockOwners, owner); handle == assigned {
+			handle.lockOwners = append(handle.lockOwners, owner)
+		}
+	}
+}

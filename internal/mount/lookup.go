@@ -1,0 +1,123 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// unlimitedTimeout is the kernel cache timeout of what never changes.
+const unlimitedTimeout = 365 * 24 * time.Hour
+
+// Lookup implements fuse.RawFileSystem.
+func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.serve(interrupt, header, "lookup", func(r *request) error {
+		r.recordActivity(activity.Lookup, 0)
+		switch {
+		case len(name) > namespace.MaxNameLength:
+			return errkind.NameTooLong
+		case r.inode.isSynthetic(), r.inode.isCurrentRoot() && name == namespace.ControlDirectoryName:
+			return r.lookupSynthetic(name, out)
+		}
+		child, isCacheable, err := r.findChild(name)
+		switch {
+		case err != nil:
+			return err
+		case r.inode.kind == pastDirectory:
+			r.replyWithPastEntry(name, child, r.inode.view, isCacheable, out)
+			return nil
+		case !child.Exists():
+			return errkind.NotFound
+		}
+		_, err = r.replyWithCurrentEntry(name, child, isCacheable, out)
+		return err
+	})
+}
+
+// findChild returns the node that name has in the request's directory, and whether the kernel may keep the entry.
+func (r *request) findChild(name string) (child tree.Node, isCacheable bool, err error) {
+	err = r.readDirectory(name, func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
+		if err := r.checkDirectory(directory, namespace.AccessExecute); err != nil {
+			return err
+		}
+		if child, err = snapshot.Lookup(r, directory, name); err == nil && (child.IsDirectory() || r.inode.kind == pastDirectory) {
+			isCacheable, err = r.isSearchImplied(snapshot, directory)
+		}
+		return err
+	})
+	return child, isCacheable, err
+}
+
+// checkDirectory checks the caller's access to directory. On a pinned mount the kernel has done that.
+func (r *request) checkDirectory(directory tree.Node, access namespace.Access) error {
+	if r.fs.isPinned() {
+		return tree.RequireDirectory(directory)
+	}
+	return r.getCredentials().CheckDirectory(directory, access)
+}
+
+// isSearchImplied reports whether everyone who can reach directory may also search it. Only then may the kernel
+// keep its entries, because it shares them between users and leaves permission checks to the daemon.
+func (r *request) isSearchImplied(snapshot *tree.Snapshot, directory tree.Node) (bool, error) {
+	const ownerSearch, otherSearch, allSearch = 0o100, 0o001, 0o111
+	own := directory.Root
+	if r.fs.isPinned() || own.Mode&allSearch == allSearch {
+		return true, nil
+	}
+	parentNode, err := snapshot.Load(r, own.ParentDirectory)
+	if err != nil || !parentNode.Exists() || directory.Identity == id.RootIdentity {
+		return false, err
+	}
+	parent := parentNode.Root
+	hasSameUsers := parent.GID == own.GID && (parent.UID == own.UID || parent.UID == 0)
+	required := parent.Mode&allSearch | ownerSearch
+	return hasSameUsers && parent.Mode&otherSearch == 0 && own.Mode&required == required, nil
+}
+
+// replyWithCurrentEntry gives the kernel an inode for node, and returns it if it is a file's.
+func (r *request) replyWithCurrentEntry(name string, node tree.Node, isCacheable bool, out *fuse.EntryOut) (*inode, error) {
+	entry := dentry{r.inode, name}
+	state := newFileState(node)
+	if node.IsDirectory() {
+		nodeID, isHint := r.fs.inodes.attachDirectory(entry, currentDirectory, node.Identity, pastView{}, isCacheable)
+		if isHint {
+			out.SetEntryTimeout(hintTimeout)
+		}
+		out.NodeId, out.Attr = nodeID, newAttributes(state, node.Identity.InodeNumber())
+		return nil, nil
+	}
+	attached, content := r.attachCurrentFile(entry, node)
+	if content.file != nil || content.sequence != node.Root.Sequence {
+		var err error
+		if state, err = r.getFileState(attached); err != nil {
+			r.fs.Forget(attached.nodeID, 1)
+			return nil, err
+		}
+	}
+	out.NodeId, out.Attr = attached.nodeID, newAttributes(state, node.Identity.InodeNumber())
+	out.SetAttrTimeout(unlimitedTimeout)
+	return attached, nil
+}
+
+// replyWithPastEntry gives the kernel an inode for node, or a negative entry if node does not exist.
+func (r *request) replyWithPastEntry(name string, node tree.Node, view pastView, isCacheable bool, out *fuse.EntryOut) {
+	if isCacheable {
+		out.SetEntryTimeout(unlimitedTimeout)
+	}
+	if !node.Exists() {
+		return
+	}
+	if entry := (dentry{r.inode, name}); node.IsDirectory() {
+		out.NodeId, _ = r.fs.inodes.attachDirectory(entry, pastDirectory, node.Identity, view, false)
+	} else {
+		out.NodeId = r.fs.inodes.attachPastFile(entry, node, view).nodeID
+	}
+	out.Attr = newAttributes(newFileState(node), r.fs.getPastInodeNumber(node, view))
+	out.SetAttrTimeout(unlimitedTimeout)
+}

@@ -1,0 +1,97 @@
+package mount
+
+import (
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	// minSequentialBytes is how much a reader must read in order before blocks are fetched ahead of it.
+	minSequentialBytes = 1 << 20
+	maxReadaheadBytes  = 32 << 20
+)
+
+// readahead detects a sequential reader of one file. Sparse readers fetch only the blocks that they touch.
+type readahead struct {
+	mu                    sync.Mutex
+	nextOffset, runLength int64
+	prefetchedEnd         int64
+}
+
+// observe records a read, and returns the range to fetch ahead, which is usually empty.
+func (a *readahead) observe(offset, length int64) (start, end int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// The kernel's own readahead requests are concurrent, so they arrive slightly out of order.
+	tolerance := max(2*length, version.BlockSize)
+	if offset < a.nextOffset-tolerance || offset > a.nextOffset+tolerance {
+		a.nextOffset, a.runLength, a.prefetchedEnd = offset, 0, 0
+	}
+	a.nextOffset, a.runLength = max(a.nextOffset, offset+length), a.runLength+length
+	window := min(2*a.runLength, maxReadaheadBytes)
+	if a.runLength < minSequentialBytes || a.prefetchedEnd-a.nextOffset > window*3/4 {
+		return 0, 0
+	}
+	start, a.prefetchedEnd = max(a.prefetchedEnd, a.nextOffset), a.nextOffset+window
+	return start, a.prefetchedEnd
+}
+
+// borrowFile returns the file of a handle. A pinned mount has no handles, so there it opens the file until release.
+func (r *request) borrowFile(handleID uint64) (file *namespace.File, release func(), err error) {
+	if !r.fs.isPinned() {
+		return r.fs.files.get(handleID).file, func() {}, nil
+	}
+	state, err := r.getFileState(r.inode)
+	if err != nil {
+		return nil, nil, err
+	}
+	file = r.fs.Namespace.OpenImmutableFile(state.Node)
+	return file, file.Close, nil
+}
+
+// Read implements fuse.RawFileSystem.
+func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
+	status = fs.serve(interrupt, &input.InHeader, "read", func(r *request) error {
+		file, release, err := r.borrowFile(input.Fh)
+		if err != nil {
+			return err
+		}
+		defer release()
+		if start, end := r.inode.readahead.observe(int64(input.Offset), int64(input.Size)); start < end {
+			// The read that needs a block reports the failure to fetch it.
+			_ = fs.tree.Versions.PrefetchRange(r, file.GetState().Node.Root.Content, start, end-start)
+		}
+		slices, err := file.Read(r, buffer, int64(input.Offset), int(input.Size))
+		if err == nil {
+			result = fuse.ReadResultVector(slices)
+			r.recordActivity(activity.Read, result.Size())
+		}
+		return err
+	})
+	return result, status
+}
+
+// Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
+func (fs *fileSystem) Lseek(interrupt <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "lseek", func(r *request) error {
+		file, release, err := r.borrowFile(input.Fh)
+		if err != nil {
+			return err
+		}
+		defer release()
+		offset, err := file.Seek(r, int64(input.Offset), input.Whence == unix.SEEK_HOLE)
+		if int64(input.Offset) < 0 || errkind.Of(err) == errkind.NotFound {
+			return syscall.ENXIO
+		}
+		out.Offset = uint64(offset)
+		return err
+	})
+}

@@ -1,0 +1,168 @@
+package mount
+
+import (
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// listingPageSize is the number of entries that a listing holds in memory.
+const listingPageSize = 1024
+
+// directoryHandle streams one version of a directory: the one that was current when the listing started.
+type directoryHandle struct {
+	mu        sync.Mutex
+	directory tree.Node
+	// page has the entries from number pageOffset on. The first page is "." and "..".
+	page       []listedEntry
+	pageOffset uint64
+	lastName   string // of the stored entries listed so far
+}
+
+type listedEntry struct {
+	fuse.DirEntry
+	node tree.Node // only in history
+}
+
+// OpenDir implements fuse.RawFileSystem.
+func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "opendir", func(r *request) error {
+		r.recordActivity(activity.Lookup, 0)
+		if !r.inode.isSynthetic() {
+			err := r.readDirectory("", func(_ *tree.Snapshot, directory tree.Node) error {
+				return r.checkDirectory(directory, namespace.AccessRead)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if r.inode.kind == pastDirectory {
+			out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+		}
+		out.Fh = fs.directories.add(new(directoryHandle))
+		return nil
+	})
+}
+
+// ReleaseDir implements fuse.RawFileSystem.
+func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) { fs.directories.remove(input.Fh) }
+
+// ReadDir implements fuse.RawFileSystem.
+func (fs *fileSystem) ReadDir(interrupt <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "readdir", func(r *request) error {
+		return r.list(input, func(entry listedEntry) bool { return out.AddDirEntry(entry.DirEntry) })
+	})
+}
+
+// ReadDirPlus implements fuse.RawFileSystem, on pinned mounts.
+func (fs *fileSystem) ReadDirPlus(interrupt <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.serve(interrupt, &input.InHeader, "readdir", func(r *request) error {
+		return r.list(input, func(entry listedEntry) bool {
+			reply := out.AddDirLookupEntry(entry.DirEntry)
+			if reply != nil && entry.node.Exists() {
+				r.replyWithPastEntry(entry.Name, entry.node, r.inode.view, true, reply)
+			}
+			return reply != nil
+		})
+	})
+}
+
+// list calls add for the entries from input.Offset on, until add reports that the reply is full.
+func (r *request) list(input *fuse.ReadIn, add func(listedEntry) bool) error {
+	handle := r.fs.directories.get(input.Fh)
+	handle.mu.Lock()
+	defer handle.mu.Unlock()
+	if input.Offset == 0 || !handle.directory.Exists() {
+		if err := r.loadListedDirectory(handle); err != nil {
+			return err
+		}
+		handle.rewind(r)
+	} else if input.Offset < handle.pageOffset {
+		handle.rewind(r)
+	}
+	for offset := input.Offset; len(handle.page) > 0; {
+		if index := offset - handle.pageOffset; index < uint64(len(handle.page)) {
+			entry := handle.page[index]
+			offset++
+			if entry.Off = offset; !add(entry) {
+				return nil
+			}
+		} else if err := r.loadNextPage(handle); err != nil {
+			if offset > input.Offset {
+				return nil // The kernel must count the entries added so far. Its next request meets the error again.
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) loadListedDirectory(handle *directoryHandle) error {
+	if r.inode.isSynthetic() {
+		return nil
+	}
+	var directory tree.Node
+	err := r.readTree(func(snapshot *tree.Snapshot) (err error) {
+		if directory, err = snapshot.Load(r, r.inode.identity); err != nil {
+			return err
+		}
+		return tree.RequireDirectory(directory)
+	})
+	if err == nil {
+		handle.directory = directory
+	}
+	return err
+}
+
+func newDirectoryEntry(name string, inodeNumber uint64) listedEntry {
+	return listedEntry{DirEntry: fuse.DirEntry{Name: name, Mode: syscall.S_IFDIR, Ino: inodeNumber}}
+}
+
+func (h *directoryHandle) rewind(r *request) {
+	own, parent := uint64(r.inode.kind), uint64(fuse.FUSE_ROOT_ID)
+	if salt := r.inode.view.inodeSalt; h.directory.Exists() {
+		own, parent = h.directory.Identity.InodeNumber()^salt, h.directory.Root.ParentDirectory.InodeNumber()^salt
+	}
+	h.page, h.pageOffset, h.lastName = append(h.page[:0], newDirectoryEntry(".", own), newDirectoryEntry("..", parent)), 0, ""
+	if r.inode.kind == controlDirectory {
+		for _, entry := range controlEntries {
+			h.page = append(h.page, newDirectoryEntry(entry.name, uint64(entry.kind)))
+		}
+	}
+}
+
+// loadNextPage replaces the page by the following one, which is empty at the end of the directory.
+func (r *request) loadNextPage(handle *directoryHandle) error {
+	var page []listedEntry
+	switch r.inode.kind {
+	case currentDirectory:
+		entries, err := r.fs.tree.Versions.ListEntries(r, handle.directory.Root.Content, handle.lastName, listingPageSize)
+		if err != nil {
+			return tree.ClassifyBlockError(err)
+		}
+		page = make([]listedEntry, len(entries))
+		for index, entry := range entries {
+			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: fileTypes[entry.Kind], Ino: entry.Identity.InodeNumber()}
+		}
+	case pastDirectory:
+		children, err := r.fs.tree.At(r.inode.view.index).List(r, handle.directory, handle.lastName, listingPageSize)
+		if err != nil {
+			return err
+		}
+		page = make([]listedEntry, len(children))
+		for index, child := range children {
+			inodeNumber := r.fs.getPastInodeNumber(child.Node, r.inode.view)
+			page[index] = listedEntry{fuse.DirEntry{Name: child.Name, Mode: fileTypes[child.Root.Kind], Ino: inodeNumber}, child.Node}
+		}
+	}
+	handle.pageOffset += uint64(len(handle.page))
+	if handle.page = page; len(page) > 0 {
+		handle.lastName = page[len(page)-1].Name
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+// Package mount serves a namespace to the kernel through FUSE.
+//
+// The kernel cannot hold a lease, so in the current tree it caches only what the daemon can check or what never
+// changes. Entries of files and missing names have no timeout, so each path-based call reaches the daemon. Entries
+// of directories are hints, which that request verifies (hints.go). Each content version has its own kernel inode,
+// so its pages never need invalidation (file_inodes.go). History is immutable, and cached without limit.
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+)
+
+const (
+	maxRequestBytes       = 1 << 20
+	maxBackgroundRequests = 256
+	mountHelper           = "fusermount3"
+)
+
+// Config describes a mount.
+type Config struct {
+	Directory string
+	Namespace *namespace.Namespace
+	// SocketPath is shown as the mount's source, which is how commands find the peer of a path.
+	SocketPath string
+
+	// ResolveWhen returns the commit index that a name under .pumalo/at stands for.
+	ResolveWhen func(ctx context.Context, when string) (id.CommitIndex, error)
+	// GetCapacity returns the cluster's space for file data.
+	GetCapacity func(ctx context.Context) (totalBytes, freeBytes int64, err error)
+
+	// PinnedIndex, if not zero, makes this a read-only mount of the tree at that index.
+	PinnedIndex id.CommitIndex
+	// Timeout is how long a call waits through a failover. The default is namespace.DefaultTimeout.
+	Timeout time.Duration
+	// ServeLastKnown answers reads of the current tree from the last known one while no ring majority is reachable.
+	// It keeps renders running through an outage. It is off because those answers can be stale; turn it on only for
+	// a mount whose readers accept that. See journal/kernel-caching.md.
+	ServeLastKnown bool
+
+	Activity *activity.Recorder
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Server is a mounted file system.
+type Server struct {
+	directory string
+	stopped   chan struct{}
+}
+
+// Mount mounts the tree at config.Directory, replacing the mount of a dead daemon there. A mount by root is open
+// to all users, subject to each file's permissions; any other is open only to the user who made it.
+func Mount(config Config) (*Server, error) {
+	config.Timeout = cmp.Or(config.Timeout, namespace.DefaultTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := CheckAvailable(); err != nil {
+		return nil, err
+	}
+	for errors.Is(unix.Statfs(config.Directory, new(unix.Statfs_t)), unix.ENOTCONN) {
+		if err := Detach(config.Directory); err != nil {
+			return nil, err
+		}
+	}
+	fs := newFileSystem(config)
+	connection, err := fuse.NewServer(fs, config.Directory, newMountOptions(config))
+	if err != nil {
+		return nil, fmt.Errorf("mount %q: %w", config.Directory, err)
+	}
+	fs.kernel = connection
+	server := &Server{directory: config.Directory, stopped: make(chan struct{})}
+	go func() {
+		defer close(server.stopped)
+		if fs.isPinned() {
+			defer config.Namespace.PinIndex(config.PinnedIndex)()
+		}
+		connection.Serve()
+	}()
+	if err := connection.WaitMount(); err != nil {
+		return nil, errors.Join(fmt.Errorf("mount %q: %w", config.Directory, err), server.Close())
+	}
+	return server, nil
+}
+
+func newMountOptions(config Config) *fuse.MountOptions {
+	options := &fuse.MountOptions{
+		Name: "pumalo", FsName: config.SocketPath, DirectMount: true, AllowOther: os.Geteuid() == 0,
+		MaxWrite: maxRequestBytes, MaxBackground: maxBackgroundRequests,
+		ExplicitDataCacheControl: true, EnableSymlinkCaching: true, DisableSplice: true,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH, // It would count as a stacking level under overlayfs.
+		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	if config.PinnedIndex != 0 {
+		options.Options = []string{"ro", "default_permissions"}
+	} else {
+		// The kernel could not keep the entries of a READDIRPLUS, because files have no entry timeout.
+		options.EnableLocks, options.DisableReadDirPlus = true, true
+	}
+	return options
+}
+
+// Close unmounts the file system. Descriptors that are still open keep working while the process lives.
+func (s *Server) Close() error {
+	select {
+	case <-s.stopped:
+		return nil
+	default:
+		return Detach(s.directory)
+	}
+}
+
+// Wait returns once the file system is unmounted and its last descriptor is closed.
+func (s *Server) Wait() { <-s.stopped }
+
+// Detach unmounts directory even if it is in use or its daemon is dead.
+func Detach(directory string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(directory, unix.MNT_DETACH); err != nil {
+			return fmt.Errorf("unmount %q: %w", directory, err)
+		}
+		return nil
+	}
+	if output, err := exec.Command(mountHelper, "-u", "-z", "--", directory).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", directory, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// CheckAvailable returns the reason for which this user cannot mount, or nil.
+func CheckAvailable() error {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); load the fuse kernel module, or give the container that device", err)
+	}
+	device.Close()
+	if _, err := exec.LookPath(mountHelper); err != nil && os.Geteuid() != 0 {
+		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", mountHelper)
+	}
+	return nil
+}
