@@ -116,7 +116,7 @@ func (r *request) getThread() *thread {
 	status, _ := process.ReadStatus(r.caller.Pid) // An unknown thread has no supplementary groups.
 	current := &thread{
 		processID: status.ProcessID, readTime: time.Now(),
-		credentials: namespace.Credentials{UID: r.caller.Uid, GID: r.caller.Gid, Groups: status.Groups, User: process.GetUserName(r.caller.Uid)},
+		credentials: *namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups),
 		getBases:    sync.OnceValue(func() *baseTable { return fs.bases.getTable(status.ProcessID) }),
 	}
 	fs.threads.Set(r.caller, current)

@@ -37,7 +37,8 @@ const (
 type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
-	// SocketPath is shown as the mount's source, which is how commands find the peer of a path.
+	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
+	// mount appends @ and its index.
 	SocketPath string
 
 	// ResolveWhen returns the commit index that a name under .pumalo/at stands for.
@@ -108,7 +109,7 @@ func newMountOptions(config Config) *fuse.MountOptions {
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	if config.PinnedIndex != 0 {
-		options.Options = []string{"ro", "default_permissions"}
+		options.Options, options.FsName = []string{"ro", "default_permissions"}, fmt.Sprintf("%s@%d", config.SocketPath, config.PinnedIndex)
 	} else {
 		// The kernel could not keep the entries of a READDIRPLUS, because files have no entry timeout.
 		options.EnableLocks, options.DisableReadDirPlus = true, true

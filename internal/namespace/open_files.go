@@ -15,15 +15,22 @@ type openFileTable struct {
 	files map[id.Identity][]*File
 	// isMaintained reports that maintainPins is running.
 	isMaintained bool
+	// pastVersionOpened asks maintainPins for an early renewal.
+	pastVersionOpened chan struct{}
 }
 
-func (t *openFileTable) initialize() { t.files = make(map[id.Identity][]*File) }
+func (t *openFileTable) initialize() {
+	t.files, t.pastVersionOpened = make(map[id.Identity][]*File), make(chan struct{}, 1)
+}
 
 // add reports whether the caller must start maintainPins.
 func (t *openFileTable) add(identity id.Identity, file *File) (needsMaintenance bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files[identity] = append(t.files[identity], file)
+	if file.isImmutable && len(t.pastVersionOpened) == 0 {
+		t.pastVersionOpened <- struct{}{}
+	}
 	needsMaintenance, t.isMaintained = !t.isMaintained, true
 	return needsMaintenance
 }

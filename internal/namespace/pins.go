@@ -19,8 +19,10 @@ const (
 	pinRenewalsPerRetention = 8
 	maxPinInterval          = time.Minute
 	// pinRetryInterval applies while the retention period is unknown.
-	pinRetryInterval  = time.Second
-	maxVersionsPerPin = 1024
+	pinRetryInterval = time.Second
+	// pastVersionPinDelay applies to a version from history, which may be close to its expiry.
+	pastVersionPinDelay = time.Second
+	maxVersionsPerPin   = 1024
 )
 
 // getPinInterval returns the time between renewals, and the time to live of a pin.
@@ -41,7 +43,11 @@ func (n *Namespace) maintainPins() {
 	recordCount := 0
 	for {
 		interval, timeToLive, err := n.getPinInterval(n.lifetime)
-		if !sleep(n.lifetime, interval) {
+		select {
+		case <-time.After(interval):
+		case <-n.openFiles.pastVersionOpened:
+			sleep(n.lifetime, min(interval, pastVersionPinDelay))
+		case <-n.lifetime.Done():
 			return
 		}
 		files := n.openFiles.listAll()
