@@ -10,7 +10,7 @@ import (
 )
 
 func TestChurnKeepsUniqueRootsAndPointers(t *testing.T) {
-	runWithSeeds(t, 6, func(t *testing.T, cluster *testCluster) {
+	runWithSeeds(t, 6, func(_ *testing.T, cluster *testCluster) {
 		cluster.addNodes(cluster.drawIDs(20 + cluster.random.IntN(60)))
 		for range 12 {
 			cluster.publishKeys(10, 3)
