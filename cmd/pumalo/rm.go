@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"path"
 
 	"github.com/spf13/cobra"
 
@@ -38,6 +39,11 @@ cannot be removed.`,
 }
 
 func runRemove(ctx context.Context, env *environment, arguments []string, options removeOptions) error {
+	for _, argument := range arguments {
+		if argument != "" && path.Base(argument) == "." {
+			return newUsageError(`PATH %q ends in "."; name the directory to remove`, argument)
+		}
+	}
 	peer, treePaths, err := env.connectToPaths(ctx, arguments)
 	if err != nil {
 		return err

@@ -1,8 +1,26 @@
 package localapi
 
-import "log/slog"
+import (
+	"context"
+	"log/slog"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pinnedmount"
+)
 
 // Config holds the parts of a peer that the local API exposes.
 type Config struct {
+	Namespace *namespace.Namespace
+
+	// ResolveWhen returns the commit index that a WHEN names.
+	ResolveWhen func(ctx context.Context, when string) (id.CommitIndex, error)
+
+	// Activity counts the requests for `pumalo top`, and measures the cluster.
+	Activity *activity.Recorder
+
+	PinnedMounts *pinnedmount.Manager
+
 	Logger *slog.Logger
 }

@@ -108,14 +108,22 @@ func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request 
 	if err == nil {
 		return change.GetResult(current.Identity), nil
 	}
-	if errkind.Of(err) != errkind.Stale || request.Content.Size == 0 {
-		return tree.Node{}, err
+	if errkind.Of(err) == errkind.Stale {
+		err = n.RefuseSave(ctx, credentials, request, current, err)
 	}
-	kept, keepErr := n.KeepRefusedSave(ctx, credentials, request, current)
-	if keepErr != nil {
-		return tree.Node{}, fmt.Errorf("%w; the refused content could not be kept: %v", err, keepErr) //nolint:errorlint // The kind stays Stale.
+	return tree.Node{}, err
+}
+
+// RefuseSave keeps the content of request, which lost to winner, and returns staleErr with the version that holds it.
+func (n *Namespace) RefuseSave(ctx context.Context, credentials *Credentials, request SaveRequest, winner tree.Node, staleErr error) error {
+	if request.Content.Size == 0 {
+		return staleErr
 	}
-	return tree.Node{}, fmt.Errorf("%w; the refused content is kept as version %s", err, kept)
+	kept, err := n.KeepRefusedSave(ctx, credentials, request, winner)
+	if err != nil {
+		return fmt.Errorf("%w; the refused content could not be kept: %v", staleErr, err) //nolint:errorlint // The kind stays Stale.
+	}
+	return fmt.Errorf("%w; the refused content is kept as version %s", staleErr, kept)
 }
 
 // rebaseContent returns the content that request gives to the current version, or an errkind.Stale error.

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+)
+
+// MountPinned mounts the tree as it was at when (see At), read-only, and returns its commit index. localDirectory must
+// be empty and belong to the caller. The mount keeps its versions retained, and lasts until UnmountPinned or until the
+// peer is stopped.
+func (c *Client) MountPinned(ctx context.Context, localDirectory, when string) (CommitIndex, error) {
+	directory, err := resolveLocalPath(localDirectory)
+	if err != nil {
+		return 0, err
+	}
+	var response localapipb.MountPinnedResponse
+	err = c.callWrite(ctx, localapipb.MountPinnedMethod, &localapipb.MountPinnedRequest{Directory: directory, When: []byte(when)}, &response)
+	return CommitIndex(response.CommitIndex), err
+}
+
+// UnmountPinned removes the caller's pinned mount at localDirectory. Files that are open stay readable.
+func (c *Client) UnmountPinned(ctx context.Context, localDirectory string) error {
+	directory, err := resolveLocalPath(localDirectory)
+	if err != nil {
+		return err
+	}
+	return c.callWrite(ctx, localapipb.UnmountPinnedMethod, &localapipb.UnmountPinnedRequest{Directory: directory}, &localapipb.Empty{})
+}
+
+// resolveLocalPath returns an absolute path without symbolic links, which the peer does not follow.
+func resolveLocalPath(localPath string) ([]byte, error) {
+	resolved, err := filepath.Abs(localPath)
+	if err == nil {
+		resolved, err = filepath.EvalSymlinks(resolved)
+	}
+	return []byte(resolved), err
+}

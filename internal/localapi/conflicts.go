@@ -1,0 +1,46 @@
+package localapi
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+func init() {
+	addMethod(localapipb.ListConflictsMethod, (*Server).handleListConflicts)
+	addMethod(localapipb.GetSaveRulesMethod, (*Server).handleGetSaveRules)
+	addMethod(localapipb.SetSaveRulesMethod, (*Server).handleSetSaveRules)
+}
+
+func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.ConflictList, error) {
+	saves, err := s.Namespace.ListRefusedSaves(ctx, s.getCredentials(caller))
+	slices.SortFunc(saves, func(a, b namespace.RefusedSave) int { return b.Time.Compare(a.Time) })
+	response := &localapipb.ConflictList{}
+	for _, save := range saves {
+		response.Conflicts = append(response.Conflicts, &localapipb.Conflict{
+			Path: []byte(save.Path), UnixNano: save.Time.UnixNano(), Version: save.Version[:], Size: save.Size,
+			Author: []byte(save.Author.User), Host: []byte(save.Author.Host),
+			WinnerVersion: save.WinnerVersion[:], WinnerAuthor: []byte(save.Winner.User), WinnerHost: []byte(save.Winner.Host),
+		})
+	}
+	return response, err
+}
+
+func (s *Server) handleGetSaveRules(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.SaveRules, error) {
+	rules, err := s.Namespace.ReadSaveRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &localapipb.SaveRules{ScenePatterns: rules.ScenePatterns, DescriptorOnlyPatterns: rules.DescriptorOnlyPatterns}, nil
+}
+
+func (s *Server) handleSetSaveRules(ctx context.Context, caller *rpc.Caller, request *localapipb.SaveRules) (*localapipb.Empty, error) {
+	if err := requireAdministrator(caller); err != nil {
+		return nil, err
+	}
+	rules := namespace.SaveRules{ScenePatterns: request.ScenePatterns, DescriptorOnlyPatterns: request.DescriptorOnlyPatterns}
+	return &localapipb.Empty{}, s.Namespace.SetSaveRules(ctx, rules)
+}

@@ -1,0 +1,57 @@
+package localapi
+
+import (
+	"io/fs"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+var (
+	typeModes = map[version.Kind]fs.FileMode{
+		version.KindDirectory: fs.ModeDir, version.KindSymlink: fs.ModeSymlink, version.KindFifo: fs.ModeNamedPipe, version.KindSocket: fs.ModeSocket,
+		version.KindCharacterDevice: fs.ModeDevice | fs.ModeCharDevice, version.KindBlockDevice: fs.ModeDevice,
+	}
+	specialModes = [...]struct {
+		posix uint32
+		flag  fs.FileMode
+	}{{0o4000, fs.ModeSetuid}, {0o2000, fs.ModeSetgid}, {0o1000, fs.ModeSticky}}
+)
+
+// decodeMode returns the POSIX permission bits of a mode field.
+func decodeMode(field uint32) uint32 {
+	mode := uint32(fs.FileMode(field).Perm())
+	for _, special := range specialModes {
+		if fs.FileMode(field)&special.flag != 0 {
+			mode |= special.posix
+		}
+	}
+	return mode
+}
+
+func encodeMode(root *version.Root) uint32 {
+	mode := fs.FileMode(root.Mode).Perm() | typeModes[root.Kind]
+	for _, special := range specialModes {
+		if root.Mode&special.posix != 0 {
+			mode |= special.flag
+		}
+	}
+	return uint32(mode)
+}
+
+func encodeFileInfo(name string, node tree.Node) *localapipb.FileInfo {
+	root := node.Root
+	info := &localapipb.FileInfo{
+		Name: []byte(name), Identity: node.Identity[:], Version: node.Pointer.Version[:],
+		CommitIndex: uint64(node.Pointer.Index), CommitUnixNano: node.Pointer.UnixNano, Sequence: root.Sequence,
+		Mode: encodeMode(root), Uid: root.UID, Gid: root.GID, LinkCount: root.LinkCount, Size: root.Content.Size,
+		ModifyUnixSeconds: root.ModifyTime.Unix(), ModifyNanoseconds: uint32(root.ModifyTime.Nanosecond()),
+		Author: []byte(root.Author), Host: []byte(root.Host),
+	}
+	if root.Kind == version.KindSymlink {
+		info.SymlinkTarget = []byte(namespace.GetSymlinkTarget(root))
+	}
+	return info
+}

@@ -1,0 +1,116 @@
+package localapi
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const listPageSize = 1024
+
+func init() {
+	addMethod(localapipb.StatMethod, (*Server).handleStat)
+	addMethod(localapipb.ListMethod, (*Server).handleList)
+	addMethod(localapipb.OpenMethod, (*Server).handleOpen)
+	addMethod(localapipb.ReadMethod, (*Server).handleRead)
+}
+
+func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *localapipb.Target) (*localapipb.FileInfo, error) {
+	s.recordActivity(activity.Lookup, target.GetPath(), 0)
+	location, err := s.resolveTarget(ctx, caller, target)
+	if err != nil {
+		return nil, err
+	}
+	return encodeFileInfo(location.Name, location.Node), nil
+}
+
+func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *localapipb.ListRequest) (*localapipb.ListResponse, error) {
+	s.recordActivity(activity.Lookup, request.Target.GetPath(), 0)
+	target, err := expandControlPath(request.Target)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, location, err := s.pinTarget(ctx, caller, target)
+	if err != nil {
+		return nil, err
+	}
+	// The entries carry attributes, which need search permission.
+	if err := s.getCredentials(caller).CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
+		return nil, err
+	}
+	children, err := snapshot.List(ctx, location.Node, string(request.After), listPageSize)
+	if err != nil {
+		return nil, tree.ClassifyBlockError(err)
+	}
+	response := &localapipb.ListResponse{Entries: make([]*localapipb.FileInfo, len(children))}
+	for index, child := range children {
+		response.Entries[index] = encodeFileInfo(child.Name, child.Node)
+	}
+	if len(children) == listPageSize {
+		next := &localapipb.Target{Path: target.GetPath(), When: fmt.Appendf(nil, "@%d", snapshot.GetIndex())}
+		response.Next = &localapipb.ListRequest{Target: next, After: []byte(children[len(children)-1].Name)}
+	}
+	return response, nil
+}
+
+// pinnedFile keeps an open version from garbage collection. Reads name the version rather than this handle, so
+// that they continue after the peer restarts.
+type pinnedFile struct{ *namespace.File }
+
+func (f pinnedFile) release() { f.Close() }
+
+func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
+	location, err := s.resolveTarget(ctx, caller, request.Target)
+	if err != nil {
+		return nil, err
+	}
+	node := location.Node
+	if err := checkRegularFile(s.getCredentials(caller), node, namespace.AccessRead); err != nil {
+		return nil, err
+	}
+	response := &localapipb.OpenResponse{Info: encodeFileInfo(location.Name, node)}
+	if size := node.Root.Content.Size; size > int64(min(request.MaxInlineSize, localapipb.MaxChunkSize)) {
+		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.OpenImmutableFile(node)})
+	} else {
+		s.recordActivity(activity.Read, request.Target.GetPath(), size)
+		response.Data = make([]byte, size)
+		_, err = s.Namespace.Tree.Versions.ReadAt(ctx, node.Root.Content, response.Data, 0)
+	}
+	s.recordActivity(activity.Open, request.Target.GetPath(), 0)
+	return response, tree.ClassifyBlockError(err)
+}
+
+func (s *Server) handleRead(ctx context.Context, caller *rpc.Caller, request *localapipb.ReadRequest) (*localapipb.ReadResponse, error) {
+	if request.Offset < 0 || request.Length > localapipb.MaxChunkSize {
+		return nil, errkind.Invalid.Errorf("read of length %d at offset %d: expected an offset of at least 0 and a length of at most %d",
+			request.Length, request.Offset, localapipb.MaxChunkSize)
+	}
+	credentials := s.getCredentials(caller)
+	node, err := s.loadVersion(ctx, credentials, request.Version)
+	if err == nil {
+		err = checkRegularFile(credentials, node, namespace.AccessRead)
+	}
+	if err != nil {
+		return nil, tree.ClassifyBlockError(err)
+	}
+	s.recordActivity(activity.Read, nil, int64(request.Length))
+	slices, err := s.Namespace.Tree.Versions.ReadSlices(ctx, node.Root.Content, request.Offset, int(request.Length))
+	return &localapipb.ReadResponse{Slices: slices}, tree.ClassifyBlockError(err)
+}
+
+func checkRegularFile(credentials *namespace.Credentials, node tree.Node, access namespace.Access) error {
+	switch node.Root.Kind {
+	case version.KindFile:
+		return credentials.CheckAccess(node.Root, access)
+	case version.KindDirectory:
+		return errkind.IsDirectory
+	}
+	return errkind.Invalid.Errorf("not a regular file")
+}

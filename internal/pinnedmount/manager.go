@@ -1,0 +1,138 @@
+// Package pinnedmount mounts read-only trees as of one commit, where a workstation's users ask for them.
+//
+// The kernel's mount table is the only lasting state: a mount's source names its peer's socket and its commit index,
+// from which a peer that was killed restores it.
+package pinnedmount
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount"
+)
+
+const maxMountsPerUser = 64
+
+// Manager holds the pinned mounts of one peer. It is safe for concurrent use.
+type Manager struct {
+	template mount.Config
+
+	// mu serializes mounting and unmounting.
+	mu       sync.Mutex
+	served   map[*mount.Server]servedMount
+	isClosed bool
+}
+
+// servedMount lasts until its last open file is closed, which may be after it was unmounted.
+type servedMount struct {
+	deviceMinor int
+	ownerUID    uint32
+}
+
+// Start returns a Manager whose mounts use template, apart from its Directory and PinnedIndex. It restores the pinned
+// mounts that the peer's previous process left behind.
+func Start(template mount.Config) (*Manager, error) {
+	m := &Manager{template: template, served: make(map[*mount.Server]servedMount)}
+	entries, err := listEntries(template.SocketPath)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, dead := range entries {
+		err := dead.detach()
+		if err == nil {
+			err = m.mountLocked(dead.Mountpoint, dead.index, 0)
+		}
+		if err != nil {
+			template.Logger.Warn("restoring a pinned mount failed", "directory", dead.Mountpoint, "error", err)
+		}
+	}
+	return m, err
+}
+
+// Mount shows the tree as of index at directory, an absolute path without symbolic links. The directory must be
+// empty, and belong to callerUID unless that is root.
+func (m *Manager) Mount(directory string, index id.CommitIndex, callerUID uint32) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	mountCount := 0
+	for _, served := range m.served {
+		if served.ownerUID == callerUID {
+			mountCount++
+		}
+	}
+	switch {
+	case m.isClosed:
+		return errkind.Unavailable.Errorf("the peer is stopping")
+	case index == 0:
+		return errkind.Invalid.Errorf("the commit index is 0, expected at least 1")
+	case mountCount >= maxMountsPerUser:
+		return errkind.TooLarge.Errorf("uid %d has %d pinned mounts, which is the limit", callerUID, mountCount)
+	}
+	return m.mountLocked(directory, index, callerUID)
+}
+
+func (m *Manager) mountLocked(directory string, index id.CommitIndex, callerUID uint32) error {
+	mountPoint, ownerUID, err := openMountPoint(directory, callerUID)
+	if err != nil {
+		return err
+	}
+	defer mountPoint.Close()
+	config := m.template
+	config.Directory, config.PinnedIndex = directory, index
+	if os.Geteuid() != 0 {
+		return m.serveLocked(config, ownerUID) // fusermount3 makes its own checks
+	}
+	return mountByDescriptor(mountPoint, func(stagingDirectory string) error {
+		config.Directory = stagingDirectory
+		return m.serveLocked(config, ownerUID)
+	})
+}
+
+func (m *Manager) serveLocked(config mount.Config, ownerUID uint32) error {
+	server, err := mount.Mount(config)
+	if err != nil {
+		return err
+	}
+	mounted, err := findEntry(config.SocketPath, config.Directory)
+	if err != nil {
+		return errors.Join(err, server.Close())
+	}
+	m.served[server] = servedMount{mounted.Minor, ownerUID}
+	go func() {
+		server.Wait()
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.served, server)
+	}()
+	return nil
+}
+
+// Unmount removes the pinned mount at directory, for that directory's owner or root. Open files stay readable.
+func (m *Manager) Unmount(directory string, callerUID uint32) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	mounted, err := findEntry(m.template.SocketPath, directory)
+	if err != nil {
+		return err
+	}
+	for _, served := range m.served {
+		if served.deviceMinor == mounted.Minor && (callerUID == 0 || callerUID == served.ownerUID) {
+			return mounted.detach()
+		}
+	}
+	return errkind.NotPermitted.Errorf("the mount at %q does not belong to uid %d", directory, callerUID)
+}
+
+// Close removes every pinned mount.
+func (m *Manager) Close() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isClosed = true
+	entries, err := listEntries(m.template.SocketPath)
+	for _, mounted := range entries {
+		err = errors.Join(err, mounted.detach())
+	}
+	return err
+}
