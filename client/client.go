@@ -82,6 +82,11 @@ func (c *Client) callWrite(ctx context.Context, method *rpc.Method, request, res
 	return c.call(ctx, method, request, response, false)
 }
 
+// callWithoutTimeout sends a request that changes nothing in the tree and whose duration depends on the tree's size.
+func (c *Client) callWithoutTimeout(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
+	return classifyCallError(ctx, c.connection.Call(ctx, method, request, response), true)
+}
+
 // call sends a request within the timeout, and waits through a restart of the peer.
 func (c *Client) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -186,6 +187,11 @@ func (s *Store) Scan(first, last id.Hash, visit func(Entry) bool) error {
 		}
 	}
 	return nil
+}
+
+// All iterates over every block, as Scan does. A closed store yields nothing.
+func (s *Store) All() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) { _ = s.Scan(id.Hash{}, lastHash, yield) }
 }
 
 // SetObserver installs a function that is called after each block appears or disappears, in order and before the

@@ -15,43 +15,61 @@ func (s *Store) WalkBlocks(ctx context.Context, version id.Version, visit func(h
 		return nil
 	}
 	root, err := s.LoadRoot(ctx, version)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case root.Content.file != nil:
-		return s.walkFileNode(ctx, root.Content.file.top, visit)
-	case root.Content.directory != nil:
-		return s.walkDirectoryNode(ctx, root.Content.directory, visit)
+	}
+	return s.WalkContent(ctx, root.Content, Visitor{VisitBlock: visit, HandleError: func(_ id.Hash, err error) error { return err }})
+}
+
+// Visitor receives the blocks of a walk.
+type Visitor struct {
+	// VisitBlock is the visit parameter of WalkBlocks.
+	VisitBlock func(hash id.Hash, isLeaf bool) (descend bool)
+	// HandleError is called for a tree node that cannot be loaded. If it returns nil, the walk skips that subtree.
+	HandleError func(hash id.Hash, err error) error
+}
+
+// WalkContent is WalkBlocks for the blocks below a root block.
+func (s *Store) WalkContent(ctx context.Context, content Content, visitor Visitor) error {
+	switch {
+	case content.file != nil:
+		return s.walkFileNode(ctx, content.file.top, visitor)
+	case content.directory != nil:
+		return s.walkDirectoryNode(ctx, content.directory, visitor)
 	}
 	return nil
 }
 
-func (s *Store) walkFileNode(ctx context.Context, n *fileNode, visit func(id.Hash, bool) bool) error {
+func (s *Store) walkFileNode(ctx context.Context, n *fileNode, visitor Visitor) error {
 	for slot, reference := range n.children {
-		if isLeaf := n.level == 0; reference.isHole() || !visit(reference.hash, isLeaf) || isLeaf {
+		if isLeaf := n.level == 0; reference.isHole() || !visitor.VisitBlock(reference.hash, isLeaf) || isLeaf {
 			continue
 		}
 		child, err := s.loadFileChild(ctx, n, slot)
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.walkFileNode(ctx, child, visitor)
+		} else {
+			err = visitor.HandleError(reference.hash, err)
 		}
-		if err := s.walkFileNode(ctx, child, visit); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) walkDirectoryNode(ctx context.Context, n *directoryNode, visit func(id.Hash, bool) bool) error {
+func (s *Store) walkDirectoryNode(ctx context.Context, n *directoryNode, visitor Visitor) error {
 	for slot, reference := range n.children {
-		if isLeaf := n.level == 1; !visit(reference.hash, isLeaf) || isLeaf {
+		if isLeaf := n.level == 1; !visitor.VisitBlock(reference.hash, isLeaf) || isLeaf {
 			continue
 		}
 		child, err := s.loadDirectoryChild(ctx, &n.children[slot], n.level)
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.walkDirectoryNode(ctx, child, visitor)
+		} else {
+			err = visitor.HandleError(reference.hash, err)
 		}
-		if err := s.walkDirectoryNode(ctx, child, visit); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,73 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/fsck/fsckpb"
+	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	listPeersTopic      = "fsck.ListPeers"
+	concurrentPeerCount = 1024
+)
+
+var verifyStoreMethod = &rpc.Method{ID: 550, Name: "fsck.VerifyStore", Callers: rpc.RolePeer}
+
+// verifyStores has each reachable peer read its own blocks, so no data crosses the network.
+func (c *check) verifyStores(ctx context.Context) error {
+	multicastContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	defer cancel()
+	result, err := c.Overlay.Multicast(multicastContext, listPeersTopic, nil)
+	if err != nil {
+		return fmt.Errorf("list the peers: %w", err)
+	}
+	if !result.IsComplete {
+		c.addProblem(unverifiedPeer, subject{}, "%d peers were reached, and at least one other did not answer", result.ReachedCount)
+	}
+	addresses := map[string]string{}
+	for _, reply := range result.Replies {
+		addresses[reply.Contact.Name] = reply.Contact.Address
+	}
+	var group errgroup.Group
+	group.SetLimit(concurrentPeerCount)
+	for name, address := range addresses {
+		group.Go(func() error {
+			var response fsckpb.VerifyStoreResponse
+			if err := c.Transport.Call(ctx, address, verifyStoreMethod, &fsckpb.VerifyStoreRequest{}, &response); err != nil {
+				c.addProblem(unverifiedPeer, subject{}, "peer %s did not finish reading its blocks: %v", name, err)
+			} else if response.CorruptCount > 0 {
+				c.addProblem(corruptCopy, subject{}, "peer %s quarantined %d copies that failed their hashes", name, response.CorruptCount)
+			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.report.VerifiedBytes += response.VerifiedBytes
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Checker) handleVerifyStore(ctx context.Context, _ *rpc.Caller, _ *fsckpb.VerifyStoreRequest) (*fsckpb.VerifyStoreResponse, error) {
+	response := &fsckpb.VerifyStoreResponse{}
+	for entry := range c.config.Store.All() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		switch _, err := c.config.Store.Get(entry.Hash); errkind.Of(err) {
+		case errkind.None:
+			response.VerifiedBytes += int64(entry.Size)
+		case errkind.Corrupt:
+			response.CorruptCount++
+		case errkind.NotFound: // deleted since the scan
+		default:
+			return nil, err
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,110 @@
+package fsck
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	expectedCopyCount   = 3
+	maxRememberedBlocks = 1 << 18
+)
+
+// node summarizes the current version of an identity.
+type node struct {
+	identity  id.Identity
+	linkCount uint32
+	nameCount uint32 // the directory entries that the tree walk has found for it
+	kind      version.Kind
+}
+
+func compareIdentity(n node, identity id.Identity) int {
+	return bytes.Compare(n.identity[:], identity[:])
+}
+
+// checkVersions checks the blocks of every retained version, and fills c.nodes.
+func (c *check) checkVersions(ctx context.Context) error {
+	walker := retention.Walker{
+		Fetch:       c.Blocks.FetchUncached,
+		VisitRoots:  c.addCurrentNodes,
+		VisitBlocks: c.checkCopyCounts,
+		HandleUnreadable: func(block retention.Block, cause error) error {
+			kind := malformedBlock
+			if errkind.Of(cause) == errkind.NotFound {
+				kind = missingBlock
+			}
+			c.addBlockProblem(kind, block, "%v", cause)
+			return nil
+		},
+	}
+	if err := walker.WalkPartition(ctx, c.Ring, c.index, 0, 1); err != nil {
+		return err
+	}
+	slices.SortFunc(c.nodes, func(a, b node) int { return compareIdentity(a, b.identity) })
+	c.nodes = slices.Compact(c.nodes) // A version that is both current and pinned is listed twice.
+	return nil
+}
+
+// addBlockProblem reports the first problem of a block, which the walk may visit several times.
+func (c *check) addBlockProblem(kind string, block retention.Block, format string, arguments ...any) {
+	c.mu.Lock()
+	wasReported := c.reportedBlocks[block.Hash]
+	if len(c.reportedBlocks) >= maxRememberedBlocks {
+		clear(c.reportedBlocks)
+	}
+	c.reportedBlocks[block.Hash] = true
+	c.mu.Unlock()
+	if !wasReported {
+		c.addProblem(kind, subject{identity: block.Identity, version: block.Version}, format, arguments...)
+	}
+}
+
+func (c *check) addCurrentNodes(ctx context.Context, roots []retention.Root) error {
+	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	defer cancel()
+	identities := make([]id.Identity, len(roots))
+	for index, root := range roots {
+		identities[index] = root.Identity
+	}
+	pointers, err := c.Ring.ReadAt(ctx, c.index, identities)
+	if err != nil {
+		return fmt.Errorf("read %d pointers at commit %d: %w", len(identities), c.index, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.VersionCount += int64(len(roots))
+	for index, root := range roots {
+		if pointers[index].Version == root.Version {
+			c.nodes = append(c.nodes, node{identity: root.Identity, linkCount: root.LinkCount, kind: root.Kind})
+		}
+	}
+	return nil
+}
+
+func (c *check) checkCopyCounts(ctx context.Context, blocks []retention.Block) error {
+	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	defer cancel()
+	hashes := make([]id.Hash, len(blocks))
+	for index := range blocks {
+		hashes[index] = blocks[index].Hash
+	}
+	holders, err := c.Blocks.FindHolders(ctx, hashes)
+	if err != nil {
+		return fmt.Errorf("find the holders of %d blocks: %w", len(hashes), err)
+	}
+	for index, block := range blocks {
+		if copyCount := len(holders[index]); copyCount == 0 {
+			c.addBlockProblem(missingBlock, block, "block %s is on no reachable peer", block.Hash)
+		} else if copyCount < expectedCopyCount {
+			c.addBlockProblem(underReplicated, block, "block %s has %d of %d copies", block.Hash, copyCount, expectedCopyCount)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+// Package gc deletes the blocks that no retained version contains, by a mark and sweep that is spread over the peers.
+//
+// A cycle runs under the retention hold, so it has one coordinator, and nothing expires while it marks. With the ring
+// in epoch E, it marks every version that is retained at one later commit, the cut, and sweeps the unmarked blocks that
+// are stamped before E-1. That is safe because a version committed after the cut contains only
+//
+//   - blocks that were stored or confirmed for it, which the ring requires to be stamped E-1 or later, and
+//   - blocks of versions that were retained at its commit, which by induction are marked or stamped likewise.
+//
+// A complete mark therefore stays valid forever, and a delayed sweep is harmless. Markers send the fingerprints of the
+// blocks that they find directly to the peers that store those buckets. No peer has the whole mark.
+package gc
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const beginTopic = "gc.Begin"
+
+var (
+	markMethod     = &rpc.Method{ID: 500, Name: "gc.Mark", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 16 << 20}
+	addMarksMethod = &rpc.Method{ID: 501, Name: "gc.AddMarks", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 4 << 20}
+	sweepMethod    = &rpc.Method{ID: 502, Name: "gc.Sweep", Callers: rpc.RolePeer}
+)
+
+// Blocks is the part of replication.Service that a Collector uses.
+type Blocks interface {
+	FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error)
+	GetBucketBits() int
+	GetOldestUploadEpoch() (id.Epoch, bool)
+	SetCondemned(isCondemned func(blockstore.Entry) bool)
+}
+
+// Config holds the dependencies of a Collector.
+type Config struct {
+	Ring         pointer.Ring
+	GetRetention func(ctx context.Context) (time.Duration, error)
+	Transport    rpc.Transport
+	Overlay      *overlay.Node
+	Blocks       Blocks
+	Store        *blockstore.Store
+
+	FS       vfs.FS // nil: the operating system's
+	MarkPath string // the file that keeps the last mark, in an existing directory
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Collector is one peer's part in garbage collection. It is safe for concurrent use.
+type Collector struct {
+	config Config
+	// bucketShift turns a fingerprint into its bucket.
+	bucketShift int
+
+	pendingMark pendingMark
+	lastMark    atomic.Pointer[gcpb.Mark]
+
+	cycles       *prometheus.CounterVec
+	deletedBytes prometheus.Counter
+
+	lifetime  context.Context
+	stop      context.CancelFunc
+	scheduler sync.WaitGroup
+}
+
+// New returns a Collector that takes part in cycles. Call it before repair starts, which needs the last mark.
+func New(config Config) *Collector {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	factory := promauto.With(config.Metrics)
+	c := &Collector{
+		config:      config,
+		bucketShift: 64 - config.Blocks.GetBucketBits(),
+		cycles: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "pumalo_gc_cycles_total", Help: "Garbage collection cycles that this peer coordinated.",
+		}, []string{"result"}),
+		deletedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_gc_deleted_bytes_total", Help: "Bytes of the blocks that garbage collection deleted from this peer.",
+		}),
+	}
+	c.lifetime, c.stop = context.WithCancel(context.Background())
+	c.loadMarkFile()
+	config.Blocks.SetCondemned(func(entry blockstore.Entry) bool { return c.isCondemned(c.lastMark.Load(), entry) })
+	rpc.Handle(config.Transport, markMethod, c.handleMark)
+	rpc.Handle(config.Transport, addMarksMethod, c.handleAddMarks)
+	rpc.Handle(config.Transport, sweepMethod, c.handleSweep)
+	config.Overlay.HandleMulticast(beginTopic, c.handleBegin)
+	return c
+}
+
+// Start begins to schedule cycles. The peer must have joined the overlay.
+func (c *Collector) Start() { c.scheduler.Go(c.runScheduler) }
+
+// Close stops the scheduler, and abandons a cycle that it is coordinating.
+func (c *Collector) Close() error {
+	c.stop()
+	c.scheduler.Wait()
+	return nil
+}

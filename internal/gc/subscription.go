@@ -1,0 +1,139 @@
+package gc
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// A peer accepts minMarksPerBucket marks for a bucket, plus marksPerStoredBlock for each block that it stores there.
+// That keeps its memory proportional to its store. A bucket with more marks is one of which the peer has a small part
+// to hand over, and is not swept.
+const (
+	minMarksPerBucket   = 1024
+	marksPerStoredBlock = 4
+)
+
+// pendingMark collects the marks that this peer receives in the newest cycle.
+type pendingMark struct {
+	mu           sync.Mutex
+	cycle        uint64
+	subscription *gcpb.Subscription // nil between cycles
+	buckets      map[uint32]*pendingBucket
+}
+
+type pendingBucket struct {
+	fingerprints  []uint64
+	distinctCount int // the length after the last deduplication
+	limit         int
+	hasOldBlock   bool
+}
+
+func (b *pendingBucket) removeDuplicates() {
+	slices.Sort(b.fingerprints)
+	b.fingerprints = slices.Compact(b.fingerprints)
+	b.distinctCount = len(b.fingerprints)
+}
+
+func (c *Collector) getBucket(fingerprint uint64) uint32 { return uint32(fingerprint >> c.bucketShift) }
+
+func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
+	var request gcpb.BeginRequest
+	if request.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	var response gcpb.BeginResponse
+	var blockCount int64
+	buckets := map[uint32]*pendingBucket{}
+	for entry := range c.config.Store.All() {
+		number := c.getBucket(getFingerprint(entry.Hash))
+		bucket := buckets[number]
+		if bucket == nil {
+			bucket = &pendingBucket{limit: minMarksPerBucket}
+			buckets[number] = bucket
+		}
+		bucket.limit += marksPerStoredBlock
+		bucket.hasOldBlock = bucket.hasOldBlock || uint32(entry.Epoch) < request.EpochLimit
+		blockCount++
+	}
+	response.BlockCount, response.Subscription = &blockCount, c.subscribe(request.Cycle, buckets)
+	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {
+		response.OldestUploadEpoch = new(uint32(epoch))
+	}
+	reply, _ := response.MarshalVT() // Without a reply this peer only skips the cycle.
+	return reply
+}
+
+// subscribe starts to collect the marks of those buckets that have an old block. It returns nil if there is none.
+func (c *Collector) subscribe(cycle uint64, buckets map[uint32]*pendingBucket) *gcpb.Subscription {
+	pending := &c.pendingMark
+	pending.mu.Lock()
+	defer pending.mu.Unlock()
+	if pending.cycle == cycle {
+		return pending.subscription // The multicast was delivered twice.
+	}
+	subscription := &gcpb.Subscription{Address: c.config.Transport.Address(), Session: rand.Uint64()}
+	for number, bucket := range buckets {
+		if bucket.hasOldBlock {
+			subscription.Buckets = append(subscription.Buckets, number)
+		} else {
+			delete(buckets, number)
+		}
+	}
+	if len(buckets) == 0 {
+		subscription = nil
+	}
+	pending.cycle, pending.subscription, pending.buckets = cycle, subscription, buckets
+	return subscription
+}
+
+func (p *pendingMark) checkSessionLocked(session uint64) error {
+	if p.subscription == nil || p.subscription.Session != session {
+		return errkind.Expired.Errorf("mark session %016x is unknown: the peer restarted, or another cycle began", session)
+	}
+	return nil
+}
+
+func (c *Collector) handleAddMarks(_ context.Context, _ *rpc.Caller, request *gcpb.AddMarksRequest) (*gcpb.Empty, error) {
+	pending := &c.pendingMark
+	pending.mu.Lock()
+	defer pending.mu.Unlock()
+	if err := pending.checkSessionLocked(request.Session); err != nil {
+		return nil, err
+	}
+	for _, fingerprint := range request.Fingerprints {
+		number := c.getBucket(fingerprint)
+		bucket := pending.buckets[number]
+		if bucket == nil {
+			continue
+		}
+		bucket.fingerprints = append(bucket.fingerprints, fingerprint)
+		if len(bucket.fingerprints) > 2*bucket.distinctCount+minMarksPerBucket {
+			if bucket.removeDuplicates(); bucket.distinctCount > bucket.limit {
+				delete(pending.buckets, number)
+			}
+		}
+	}
+	return &gcpb.Empty{}, nil
+}
+
+// finishMark ends a session whose mark the coordinator has declared complete.
+func (p *pendingMark) finishMark(request *gcpb.SweepRequest) (*gcpb.Mark, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.checkSessionLocked(request.Session); err != nil {
+		return nil, err
+	}
+	mark := &gcpb.Mark{EpochLimit: request.EpochLimit, Buckets: make(map[uint32]*gcpb.Fingerprints, len(p.buckets))}
+	for number, bucket := range p.buckets {
+		bucket.removeDuplicates()
+		mark.Buckets[number] = &gcpb.Fingerprints{Sorted: slices.Clone(bucket.fingerprints)}
+	}
+	p.subscription, p.buckets = nil, nil
+	return mark, nil
+}

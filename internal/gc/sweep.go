@@ -1,0 +1,68 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// deletionsPerBatch bounds how long a save waits behind the sweep.
+const deletionsPerBatch = 1024
+
+// isCondemned reports whether mark, which may be nil, proves that a copy with the stamp of entry is not needed.
+func (c *Collector) isCondemned(mark *gcpb.Mark, entry blockstore.Entry) bool {
+	if uint32(entry.Epoch) >= mark.GetEpochLimit() {
+		return false
+	}
+	fingerprint := getFingerprint(entry.Hash)
+	marked, isCovered := mark.Buckets[c.getBucket(fingerprint)]
+	_, isMarked := slices.BinarySearch(marked.GetSorted(), fingerprint)
+	return isCovered && !isMarked
+}
+
+func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcpb.SweepRequest) (*gcpb.SweepResponse, error) {
+	mark, err := c.pendingMark.finishMark(request)
+	if err != nil {
+		return nil, err
+	}
+	// Repair must know the mark first, or it would fetch the deleted blocks from the holders that sweep later.
+	c.lastMark.Store(mark)
+	c.saveMarkFile(mark)
+
+	response := &gcpb.SweepResponse{}
+	var batch []id.Hash
+	for entry := range c.config.Store.All() {
+		if !c.isCondemned(mark, entry) {
+			continue
+		}
+		if batch = append(batch, entry.Hash); len(batch) == deletionsPerBatch {
+			if err := c.deleteCondemned(ctx, mark, batch, response); err != nil {
+				return nil, err
+			}
+			batch = batch[:0]
+		}
+	}
+	return response, c.deleteCondemned(ctx, mark, batch, response)
+}
+
+// deleteCondemned deletes those of hashes that no writer has restamped since the scan, and adds them to total.
+func (c *Collector) deleteCondemned(ctx context.Context, mark *gcpb.Mark, hashes []id.Hash, total *gcpb.SweepResponse) error {
+	_, err := c.config.Store.Delete(ctx, hashes, func(entry blockstore.Entry) bool {
+		if !c.isCondemned(mark, entry) {
+			return false
+		}
+		total.CopyCount++
+		total.ByteCount += int64(entry.Size)
+		c.deletedBytes.Add(float64(entry.Size))
+		return true
+	})
+	if errkind.Of(err) == errkind.NoSpace {
+		return nil // The blocks are absent nevertheless, and compaction makes space.
+	}
+	return err
+}
