@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -118,8 +119,7 @@ func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snap
 
 // findWrongHint returns the directory of the hint nearest the root that is outdated or that the caller may not use.
 func (r *request) findWrongHint(snapshot *tree.Snapshot, credentials *namespace.Credentials, hints []hint) (*inode, error) {
-	for index := len(hints) - 1; index >= 0; index-- {
-		used := hints[index]
+	for _, used := range slices.Backward(hints) {
 		parent, err := snapshot.Load(r, used.parent.identity)
 		if err != nil {
 			return nil, err

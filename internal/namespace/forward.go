@@ -85,7 +85,8 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 	n.batchers.Set(directory, peerObservation{time: time.Now()})
 	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
 	result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
-	if !result.isSettled && !(errors.Is(callErr, rpc.ErrTransport) && errkind.Of(callErr) == errkind.Unavailable) {
+	wasUndelivered := errors.Is(callErr, rpc.ErrTransport) && errkind.Of(callErr) == errkind.Unavailable
+	if !result.isSettled && !wasUndelivered {
 		result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", address, result.err)
 	}
 	return result
@@ -123,7 +124,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	n.observeOrigin(directory, caller.Name)
 	result := n.submit(ctx, &pendingOperation{operation: operation})
 	if !result.isSettled {
-		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) //nolint:errorlint // The cause must not pass for a transport error.
+		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
 	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
 	if result.err != nil {

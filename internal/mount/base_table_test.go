@@ -1,0 +1,39 @@
+package mount
+
+import (
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+)
+
+func TestBaseTableIsBoundedAndKeepsScenes(t *testing.T) {
+	var registry baseRegistry
+	table := registry.getTable(uint32(os.Getpid()))
+	rules := &namespace.SaveRules{ScenePatterns: []string{"*.blend"}}
+	base := namespace.Base{Identity: id.NewIdentity(), ContentSequence: 1}
+	scene, texture := entryKey{id.RootIdentity, "shot.blend"}, entryKey{id.RootIdentity, "wood.tx"}
+	table.set(scene, base, rules)
+	table.set(texture, base, rules)
+	readOthers := func(first, last int) {
+		for index := first; index < last; index++ {
+			table.set(entryKey{id.RootIdentity, strconv.Itoa(index)}, base, rules)
+		}
+	}
+
+	readOthers(0, basesPerGeneration)
+	require.Equal(t, base, table.get(texture))
+	readOthers(basesPerGeneration, 3*basesPerGeneration)
+	require.Zero(t, table.get(texture))
+	require.Equal(t, base, table.get(scene))
+
+	saved := namespace.Base{Identity: base.Identity, ContentSequence: 2}
+	table.advance(scene, base, saved)
+	require.Equal(t, saved, table.get(scene))
+	table.advance(scene, base, namespace.Base{Identity: base.Identity, ContentSequence: 3})
+	require.Equal(t, saved, table.get(scene), "a save that did not start from the base must not advance it")
+}
