@@ -84,7 +84,8 @@ func (c *testCluster) createNode(nodeID ID, address string, seeds []string, isBo
 		address = fmt.Sprint("address", c.addressCount)
 	}
 	endpoint := &recordingEndpoint{Endpoint: c.network.NewEndpoint(address, rpc.RolePeer)}
-	config := Config{Self: Contact{ID: nodeID, Name: nodeID.String()[:6]}, Transport: endpoint, Seeds: func() []string { return seeds }, Bootstrap: isBootstrap}
+	config := Config{Self: Contact{ID: nodeID, Name: nodeID.String()[:6]}, Transport: endpoint, Seeds: func() []string { return seeds }}
+	config.MayBootstrap = func(context.Context) bool { return isBootstrap }
 	node := &testNode{New(config), endpoint}
 	c.nodes = append(c.nodes, node)
 	return node

@@ -31,8 +31,8 @@ const (
 	leaveReplacementCount = 8
 )
 
-// Join enters the overlay of any seed, and retries until ctx ends. If no seed answers and Config.Bootstrap is set, it
-// forms a new overlay instead. When Join returns, every reachable node whose table lacked this prefix has this node,
+// Join enters the overlay of any seed, and retries until ctx ends. If no seed answers and Config.MayBootstrap agrees,
+// it forms a new overlay instead. When Join returns, every reachable node whose table lacked this prefix has this node,
 // and the pointers whose root it became have moved to it.
 //
 // Concurrent joins are ordered by two rules. A route waits at a node that is still joining, so a surrogate always has
@@ -46,7 +46,7 @@ func (n *Node) Join(ctx context.Context) error {
 		if err == nil {
 			return n.joinThrough(ctx, gateway)
 		}
-		if n.config.Bootstrap && ctx.Err() == nil {
+		if n.config.MayBootstrap != nil && ctx.Err() == nil && n.config.MayBootstrap(ctx) {
 			n.config.Logger.Info("forming a new overlay", "reason", err)
 			n.isRefusing.Store(false)
 			return nil

@@ -47,12 +47,13 @@ type Config struct {
 	Self      Contact
 	Transport rpc.Transport
 
-	// Seeds returns addresses of other nodes, and may include this one. It is called by Join, and then about every
-	// two minutes to detect an overlay that formed separately. It may be nil.
+	// Seeds returns addresses of other nodes, and may include this one. It is called by Join, and then at
+	// intervals that grow from one second to two minutes, to detect an overlay that formed separately. It may be nil.
 	Seeds func() []string
 
-	// Bootstrap lets Join form a new overlay if no seed answers. Overlays that share a seed merge later.
-	Bootstrap bool
+	// MayBootstrap is called when no seed answers, and reports whether Join may form a new overlay. Nil means never.
+	// Overlays that share a seed merge later.
+	MayBootstrap func(context.Context) bool
 
 	// ProbeInterval is the period of an idle node's single liveness probe. The default is 2 seconds.
 	ProbeInterval time.Duration

@@ -118,7 +118,7 @@ func (p *Peer) Start() {
 	config := PeerConfig{
 		Overlay: overlay.Config{
 			Self:      overlay.Contact{ID: overlay.HashID([]byte(p.Name)), Name: p.Name, Address: p.Name, Machine: p.Name},
-			Transport: p.Endpoint, Seeds: c.listRunningAddresses, Bootstrap: true,
+			Transport: p.Endpoint, Seeds: c.listRunningAddresses, MayBootstrap: func(context.Context) bool { return true },
 		},
 		Store:       blockstore.Config{FS: p.FS, Directory: "store", Capacity: 1 << 30},
 		Cache:       blockcache.Config{FS: vfs.NewMem(), Directory: "cache", MemoryBytes: 16 << 20, DiskBytes: 16 << 20},
