@@ -37,3 +37,10 @@ the hash alone. The cause of that gap has not been profiled.
 Three bugs were planted. The model tests caught a partial write that skipped reading its block, and a merge of inner
 directory nodes without rebalancing. In 100 cases they missed `CopyRange` sharing a short block over the bytes that
 follow the range, which now has its own test. 3,000 model cases and 500,000 fuzz inputs found no bug in the real code.
+
+## Data blocks that look like roots
+
+Data blocks first had no header at all. A review found that a user could then save a file whose data block is a valid
+root with mode 0444 and a reference to another user's block, and read that block through the forged version ID. A
+header on every data block would cost a copy or an unaligned buffer per block. Instead only data that starts with
+`PML` gets a header, which is one block in 16 million for random data.

@@ -9,14 +9,18 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// formatVersion follows the magic number of every block that this package encodes. File data blocks have no header.
+// formatVersion follows the magic number of every block that this package encodes.
 const formatVersion = 1
 
 const (
-	rootMagic          = "PMLR"
-	fileNodeMagic      = "PMLF"
-	directoryNodeMagic = "PMLD"
-	headerSize         = len(rootMagic) + 1
+	magicPrefix        = "PML"
+	rootMagic          = magicPrefix + "R"
+	fileNodeMagic      = magicPrefix + "F"
+	directoryNodeMagic = magicPrefix + "D"
+	// escapedDataMagic precedes file data that starts with magicPrefix; other data blocks have no header. So no file
+	// content is ever a valid root, whose mode and block references its author could choose.
+	escapedDataMagic = magicPrefix + "B"
+	headerSize       = len(rootMagic) + 1
 )
 
 func appendHeader(buffer []byte, magic string) []byte {

@@ -58,11 +58,14 @@ func putDataBlock(ctx context.Context, putter Putter, data []byte) (fileReferenc
 	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 {
 		return fileReference{}, nil
 	}
-	if len(data) < cap(data)/2 {
+	dataBytes := int64(len(data))
+	if bytes.HasPrefix(data, []byte(magicPrefix)) {
+		data = slices.Concat(appendHeader(nil, escapedDataMagic), data)
+	} else if len(data) < cap(data)/2 {
 		data = cloneBlock(data) // the Putter accounts for its memory by length
 	}
 	hash, err := putter.Put(ctx, data)
-	return fileReference{hash: hash, dataBytes: int64(len(data))}, err
+	return fileReference{hash: hash, dataBytes: dataBytes}, err
 }
 
 // getWritableBlock returns the dirty block at index. With isOverwritten, the caller is about to replace all of its

@@ -210,6 +210,9 @@ func (s *Store) getDataBlocks(ctx context.Context, t *fileTree, references []fil
 			continue
 		}
 		blocks[index], fetched = fetched[0], fetched[1:]
+		if hasMagic(blocks[index], escapedDataMagic) {
+			blocks[index] = blocks[index][headerSize:]
+		}
 		if length := int64(len(blocks[index])); length != reference.dataBytes || length > t.getBlockSize() {
 			return nil, errkind.Corrupt.Errorf("data block %s has %d bytes, expected %d in a file with block size %d",
 				reference.hash, length, reference.dataBytes, t.getBlockSize())

@@ -108,3 +108,18 @@ func FuzzDecodeBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestFileDataIsNeverARoot(t *testing.T) {
+	store, blocks := newTestStore()
+	for _, data := range [][]byte{getGoldenBlocks(t)[0][0], []byte("PMLB\x01x"), []byte("PML")} {
+		content := writeFile(t, store, blocks, Content{}, modelExtent{BlockSize, data})
+		require.Contains(t, blocks.blocks, id.HashBlock(append([]byte("PMLB\x01"), data...)))
+		readBack, err := store.ReadSlices(t.Context(), content, BlockSize, BlockSize)
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{data}, readBack)
+	}
+	for hash := range blocks.blocks {
+		_, err := store.LoadRoot(t.Context(), id.Version(hash))
+		require.ErrorIs(t, err, errkind.NotFound)
+	}
+}

@@ -8,8 +8,7 @@ import (
 
 // WalkBlocks calls visit for the root block of a version and for every block below it, parents first. A leaf refers
 // to no other block, and is never fetched. Any other block is fetched, and its children visited, only if visit
-// returns true. A block that occurs twice is visited twice. One hash can be a leaf in one place and a tree node in
-// another, since a file can contain any bytes.
+// returns true. A block that occurs twice is visited twice.
 func (s *Store) WalkBlocks(ctx context.Context, version id.Version, visit func(hash id.Hash, isLeaf bool) (descend bool)) error {
 	if !visit(id.Hash(version), false) {
 		return nil
