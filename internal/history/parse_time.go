@@ -1,0 +1,145 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+const (
+	day = 24 * time.Hour
+	// maxAge keeps a parsed duration from overflowing.
+	maxAge = 200 * 365 * day
+)
+
+var (
+	errNotTime = errkind.Invalid.Errorf("not a time")
+
+	ageTermPattern = regexp.MustCompile(`^(\d+(?:\.\d+)?)[ _-]?([a-z]+)[ _-]?`)
+	ageUnits       = map[string]time.Duration{
+		"ms": time.Millisecond,
+		"s":  time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
+		"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
+		"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour,
+		"d": day, "day": day, "days": day,
+		"w": 7 * day, "week": 7 * day, "weeks": 7 * day,
+	}
+
+	// timePattern captures a date, a time of day and a UTC offset, each of which is optional.
+	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
+		`(?:(?:^|[t _-]| at )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m)) ?(z|utc|[+-]\d\d(?::?\d\d)?)?)?$`)
+	bareNumberPattern    = regexp.MustCompile(`^\d+$`)
+	ambiguousDatePattern = regexp.MustCompile(`^\d\d?(/\d\d?(/\d+)?|[.-]\d\d?[.-]\d{4})( .*)?$`)
+)
+
+func normalizeText(text string) string {
+	return strings.Join(strings.Fields(strings.ToLower(text)), " ")
+}
+
+// isTimeSyntax reports whether text has the form of a duration or a time, valid or not.
+func isTimeSyntax(text string) bool {
+	_, isAge := parseAge(text)
+	_, err := ParseTime(text, time.Time{})
+	return isAge || !errors.Is(err, errNotTime)
+}
+
+// parseAge parses a duration before the present, such as "90m", "1d12h", "2 hours ago" or "yesterday".
+func parseAge(text string) (age time.Duration, isAge bool) {
+	if text = normalizeText(text); text == "yesterday" {
+		return day, true
+	}
+	for text = strings.TrimSuffix(text, "ago"); text != ""; isAge = true {
+		term := ageTermPattern.FindStringSubmatch(text)
+		if term == nil || ageUnits[term[2]] == 0 {
+			return 0, false
+		}
+		count, _ := strconv.ParseFloat(term[1], 64) // an overflow gives +Inf
+		age = time.Duration(min(float64(age)+count*float64(ageUnits[term[2]]), float64(maxAge)))
+		text = text[len(term[0]):]
+	}
+	return age, isAge
+}
+
+// ParseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00" or
+// "monday noon". now supplies the default date and time zone. The default time of day is 00:00. A duration before the
+// present is not a calendar time, and neither is "yesterday" alone.
+func ParseTime(text string, now time.Time) (time.Time, error) {
+	text = normalizeText(text)
+	match := timePattern.FindStringSubmatch(text)
+	switch {
+	case bareNumberPattern.MatchString(text):
+		return time.Time{}, errkind.Invalid.Errorf("a number alone is ambiguous: write @%[1]s for a commit index, or a duration such as %[1]sm", text)
+	case ambiguousDatePattern.MatchString(text):
+		return time.Time{}, errkind.Invalid.Errorf("the order of day and month is ambiguous: write the date as YYYY-MM-DD")
+	case match == nil || text == "" || text == "yesterday":
+		return time.Time{}, errNotTime
+	}
+	if match[3] != "" {
+		zone, err := parseField("UTC offset", strings.Replace(match[3], "utc", "z", 1), "Z07:00", "Z0700", "Z07")
+		if err != nil {
+			return time.Time{}, err
+		}
+		_, offset := zone.Zone()
+		now = now.In(time.FixedZone("", offset))
+	}
+	date, dateErr := parseDate(match[1], now)
+	clockText := strings.Replace(strings.ReplaceAll(cmp.Or(match[2], "00:00"), " ", ""), "noon", "12:00", 1)
+	clock, clockErr := parseField("time of day", clockText, "15:04:05", "15:04", "3:04:05PM", "3:04PM", "3PM")
+	if err := cmp.Or(dateErr, clockErr); err != nil {
+		return time.Time{}, err
+	}
+	wallClock := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), time.UTC)
+	return resolveWallClock(wallClock, now.Location())
+}
+
+func parseField(name, text string, layouts ...string) (time.Time, error) {
+	for _, layout := range layouts {
+		if parsed, err := time.Parse(layout, strings.ToUpper(text)); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, errkind.Invalid.Errorf("%q is not a valid %s", text, name)
+}
+
+// parseDate takes the name of a weekday for the latest such day, today included.
+func parseDate(text string, now time.Time) (time.Time, error) {
+	today := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.UTC)
+	switch text {
+	case "", "today":
+		return today, nil
+	case "yesterday":
+		return today.Add(-day), nil
+	}
+	for dayCount := range 7 {
+		if date := today.AddDate(0, 0, -dayCount); strings.EqualFold(date.Weekday().String(), text) {
+			return date, nil
+		}
+	}
+	return parseField("date", text, "2006-1-2", "2006/1/2")
+}
+
+// resolveWallClock returns the one moment at which the clocks of location show the fields of wallClock, which is in
+// UTC. At a daylight saving transition time.Date would silently pick one of two.
+func resolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
+	var moments []time.Time
+	for _, distance := range []time.Duration{-day, day} {
+		_, offset := wallClock.Add(distance).In(location).Zone()
+		moment := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
+		if _, actualOffset := moment.Zone(); actualOffset == offset {
+			moments = append(moments, moment)
+		}
+	}
+	switch {
+	case len(moments) == 0:
+		return time.Time{}, errkind.Invalid.Errorf("that local time does not exist, because a daylight saving change skipped it")
+	case len(moments) == 2 && !moments[0].Equal(moments[1]):
+		return time.Time{}, errkind.Invalid.Errorf("that local time is ambiguous, because a daylight saving change repeated it: write %s or %s",
+			moments[0].Format(time.RFC3339), moments[1].Format(time.RFC3339))
+	}
+	return moments[0], nil
+}

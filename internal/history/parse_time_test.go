@@ -1,0 +1,83 @@
+package history
+
+import (
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+func TestParseTime(t *testing.T) {
+	location, err := time.LoadLocation("America/New_York")
+	require.NoError(t, err)
+	now := time.Date(2027, 1, 8, 22, 0, 0, 0, location) // a Friday
+	for text, expected := range map[string]string{
+		"2027-01-07T14:30:00Z":             "2027-01-07T14:30:00Z",
+		"2027-01-07T14:30:00.000001+05:30": "2027-01-07T14:30:00.000001+05:30",
+		"2027-01-07 14:30:05 -0800":        "2027-01-07T14:30:05-08:00",
+		"2027-01-07 14:30":                 "2027-01-07T14:30:00-05:00",
+		"2026/7/4_9:05":                    "2026-07-04T09:05:00-04:00",
+		"2027-01-07":                       "2027-01-07T00:00:00-05:00",
+		"14:30":                            "2027-01-08T14:30:00-05:00",
+		"1:00 UTC":                         "2027-01-09T01:00:00Z",
+		" 2:30 PM ":                        "2027-01-08T14:30:00-05:00",
+		"12am":                             "2027-01-08T00:00:00-05:00",
+		"Yesterday at 5pm":                 "2027-01-07T17:00:00-05:00",
+		"wednesday noon":                   "2027-01-06T12:00:00-05:00",
+		"2026-11-01 02:00":                 "2026-11-01T02:00:00-05:00",
+	} {
+		moment, err := ParseTime(text, now)
+		require.NoError(t, err, text)
+		require.Equal(t, expected, moment.Format(time.RFC3339Nano), text)
+	}
+	for text, expectedCause := range map[string]string{
+		"1234":             "@1234 for a commit index",
+		"01/02/2027 14:00": "order of day and month",
+		"2027-02-30":       "not a valid date",
+		"25:00":            "not a valid time of day",
+		"13pm":             "not a valid time of day",
+		"2026-11-01 01:30": "2026-11-01T01:30:00-04:00 or 2026-11-01T01:30:00-05:00",
+		"2026-03-08 02:30": "does not exist",
+	} {
+		_, err := ParseTime(text, now)
+		require.ErrorIs(t, err, errkind.Invalid, text)
+		require.ErrorContains(t, err, expectedCause, text)
+	}
+}
+
+func TestParseAge(t *testing.T) {
+	for text, expected := range map[string]time.Duration{
+		"90m": 90 * time.Minute, "1.5h": 90 * time.Minute, "1 hour 30 mins ago": 90 * time.Minute, "1d12h": 36 * time.Hour,
+		"2-days-ago": 2 * day, "yesterday": day, "500ms": time.Second / 2, "99999999999999999999w": maxAge,
+		"": 0, "ago": 0, "5": 0, "-5m": 0, "4k": 0,
+	} {
+		age, isAge := parseAge(text)
+		require.Equal(t, expected, age, text)
+		require.Equal(t, expected != 0, isAge, text)
+	}
+}
+
+func TestSnapshotNameIsNeverAnotherWhen(t *testing.T) {
+	for _, name := range []string{"final", "010-review", "v1.2", "daily-2027-01-08", "monday-review", "納品"} {
+		require.NoError(t, checkSnapshotName(name))
+	}
+	for _, name := range []string{"", "now", "last-known", "Yesterday", "monday", "3d", "12", "2027-01-08", "@1", "a/b", "..", "a\n", "\xff"} {
+		require.ErrorIs(t, checkSnapshotName(name), errkind.Invalid, name)
+	}
+}
+
+func FuzzParseTime(f *testing.F) {
+	for _, text := range []string{"2027-01-07T14:30:00.5+05:30", "yesterday 5pm", "1h 30m ago"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		age, isAge := parseAge(text)
+		require.GreaterOrEqual(t, age, time.Duration(0))
+		if _, err := ParseTime(text, time.Unix(1e9, 0)); err != nil || isAge {
+			require.ErrorIs(t, err, errkind.Invalid, "no text is both a duration and a time")
+		}
+	})
+}

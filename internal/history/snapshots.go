@@ -1,0 +1,147 @@
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+const (
+	snapshotKeyPrefix     = "snapshot/"
+	snapshotFormatVersion = 1
+	// maxSnapshotCount keeps the ring's coordination state small.
+	maxSnapshotCount = 1000
+)
+
+var snapshotNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._+:-]{0,62}$`)
+
+// Snapshot is a named commit index, which is retained until the snapshot is deleted.
+type Snapshot struct {
+	Name       string
+	Index      id.CommitIndex
+	CreateTime time.Time
+	UID        uint32
+	Author     string
+}
+
+// snapshotValue is the value of a snapshot's ring record; see docs/formats/snapshot.md.
+type snapshotValue struct {
+	FormatVersion int    `json:"format_version"`
+	UID           uint32 `json:"uid"`
+	Author        string `json:"author"`
+}
+
+func decodeSnapshot(record pointer.Record) (Snapshot, error) {
+	var value snapshotValue
+	if err := json.Unmarshal(record.Value, &value); err != nil || value.FormatVersion != snapshotFormatVersion {
+		return Snapshot{}, errkind.Unsupported.Errorf("ring record %q does not have format version %d: upgrade pumalo", record.Key, snapshotFormatVersion)
+	}
+	name := strings.TrimPrefix(record.Key, snapshotKeyPrefix)
+	return Snapshot{Name: name, Index: record.PinnedIndex, CreateTime: record.Time, UID: value.UID, Author: value.Author}, nil
+}
+
+func checkSnapshotName(name string) error {
+	switch {
+	case !snapshotNamePattern.MatchString(name):
+		return errkind.Invalid.Errorf("snapshot name %q must start with a letter or digit, and have at most 63 letters, digits and . _ + : -", name)
+	case name == whenNow || name == whenLastKnown || isTimeSyntax(name):
+		return errkind.Invalid.Errorf("snapshot name %[1]q would be read as a time; add a prefix, as in review-%[1]s", name)
+	}
+	return nil
+}
+
+// CreateSnapshot names index. It fails with errkind.Exists if the name is in use.
+func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, index id.CommitIndex) (Snapshot, error) {
+	if err := checkSnapshotName(name); err != nil {
+		return Snapshot{}, err
+	}
+	records, err := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
+	switch {
+	case err != nil:
+		return Snapshot{}, err
+	case len(records) >= maxSnapshotCount:
+		return Snapshot{}, errkind.TooLarge.Errorf("the cluster has %d snapshots, which is the limit; delete one first", len(records))
+	case index == 0:
+		return Snapshot{}, errkind.Invalid.Errorf("the cluster had no commit at that time")
+	}
+	value, err := json.Marshal(snapshotValue{snapshotFormatVersion, credentials.UID, credentials.User})
+	if err != nil {
+		return Snapshot{}, err
+	}
+	commit, err := h.commitRecord(ctx, pointer.RecordWrite{Key: snapshotKeyPrefix + name, Value: value, PinnedIndex: index})
+	if errors.Is(err, errkind.Stale) {
+		err = errkind.Exists.Errorf("snapshot %q exists already", name)
+	}
+	return Snapshot{Name: name, Index: index, CreateTime: commit.Time, UID: credentials.UID, Author: credentials.User}, err
+}
+
+// DeleteSnapshot deletes a snapshot, which only its creator and root may do.
+func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Credentials, name string) error {
+	if err := checkSnapshotName(name); err != nil {
+		return err
+	}
+	records, err := h.tree.Ring.ReadRecords(ctx, []string{snapshotKeyPrefix + name})
+	if err != nil {
+		return err
+	}
+	if records[0].Revision == 0 {
+		return errkind.NotFound.Errorf("there is no snapshot %q", name)
+	}
+	snapshot, err := decodeSnapshot(records[0])
+	if err != nil {
+		return err
+	}
+	if !credentials.IsRoot() && credentials.UID != snapshot.UID {
+		return errkind.NotPermitted.Errorf("only root and its creator, %q, may delete snapshot %q", snapshot.Author, name)
+	}
+	_, err = h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + name, ExpectedRevision: records[0].Revision})
+	return err
+}
+
+func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (pointer.Commit, error) {
+	_, commit, err := h.tree.Update(ctx, func(change *tree.Change) error {
+		change.Transaction.RecordWrites = []pointer.RecordWrite{write}
+		return nil
+	})
+	return commit, err
+}
+
+// ListSnapshots returns the snapshots whose names start with prefix, in name order. Without a ring majority it
+// returns the last known ones.
+func (h *History) ListSnapshots(ctx context.Context, prefix string) ([]Snapshot, error) {
+	var records []pointer.Record
+	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) (err error) {
+		records, err = h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix+prefix, false)
+		return err
+	})
+	if !hasMajority {
+		records, err = h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix+prefix, true)
+	}
+	snapshots := make([]Snapshot, len(records))
+	for index := 0; index < len(records) && err == nil; index++ {
+		snapshots[index], err = decodeSnapshot(records[index])
+	}
+	return snapshots, err
+}
+
+func (h *History) resolveSnapshot(ctx context.Context, name string) (id.CommitIndex, error) {
+	if snapshotNamePattern.MatchString(name) {
+		snapshots, err := h.ListSnapshots(ctx, name)
+		if err != nil {
+			return 0, err
+		}
+		if len(snapshots) > 0 && snapshots[0].Name == name {
+			return snapshots[0].Index, nil
+		}
+	}
+	return 0, errkind.NotFound.Errorf("no snapshot has this name, and it is not a time such as 14:30, 2027-01-08 14:30, yesterday, 90m, @1234 or last-known")
+}

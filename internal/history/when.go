@@ -1,0 +1,97 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+const (
+	whenNow       = "now"
+	whenLastKnown = "last-known"
+
+	// maxCommitAge is the most that the newest commit time lags the present while the ring has a majority.
+	maxCommitAge = 2 * time.Second
+)
+
+// ResolveWhen returns the commit index that when names: "now", "last-known", "@" and a commit index, a duration ago,
+// a time that ParseTime accepts, or a snapshot name. Only "now" needs a ring majority.
+//
+// The error is errkind.Invalid if when is ambiguous or in the future, errkind.Expired if it is past retention, and
+// errkind.NotFound if it names nothing.
+func (h *History) ResolveWhen(ctx context.Context, when string) (index id.CommitIndex, err error) {
+	switch {
+	case when == whenNow:
+		_, index, err = h.tree.Ring.Read(ctx, nil)
+	case when == whenLastKnown:
+		commit, err := h.tree.Ring.GetLastKnown(ctx)
+		return commit.Index, err
+	case strings.HasPrefix(when, "@"):
+		index, err = h.resolveIndex(ctx, when[1:])
+	case isTimeSyntax(when):
+		index, err = h.resolveTime(ctx, when)
+	default:
+		index, err = h.resolveSnapshot(ctx, when)
+	}
+	if err != nil && when != whenNow {
+		err = fmt.Errorf("WHEN %q: %w", when, err)
+	}
+	return index, err
+}
+
+func (h *History) resolveIndex(ctx context.Context, digits string) (id.CommitIndex, error) {
+	index, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil || index == 0 {
+		return 0, errkind.Invalid.Errorf("expected a commit index of at least 1 after @; `pumalo log PATH` lists them")
+	}
+	_, err = h.tree.Ring.ReadAt(ctx, id.CommitIndex(index), []id.Identity{id.RootIdentity})
+	return id.CommitIndex(index), err
+}
+
+func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex, error) {
+	now, err := h.getClusterTime(ctx)
+	if err != nil {
+		return 0, err
+	}
+	age, isAge := parseAge(when)
+	moment := now.Add(-age)
+	if !isAge {
+		if moment, err = ParseTime(when, now.Local()); err != nil {
+			return 0, err
+		}
+	}
+	if moment.Sub(now) > maxCommitAge {
+		return 0, errkind.Invalid.Errorf("%s is in the future: the cluster's time is %s", formatTime(moment), formatTime(now))
+	}
+	// Commit times are Unix nanoseconds, which a time in the distant past would overflow.
+	if moment.Unix() < 0 {
+		return 0, errkind.Expired.Errorf("%s is past retention", formatTime(moment))
+	}
+	return h.tree.Ring.ResolveTime(ctx, moment)
+}
+
+// getClusterTime returns the present on the ring's clock, so that a duration ago means the same on a workstation whose
+// clock is wrong. The ring's clock stops without a majority, and the workstation's is then the only one.
+func (h *History) getClusterTime(ctx context.Context) (time.Time, error) {
+	commit, err := h.tree.Ring.GetLastKnown(ctx)
+	now := h.tree.Now()
+	if err != nil || now.Sub(commit.Time).Abs() <= maxCommitAge {
+		return now, err
+	}
+	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) error {
+		_, _, err := h.tree.Ring.Read(ctx, nil)
+		return err
+	})
+	if err != nil || (!hasMajority && now.After(commit.Time)) {
+		return now, err
+	}
+	commit, err = h.tree.Ring.GetLastKnown(ctx)
+	return commit.Time, err
+}
+
+func formatTime(moment time.Time) string { return moment.Local().Format(time.RFC3339) }
