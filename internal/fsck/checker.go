@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/version"
@@ -36,18 +37,12 @@ const (
 
 const maxProblemsPerKind = 200
 
-// Blocks is the part of replication.Service that a Checker uses.
-type Blocks interface {
-	FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error)
-	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
-}
-
 // Config holds the dependencies of a Checker.
 type Config struct {
 	Ring      pointer.Ring
 	Transport rpc.Transport
 	Overlay   *overlay.Node
-	Blocks    Blocks
+	Blocks    *replication.Service
 	Store     *blockstore.Store
 }
 
@@ -100,7 +95,7 @@ func (c *Checker) Check(ctx context.Context, options Options) (*fsckpb.Report, e
 		}
 	}
 	err := retention.RunWithHold(ctx, c.config.Ring, func(ctx context.Context, hold *retention.Hold) error {
-		run.index, run.report.CommitIndex = hold.Start.Index, uint64(hold.Start.Index)
+		run.index, run.report.CommitIndex = hold.PinnedIndex, uint64(hold.PinnedIndex)
 		if err := run.checkVersions(ctx); err != nil {
 			return err
 		}

@@ -3,19 +3,17 @@ package fsck
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const (
-	expectedCopyCount   = 3
-	maxRememberedBlocks = 1 << 18
-)
+const maxRememberedBlocks = 1 << 18
 
 // node summarizes the current version of an identity.
 type node struct {
@@ -37,7 +35,7 @@ func (c *check) checkVersions(ctx context.Context) error {
 		VisitBlocks: c.checkCopyCounts,
 		HandleUnreadable: func(block retention.Block, cause error) error {
 			kind := malformedBlock
-			if errkind.Of(cause) == errkind.NotFound {
+			if errors.Is(cause, retention.ErrMissing) {
 				kind = missingBlock
 			}
 			c.addBlockProblem(kind, block, "%v", cause)
@@ -101,9 +99,9 @@ func (c *check) checkCopyCounts(ctx context.Context, blocks []retention.Block) e
 	}
 	for index, block := range blocks {
 		if copyCount := len(holders[index]); copyCount == 0 {
-			c.addBlockProblem(missingBlock, block, "block %s is on no reachable peer", block.Hash)
-		} else if copyCount < expectedCopyCount {
-			c.addBlockProblem(underReplicated, block, "block %s has %d of %d copies", block.Hash, copyCount, expectedCopyCount)
+			c.addBlockProblem(missingBlock, block, "block %s is %v", block.Hash, retention.ErrMissing)
+		} else if copyCount < replication.CopyCount {
+			c.addBlockProblem(underReplicated, block, "block %s has %d of %d copies", block.Hash, copyCount, replication.CopyCount)
 		}
 	}
 	return nil

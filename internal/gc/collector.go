@@ -25,9 +25,9 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -39,21 +39,13 @@ var (
 	sweepMethod    = &rpc.Method{ID: 502, Name: "gc.Sweep", Callers: rpc.RolePeer}
 )
 
-// Blocks is the part of replication.Service that a Collector uses.
-type Blocks interface {
-	FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error)
-	GetBucketBits() int
-	GetOldestUploadEpoch() (id.Epoch, bool)
-	SetCondemned(isCondemned func(blockstore.Entry) bool)
-}
-
 // Config holds the dependencies of a Collector.
 type Config struct {
 	Ring         pointer.Ring
 	GetRetention func(ctx context.Context) (time.Duration, error)
 	Transport    rpc.Transport
 	Overlay      *overlay.Node
-	Blocks       Blocks
+	Blocks       *replication.Service
 	Store        *blockstore.Store
 
 	FS       vfs.FS // nil: the operating system's

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/fsck"
+	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
@@ -21,6 +23,9 @@ type Config struct {
 	Activity *activity.Recorder
 
 	PinnedMounts *pinnedmount.Manager
+
+	Collector *gc.Collector
+	Checker   *fsck.Checker
 
 	Logger *slog.Logger
 }

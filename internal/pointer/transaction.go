@@ -67,9 +67,9 @@ type Record struct {
 	PinnedVersions []id.Version
 }
 
-// RetentionHoldKey is the key of the record that suspends expiry. From the commit that creates the record until it is
-// deleted or expires, every retained commit index stays retained: the retention horizon does not advance, and a
-// PinnedIndex stays in effect even if its own record is removed. PinnedVersions are not held.
+// RetentionHoldKey is the key of the record that suspends pruning. While the record exists, ScanRetained lists every
+// version that was in the history of a retained or pinned index at any time since its creation. PinnedVersions are not
+// held.
 const RetentionHoldKey = "gc/lease"
 
 // RecordAction selects what a RecordWrite does after its revision matched.

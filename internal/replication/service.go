@@ -138,6 +138,9 @@ func (s *Service) Close() error {
 	return nil
 }
 
+// GetBucketBits returns the length of the hash prefix that selects a bucket.
+func (s *Service) GetBucketBits() int { return s.config.BucketBits }
+
 // SetCondemned installs the garbage collector's predicate. Repair does not copy a block for which it returns true.
 // It must not block.
 func (s *Service) SetCondemned(isCondemned func(blockstore.Entry) bool) {

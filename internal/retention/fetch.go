@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -11,6 +12,9 @@ import (
 
 // nodeCacheBytes is the cache of decoded tree nodes for one walk.
 const nodeCacheBytes = 16 << 20
+
+// ErrMissing is wrapped by the error of a block that a FetchFunc did not find.
+var ErrMissing = errors.New("on no reachable peer")
 
 // FetchFunc returns verified blocks, with a nil element for each block that is on no reachable peer.
 type FetchFunc func(ctx context.Context, hashes []id.Hash) ([][]byte, error)
@@ -48,11 +52,10 @@ func (g blockGetter) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 func (blockGetter) Prefetch([]id.Hash) {}
 
 func newMissingBlockError(hash id.Hash) error {
-	return errkind.NotFound.Errorf("block %s is on no reachable peer", hash)
+	return errkind.NotFound.Errorf("block %s is %w", hash, ErrMissing)
 }
 
 // IsUnreadable reports whether err describes a missing or malformed block, as opposed to a failed request.
 func IsUnreadable(err error) bool {
-	kind := errkind.Of(err)
-	return kind == errkind.NotFound || kind == errkind.Corrupt
+	return errors.Is(err, ErrMissing) || errkind.Of(err) == errkind.Corrupt
 }

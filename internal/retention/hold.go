@@ -21,10 +21,13 @@ const (
 	holdPollInterval = 250 * time.Millisecond
 )
 
-// Hold is the cluster's one lease on pointer.RetentionHoldKey. While it lasts, no retained commit index expires.
+// Hold is the cluster's one lease on pointer.RetentionHoldKey. While it lasts, no retained version leaves the
+// list of pointer.Ring.ScanRetained.
 type Hold struct {
 	// Start is the commit that created the hold.
 	Start pointer.Commit
+	// PinnedIndex is a commit just before Start, whose tree stays readable while the hold lasts.
+	PinnedIndex id.CommitIndex
 
 	ring pointer.Ring
 	// revision contains the record's revision. A writer takes it out, which serializes the writes.
@@ -59,17 +62,26 @@ func RunWithHold(ctx context.Context, ring pointer.Ring, run func(context.Contex
 	return err
 }
 
-func acquireHold(ctx context.Context, ring pointer.Ring) (hold *Hold, err error) {
-	hold = &Hold{ring: ring, revision: make(chan id.CommitIndex, 1)}
+func acquireHold(ctx context.Context, ring pointer.Ring) (*Hold, error) {
+	hold := &Hold{ring: ring, revision: make(chan id.CommitIndex, 1)}
 	hold.revision <- 0
 	for {
-		if hold.Start, err = hold.writeRecord(ctx, pointer.PutRecord); errkind.Of(err) != errkind.Stale {
+		if err := hold.createRecord(ctx); errkind.Of(err) != errkind.Stale {
 			return hold, err
 		}
 		if err := Sleep(ctx, holdPollInterval); err != nil {
 			return nil, err
 		}
 	}
+}
+
+func (h *Hold) createRecord(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	if _, h.PinnedIndex, err = h.ring.Read(ctx, nil); err == nil {
+		h.Start, err = h.writeRecord(ctx, pointer.PutRecord)
+	}
+	return err
 }
 
 // Renew extends the hold. Success proves that it lasted without a gap from Start to the returned commit.
@@ -87,7 +99,7 @@ func (h *Hold) writeRecord(ctx context.Context, action pointer.RecordAction) (po
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	commit, err := h.ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
-		{Action: action, Key: pointer.RetentionHoldKey, ExpectedRevision: revision, TimeToLive: holdTimeToLive},
+		{Action: action, Key: pointer.RetentionHoldKey, ExpectedRevision: revision, TimeToLive: holdTimeToLive, PinnedIndex: h.PinnedIndex},
 	}})
 	if err == nil {
 		revision = commit.Index
