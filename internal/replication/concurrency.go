@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -83,6 +85,18 @@ func (s signal) waitWithTimeout(ctx context.Context, timeout time.Duration) bool
 // sleepFor reports false if ctx ended.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
 	return signal(nil).waitWithTimeout(ctx, duration)
+}
+
+// waitForTokens takes count tokens, which may exceed the limiter's burst. It reports false if ctx ended.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) bool {
+	for ; count > 0; count -= limiter.Burst() {
+		reservation := limiter.ReserveN(time.Now(), min(count, limiter.Burst()))
+		if delay := reservation.Delay(); delay > 0 && !sleepFor(ctx, delay) {
+			reservation.Cancel()
+			return false
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // addJitter returns between 75% and 125% of duration.

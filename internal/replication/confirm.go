@@ -81,10 +81,13 @@ func (s *Service) confirmAtPeer(ctx context.Context, target *peer, hashes []id.H
 	} else {
 		err = s.callPeer(ctx, target, confirmMethod, request, response)
 	}
-	if err == nil && len(response.AreStored) != len(hashes) {
-		err = errkind.Invalid.Errorf("peer %s returned %d confirmations for %d hashes", target.Name, len(response.AreStored), len(hashes))
+	if err != nil {
+		return nil, err
 	}
-	return response.GetAreStored(), err
+	if len(response.AreStored) != len(hashes) {
+		return nil, errkind.Invalid.Errorf("peer %s returned %d confirmations for %d hashes", target.Name, len(response.AreStored), len(hashes))
+	}
+	return response.AreStored, nil
 }
 
 func (s *Service) handleConfirm(ctx context.Context, _ *rpc.Caller, request *replicationpb.ConfirmRequest) (*replicationpb.ConfirmResponse, error) {
@@ -95,6 +98,10 @@ func (s *Service) handleConfirm(ctx context.Context, _ *rpc.Caller, request *rep
 	if err != nil {
 		return nil, err
 	}
+	areUsable := mapSlice(hashes, func(hash id.Hash) bool { return !request.IsForRelease || s.verifyForRelease(hash) })
 	areStored, err := s.config.Store.Confirm(ctx, hashes, id.Epoch(request.Epoch))
+	for index := range areStored {
+		areStored[index] = areStored[index] && areUsable[index]
+	}
 	return &replicationpb.ConfirmResponse{AreStored: areStored}, err
 }

@@ -53,10 +53,10 @@ func (s *Service) createBuckets(ctx context.Context, buckets []bucket, onlyInNew
 	if onlyInNewCluster && s.holdings.isRestarted {
 		return nil
 	}
-	if s.createLock.Acquire(ctx, 1) != nil {
+	if s.placementLock.Acquire(ctx, 1) != nil {
 		return newContextError(ctx, "create buckets")
 	}
-	defer s.createLock.Release(1)
+	defer s.placementLock.Release(1)
 	// A caller that gives up must not leave a bucket with one member.
 	ctx, cancel := context.WithTimeout(s.lifetime, hintLoadTimeout)
 	defer cancel()
@@ -65,7 +65,7 @@ func (s *Service) createBuckets(ctx context.Context, buckets []bucket, onlyInNew
 	if len(vacant) == 0 {
 		return err
 	}
-	candidates := s.sampleCandidates(ctx, []*peer{s.self})
+	candidates := s.sampleCandidates(ctx, candidateSampleSize, []*peer{s.self})
 	if count := s.countCopies(mapSlice(candidates, func(c *candidate) *peer { return c.peer })); count < CopyCount {
 		return errkind.Unavailable.Errorf("%d peers on distinct machines are reachable, and %d are required", count, CopyCount)
 	}

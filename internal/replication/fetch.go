@@ -223,9 +223,7 @@ func (s *Service) requestBlocks(ctx context.Context, source *peer, fetches []*fe
 			if !result.IsBucketComplete {
 				s.hints.markStale(s.layout.getBucket(f.hash))
 			}
-		case id.HashBlock(result.Data) != f.hash:
-			s.metrics.corruptFetches.Inc()
-			s.config.Logger.Warn("a peer sent a block that does not match its hash", "peer", source.Name, "block", f.hash)
+		case !s.verifyBlock(source, f.hash, result.Data):
 			s.recordFetchFailure(ctx, fetches[index:index+1])
 		default:
 			if f.purpose == forReader {
@@ -236,6 +234,16 @@ func (s *Service) requestBlocks(ctx context.Context, source *peer, fetches []*fe
 		}
 	}
 	return len(results), err
+}
+
+// verifyBlock reports whether data, which source has sent, matches hash.
+func (s *Service) verifyBlock(source *peer, hash id.Hash, data []byte) bool {
+	isIntact := id.HashBlock(data) == hash
+	if !isIntact {
+		s.metrics.corruptFetches.Inc()
+		s.config.Logger.Warn("a peer sent a block that does not match its hash", "peer", source.Name, "block", hash)
+	}
+	return isIntact
 }
 
 // callFetch returns the results for a prefix of the request's hashes, of at least one.

@@ -16,27 +16,28 @@ type holding struct {
 	memberSince int64
 	partners    []*peer // other peers that are or may be members; the slice is immutable
 
-	blockCount int
-	digest     uint64
-	writeCount int // stores in progress, which keep an empty partial bucket from being withdrawn
+	blockCount  int
+	byteCount   int64
+	digest      uint64
+	writeCount  int  // stores in progress, which keep an empty partial bucket from being withdrawn
+	isReleasing bool // see handOverBucket
 
 	publication
 }
 
-// addPartner records that partner may be a member, and reports whether that is new.
-func (h *holding) addPartner(partner *peer) bool {
-	isNew := !slices.Contains(h.partners, partner)
-	if isNew {
+// addPartner records that partner may be a member, if this peer holds the bucket.
+func (h *holding) addPartner(partner *peer) {
+	if h.state != stateNone && !slices.Contains(h.partners, partner) {
 		h.partners = append(slices.Clip(h.partners), partner)
 	}
-	return isNew
 }
 
 // holdings is this peer's state of all buckets.
 type holdings struct {
-	layout      bucketLayout
-	isRestarted bool // the peer started with buckets
-	saveSignal  signal
+	layout       bucketLayout
+	isRestarted  bool   // the peer started with buckets
+	saveSignal   signal // a membership began or ended
+	changeSignal signal // a member changed its state
 
 	mu          sync.Mutex
 	buckets     []holding
@@ -46,7 +47,8 @@ type holdings struct {
 
 func newHoldings(layout bucketLayout) *holdings {
 	return &holdings{
-		layout: layout, saveSignal: newSignal(), buckets: make([]holding, layout.count), stateCounts: [stateCount]int{stateNone: layout.count},
+		layout: layout, saveSignal: newSignal(), changeSignal: newSignal(),
+		buckets: make([]holding, layout.count), stateCounts: [stateCount]int{stateNone: layout.count},
 	}
 }
 
@@ -81,9 +83,51 @@ func (h *holdings) setStateLocked(b bucket, state bucketState) {
 		held.memberSince = time.Now().Unix()
 		h.saveSignal.notify()
 	}
+	if held.state.isMember() || state.isMember() {
+		h.changeSignal.notify()
+	}
 	h.stateCounts[held.state]--
 	h.stateCounts[state]++
 	held.state = state
+}
+
+// changeState has no effect unless b is still in the state from.
+func (h *holdings) changeState(b bucket, from, to bucketState) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.buckets[b].state == from {
+		h.setStateLocked(b, to)
+	}
+}
+
+// withdrawIfEmpty ends the holding of a partial bucket without blocks, and reports whether it did.
+func (h *holdings) withdrawIfEmpty(b bucket) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	held := &h.buckets[b]
+	isEmpty := held.state == statePartial && held.blockCount == 0 && held.writeCount == 0
+	if isEmpty {
+		h.setStateLocked(b, stateNone)
+		held.partners = nil
+	}
+	return isEmpty
+}
+
+func (h *holdings) addPartner(buckets []bucket, partner *peer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, b := range buckets {
+		h.buckets[b].addPartner(partner)
+	}
+}
+
+func (h *holdings) removePartners(b bucket, removed []*peer) {
+	if len(removed) == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.buckets[b].partners = filterSlice(h.buckets[b].partners, func(partner *peer) bool { return !slices.Contains(removed, partner) })
 }
 
 // observeBlock is the block store's observer.
@@ -94,8 +138,11 @@ func (h *holdings) observeBlock(entry blockstore.Entry, isAdded bool) {
 	held := &h.buckets[b]
 	held.digest ^= getFingerprint(entry.Hash)
 	if !isAdded {
-		held.blockCount--
-	} else if held.blockCount++; held.state == stateNone {
+		held.blockCount, held.byteCount = held.blockCount-1, held.byteCount-int64(entry.Size)
+		return
+	}
+	held.blockCount, held.byteCount = held.blockCount+1, held.byteCount+int64(entry.Size)
+	if held.state == stateNone {
 		h.setStateLocked(b, statePartial)
 	}
 }

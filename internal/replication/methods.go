@@ -27,6 +27,9 @@ var (
 	createMethod  = &rpc.Method{ID: 303, Name: "replication.Create", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 	getLoadMethod = &rpc.Method{ID: 304, Name: "replication.GetLoad", Callers: rpc.RolePeer}
 	assignMethod  = &rpc.Method{ID: 305, Name: "replication.Assign", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	surveyMethod  = &rpc.Method{ID: 306, Name: "replication.Survey", Callers: rpc.RolePeer, MaxRequestSize: 512 << 10}
+	listMethod    = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
+	donateMethod  = &rpc.Method{ID: 308, Name: "replication.Donate", Callers: rpc.RolePeer}
 )
 
 func (s *Service) registerHandlers() {
@@ -36,6 +39,9 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(s.config.Transport, createMethod, s.handleCreate)
 	rpc.Handle(s.config.Transport, getLoadMethod, s.handleGetLoad)
 	rpc.Handle(s.config.Transport, assignMethod, s.handleAssign)
+	rpc.Handle(s.config.Transport, surveyMethod, s.handleSurvey)
+	rpc.Handle(s.config.Transport, listMethod, s.handleList)
+	rpc.Handle(s.config.Transport, donateMethod, s.handleDonate)
 	s.config.Overlay.HandleMulticast(searchTopic, s.handleSearch)
 	s.config.Overlay.HandleMulticast(statusTopic, s.handleStatus)
 }

@@ -13,6 +13,8 @@ type metrics struct {
 	servedBytes, uploadedBytes                              prometheus.Counter
 	hedgedFetches, corruptFetches, searches, locatedBuckets prometheus.Counter
 	substituteWrites                                        prometheus.Counter
+
+	pulledBytes, handedOverBytes, rebalancedBytes, releasedBlocks prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -42,6 +44,10 @@ func newMetrics(s *Service) *metrics {
 		corruptFetches:     newCounter("corrupt_fetches_total", "Blocks received that did not match their hashes."),
 		searches:           newCounter("searches_total", "Multicasts for blocks that their published holders lacked."),
 		locatedBuckets:     newCounter("located_buckets_total", "Buckets looked up in the overlay."),
+		pulledBytes:        newCounter("pulled_bytes_total", "Bytes copied from other members, for repair or rebalancing."),
+		handedOverBytes:    newCounter("handed_over_bytes_total", "Bytes of partial buckets sent to members that lacked them."),
+		rebalancedBytes:    newCounter("rebalanced_bytes_total", "Bytes of the buckets that this peer gave to less loaded peers."),
+		releasedBlocks:     newCounter("released_blocks_total", "Copies deleted after three other peers verified theirs."),
 		substituteWrites:   newCounter("substitute_writes_total", "Writes accepted for a bucket of which this peer is not a member."),
 	}
 }

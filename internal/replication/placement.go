@@ -48,6 +48,7 @@ func (s *Service) getLoad() *replicationpb.Load {
 		Contact: s.self.encode(), BucketCount: uint32(counts[stateJoining] + counts[stateComplete]), BucketBits: uint32(s.layout.bits),
 		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
 		UptimeSeconds: int64(s.getUptime().Seconds()), IsDraining: isDraining, IsRestarted: s.holdings.isRestarted,
+		IsCatchingUp: counts[stateJoining] > 0,
 	}
 }
 
@@ -76,10 +77,10 @@ func (s *Service) sampleNeighbors(count int) []*peer {
 }
 
 // sampleCandidates returns the loads of included and of some neighbours, without those that cannot take buckets.
-func (s *Service) sampleCandidates(ctx context.Context, included []*peer) []*candidate {
+func (s *Service) sampleCandidates(ctx context.Context, neighborCount int, included []*peer) []*candidate {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	sampled := slices.DeleteFunc(s.sampleNeighbors(candidateSampleSize), func(p *peer) bool { return slices.Contains(included, p) })
+	sampled := slices.DeleteFunc(s.sampleNeighbors(neighborCount), func(p *peer) bool { return slices.Contains(included, p) })
 	candidates := mapSlice(append(sampled, included...), func(p *peer) *candidate { return &candidate{peer: p} })
 	runInParallel(candidates, func(c *candidate) {
 		if c.peer == s.self {
@@ -102,13 +103,25 @@ type recruitment struct {
 	isNew         bool
 }
 
+func (r *recruitment) addBucket(b bucket, byteCount int64) {
+	r.buckets = append(r.buckets, b)
+	r.requiredBytes += byteCount
+}
+
+// halve drops the upper half of the buckets. All members of a group halve it alike.
+func (r *recruitment) halve() {
+	count := (len(r.buckets) + 1) / 2
+	r.requiredBytes = r.requiredBytes * int64(count) / int64(len(r.buckets))
+	r.buckets = r.buckets[:count]
+}
+
 // recruitMembers adds members from candidates until there are CopyCount, and updates the candidates' loads.
 func (s *Service) recruitMembers(ctx context.Context, r recruitment, candidates []*candidate) error {
 	for s.countCopies(r.members) < CopyCount {
 		chosen := s.chooseCandidate(r, candidates)
 		if chosen == nil {
-			return errkind.Unavailable.Errorf("%d buckets have %d of %d members, and no other reachable machine has %d bytes free",
-				len(r.buckets), len(r.members), CopyCount, r.requiredBytes)
+			return errkind.Unavailable.Errorf("bucket %d has %d of %d members, and no other reachable machine has %d bytes free",
+				r.buckets[0], len(r.members), CopyCount, r.requiredBytes)
 		}
 		if s.assignBuckets(ctx, r, chosen) {
 			r.members = append(slices.Clip(r.members), chosen.peer)
@@ -152,8 +165,14 @@ func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *cand
 	} else {
 		err = s.callPeer(ctx, chosen.peer, assignMethod, request, response)
 	}
-	chosen.load = response.GetLoad()
-	return err == nil && response.IsAccepted
+	if err != nil {
+		chosen.load = nil
+		return false
+	}
+	if chosen.load = response.Load; response.IsAccepted && chosen.peer != s.self {
+		s.holdings.addPartner(r.buckets, chosen.peer)
+	}
+	return response.IsAccepted
 }
 
 func (s *Service) handleAssign(ctx context.Context, _ *rpc.Caller, request *replicationpb.AssignRequest) (*replicationpb.AssignResponse, error) {

@@ -59,9 +59,7 @@ func (p *fetchProgress) isAbsent() bool {
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
 func (s *Service) fetchByMulticast(ctx context.Context, fetches []*fetch) {
-	reservation := s.searchLimiter.Reserve()
-	if !sleepFor(ctx, reservation.Delay()) {
-		reservation.Cancel()
+	if !waitForTokens(ctx, s.searchLimiter, 1) {
 		return
 	}
 	s.metrics.searches.Inc()

@@ -24,7 +24,9 @@ func (s *Service) handleFetch(_ context.Context, _ *rpc.Caller, request *replica
 		size += len(result.Data)
 		response.Results = append(response.Results, result)
 	}
-	s.metrics.servedBytes.Add(float64(size))
+	if fetchPurpose(request.Purpose) == forReader {
+		s.metrics.servedBytes.Add(float64(size))
+	}
 	return response, nil
 }
 

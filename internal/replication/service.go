@@ -59,6 +59,12 @@ type Config struct {
 	// Set it on a peer with a mount.
 	PreloadHints bool
 
+	// RepairGracePeriod is how long a bucket with two complete members waits for the third to return before another is
+	// recruited. The default is one minute. A bucket with one complete member does not wait.
+	RepairGracePeriod time.Duration
+	// RepairBytesPerSecond limits what this peer copies for repair, handover and rebalancing. The default is 50 MiB/s.
+	RepairBytesPerSecond int64
+
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -75,11 +81,14 @@ type Service struct {
 	endLifetime context.CancelFunc
 	loops       sync.WaitGroup
 
-	peers       sync.Map // overlay.Contact to *peer
-	hints       *hintTable
-	holdings    *holdings
-	createLock  *semaphore.Weighted
-	isCondemned atomic.Pointer[func(blockstore.Entry) bool]
+	peers    sync.Map // overlay.Contact to *peer
+	hints    *hintTable
+	holdings *holdings
+
+	placementLock      *semaphore.Weighted // held while this peer creates or donates buckets
+	transferQueue      transferQueue
+	repairLimiter      *rate.Limiter
+	condemnedPredicate atomic.Pointer[func(blockstore.Entry) bool]
 
 	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
 	uploading      uploadingBlocks
@@ -100,12 +109,18 @@ func New(config Config) (*Service, error) {
 	if config.BucketBits < 1 || config.BucketBits > MaxBucketBits {
 		return nil, errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", config.BucketBits, MaxBucketBits)
 	}
+	config.RepairGracePeriod = cmp.Or(config.RepairGracePeriod, time.Minute)
+	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, 50<<20)
+	if config.RepairGracePeriod < 0 || config.RepairBytesPerSecond < 0 {
+		return nil, errkind.Invalid.Errorf("repair grace period %s and repair rate %d must not be negative", config.RepairGracePeriod, config.RepairBytesPerSecond)
+	}
 	layout := newBucketLayout(config.BucketBits)
 	s := &Service{
 		config: config, layout: layout, startTime: time.Now(),
 		hints:          newHintTable(layout),
 		holdings:       newHoldings(layout),
-		createLock:     semaphore.NewWeighted(1),
+		repairLimiter:  rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxBatchBytes),
+		placementLock:  semaphore.NewWeighted(1),
 		uploadBudget:   semaphore.NewWeighted(maxUploadingBytes),
 		prefetchBudget: semaphore.NewWeighted(maxPrefetchCount),
 		searchLimiter:  rate.NewLimiter(searchesPerSecond, searchesPerSecond),
@@ -125,6 +140,8 @@ func New(config Config) (*Service, error) {
 func (s *Service) Start(ctx context.Context) error {
 	s.loops.Go(s.runHintLoop)
 	s.loops.Go(s.runSaveLoop)
+	s.loops.Go(s.runMaintenanceLoop)
+	s.loops.Go(s.runRebalanceLoop)
 	if s.config.PreloadHints {
 		s.loops.Go(s.preloadHints)
 	}
@@ -144,5 +161,10 @@ func (s *Service) GetBucketBits() int { return s.config.BucketBits }
 // SetCondemned installs the garbage collector's predicate. Repair does not copy a block for which it returns true.
 // It must not block.
 func (s *Service) SetCondemned(isCondemned func(blockstore.Entry) bool) {
-	s.isCondemned.Store(&isCondemned)
+	s.condemnedPredicate.Store(&isCondemned)
+}
+
+func (s *Service) isCondemned(entry blockstore.Entry) bool {
+	predicate := s.condemnedPredicate.Load()
+	return predicate != nil && *predicate != nil && (*predicate)(entry)
 }

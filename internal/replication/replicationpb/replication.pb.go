@@ -300,6 +300,7 @@ func (x *StoreResponse) GetIsSubstitute() bool {
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Purpose       uint32                 `protobuf:"varint,2,opt,name=purpose,proto3" json:"purpose,omitempty"` // a fetchPurpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *FetchRequest) GetHashes() []byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetPurpose() uint32 {
+	if x != nil {
+		return x.Purpose
+	}
+	return 0
 }
 
 // FetchResponse answers a prefix of the hashes, of at least one.
@@ -623,6 +631,7 @@ type Load struct {
 	IsDraining    bool                   `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	IsRestarted   bool                   `protobuf:"varint,9,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"` // it started with buckets
 	BucketBits    uint32                 `protobuf:"varint,10,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
+	IsCatchingUp  bool                   `protobuf:"varint,11,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // it has a joining bucket
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +734,13 @@ func (x *Load) GetBucketBits() uint32 {
 		return x.BucketBits
 	}
 	return 0
+}
+
+func (x *Load) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 type AssignRequest struct {
@@ -915,6 +931,301 @@ func (x *StatusReply) GetMovingBuckets() []uint32 {
 	return nil
 }
 
+type SurveyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Sender        *Contact               `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Buckets       []uint32               `protobuf:"varint,3,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	States        []byte                 `protobuf:"bytes,4,opt,name=states,proto3" json:"states,omitempty"` // the sender's, one for each bucket
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SurveyRequest) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetSender() *Contact {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetBuckets() []uint32 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+// SurveyResponse has one element in each field for each requested bucket.
+type SurveyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	States        []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
+	Digests       []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	MemberSince   []int64                `protobuf:"varint,3,rep,packed,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResponse) Reset() {
+	*x = SurveyResponse{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResponse) ProtoMessage() {}
+
+func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
+func (*SurveyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SurveyResponse) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetMemberSince() []int64 {
+	if x != nil {
+		return x.MemberSince
+	}
+	return nil
+}
+
+// ListRequest names the hashes whose first bits equal those of prefix.
+type ListRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        uint64                 `protobuf:"fixed64,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Bits          uint32                 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListRequest) GetPrefix() uint64 {
+	if x != nil {
+		return x.Prefix
+	}
+	return 0
+}
+
+func (x *ListRequest) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
+// ListResponse has the blocks of a small range, or else the digests of its sixteenths.
+type ListResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChildDigests  []uint64               `protobuf:"fixed64,1,rep,packed,name=child_digests,json=childDigests,proto3" json:"child_digests,omitempty"`
+	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Sizes         []uint32               `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Epochs        []uint32               `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResponse) Reset() {
+	*x = ListResponse{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResponse) ProtoMessage() {}
+
+func (x *ListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
+func (*ListResponse) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListResponse) GetChildDigests() []uint64 {
+	if x != nil {
+		return x.ChildDigests
+	}
+	return nil
+}
+
+func (x *ListResponse) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *ListResponse) GetSizes() []uint32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *ListResponse) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+type DonateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasDonated    bool                   `protobuf:"varint,1,opt,name=has_donated,json=hasDonated,proto3" json:"has_donated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DonateResponse) Reset() {
+	*x = DonateResponse{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DonateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DonateResponse) ProtoMessage() {}
+
+func (x *DonateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DonateResponse.ProtoReflect.Descriptor instead.
+func (*DonateResponse) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DonateResponse) GetHasDonated() bool {
+	if x != nil {
+		return x.HasDonated
+	}
+	return false
+}
+
 var File_internal_replication_replicationpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
@@ -937,9 +1248,10 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\"4\n" +
 	"\rStoreResponse\x12#\n" +
-	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\"&\n" +
+	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\"@\n" +
 	"\fFetchRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"J\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x18\n" +
+	"\apurpose\x18\x02 \x01(\rR\apurpose\"J\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"j\n" +
 	"\vFetchResult\x12\x19\n" +
@@ -956,7 +1268,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"are_stored\x18\x01 \x03(\bR\tareStored\"X\n" +
 	"\rCreateRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12-\n" +
-	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\xf2\x02\n" +
+	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\x98\x03\n" +
 	"\x04Load\x125\n" +
 	"\acontact\x18\x01 \x01(\v2\x1b.pumalo.replication.ContactR\acontact\x12!\n" +
 	"\fbucket_count\x18\x02 \x01(\rR\vbucketCount\x12\x1f\n" +
@@ -973,7 +1285,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\fis_restarted\x18\t \x01(\bR\visRestarted\x12\x1f\n" +
 	"\vbucket_bits\x18\n" +
 	" \x01(\rR\n" +
-	"bucketBits\"\xb9\x01\n" +
+	"bucketBits\x12$\n" +
+	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\"\xb9\x01\n" +
 	"\rAssignRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x125\n" +
@@ -987,7 +1300,27 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\vStatusReply\x12,\n" +
 	"\x04load\x18\x01 \x01(\v2\x18.pumalo.replication.LoadR\x04load\x12)\n" +
 	"\x10complete_buckets\x18\x02 \x03(\rR\x0fcompleteBuckets\x12%\n" +
-	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBucketsB=Z;github.com/pumalo/pumalo/internal/replication/replicationpbb\x06proto3"
+	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBuckets\"\x8e\x01\n" +
+	"\rSurveyRequest\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\fR\x06target\x123\n" +
+	"\x06sender\x18\x02 \x01(\v2\x1b.pumalo.replication.ContactR\x06sender\x12\x18\n" +
+	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x16\n" +
+	"\x06states\x18\x04 \x01(\fR\x06states\"e\n" +
+	"\x0eSurveyResponse\x12\x16\n" +
+	"\x06states\x18\x01 \x01(\fR\x06states\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12!\n" +
+	"\fmember_since\x18\x03 \x03(\x03R\vmemberSince\"9\n" +
+	"\vListRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\x06R\x06prefix\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\rR\x04bits\"y\n" +
+	"\fListResponse\x12#\n" +
+	"\rchild_digests\x18\x01 \x03(\x06R\fchildDigests\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
+	"\x05sizes\x18\x03 \x03(\rR\x05sizes\x12\x16\n" +
+	"\x06epochs\x18\x04 \x03(\rR\x06epochs\"1\n" +
+	"\x0eDonateResponse\x12\x1f\n" +
+	"\vhas_donated\x18\x01 \x01(\bR\n" +
+	"hasDonatedB=Z;github.com/pumalo/pumalo/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_replication_proto_rawDescOnce sync.Once
@@ -1001,7 +1334,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Empty)(nil),           // 0: pumalo.replication.Empty
 	(*Contact)(nil),         // 1: pumalo.replication.Contact
@@ -1018,6 +1351,11 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*AssignRequest)(nil),   // 12: pumalo.replication.AssignRequest
 	(*AssignResponse)(nil),  // 13: pumalo.replication.AssignResponse
 	(*StatusReply)(nil),     // 14: pumalo.replication.StatusReply
+	(*SurveyRequest)(nil),   // 15: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),  // 16: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),     // 17: pumalo.replication.ListRequest
+	(*ListResponse)(nil),    // 18: pumalo.replication.ListResponse
+	(*DonateResponse)(nil),  // 19: pumalo.replication.DonateResponse
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
@@ -1026,11 +1364,12 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 3: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
 	11, // 4: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
 	11, // 5: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 6: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1044,7 +1383,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,213 @@
+package replication_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+func useOneBucketBit(_ int, config *peerConfig) { config.Replication.BucketBits = 1 }
+
+func TestRepairCopiesOnlyTheLostBytesAndKeepsTheirStamps(t *testing.T) {
+	runCluster(t, options{PeerCount: 10}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 1000, 1000)
+		waitUntilSettled(t, c, time.Minute, hashes)
+		lostBytes := c.Peers[4].Store.GetUsage().LiveBytes
+		c.Peers[4].Kill()
+		require.Positive(t, getStatus(t, c).UnderReplicatedBucketCount)
+		waitUntilSettled(t, c, 2*time.Minute, hashes)
+		require.LessOrEqual(t, sumMetric(t, "pulled_bytes_total", c.Peers...)-sumMetric(t, "rebalanced_bytes_total", c.Peers...), 1.1*float64(lostBytes))
+		for _, hash := range hashes {
+			for _, holder := range listHolders(c, hash) {
+				entry, _ := holder.Store.Stat(hash)
+				require.Equal(t, id.Epoch(1), entry.Epoch)
+			}
+		}
+	})
+}
+
+func TestLastCopyIsRepairedWithoutGracePeriod(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		hash := uploadBlocks(t, c.Peers[0], 1, 1000)[0]
+		for _, holder := range listHolders(c, hash)[:2] {
+			holder.Kill()
+		}
+		waitUntil(t, 20*time.Second, "three copies exist", func() bool { return len(listHolders(c, hash)) >= 3 })
+	})
+}
+
+func TestRestartWithinGracePeriodCopiesOnlyMissedWrites(t *testing.T) {
+	runCluster(t, options{PeerCount: 6, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 20_000, 100)
+		waitUntilSettled(t, c, time.Minute, hashes)
+		absent := listHolders(c, hashes[0])[0]
+		absent.Kill()
+		hashes = append(hashes, uploadBlocks(t, c.ListRunning()[0], 20, 100)...)
+		time.Sleep(30 * time.Second)
+		absent.Start()
+		waitUntilSettled(t, c, time.Minute, hashes)
+		require.Contains(t, listHolders(c, hashes[0]), absent)
+		require.LessOrEqual(t, sumMetric(t, "pulled_bytes_total", absent), 20*100.0)
+		fullListingBytes := uint64(len(hashes) / 2 * len(id.Hash{}))
+		require.Less(t, absent.Endpoint.GetTrafficByMethod()["replication.List"].ReceivedBytes, fullListingBytes/5)
+	})
+}
+
+func TestSurplusCopyMakesTheSecondAbsenceFree(t *testing.T) {
+	runCluster(t, options{PeerCount: 7, Configure: func(index int, config *peerConfig) {
+		useOneBucketBit(index, config)
+		config.Overlay.ProbeInterval = 30 * time.Second
+	}}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 100, 64<<10)
+		waitUntilSettled(t, c, time.Minute, hashes)
+		absent := listHolders(c, hashes[0])[0]
+		var pulledBytes [2]float64
+		for index := range pulledBytes {
+			absent.Kill()
+			before := sumMetric(t, "pulled_bytes_total", c.ListRunning()...)
+			time.Sleep(5 * time.Minute)
+			absent.Start()
+			time.Sleep(time.Minute)
+			require.Len(t, listHolders(c, hashes[0]), 4)
+			pulledBytes[index] = sumMetric(t, "pulled_bytes_total", c.Peers...) - before
+		}
+		require.Positive(t, pulledBytes[0])
+		require.Zero(t, pulledBytes[1])
+		time.Sleep(24 * time.Hour)
+		waitUntilSettled(t, c, time.Minute, hashes)
+	})
+}
+
+func TestWipedAndRolledBackDisksAreRepaired(t *testing.T) {
+	runCluster(t, options{PeerCount: 5}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 300, 1000)
+		time.Sleep(time.Second)
+		oldDisk := c.Peers[1].FS.CrashClone(vfs.CrashCloneCfg{})
+		hashes = append(hashes, uploadBlocks(t, c.Peers[0], 300, 1000)...)
+		for index, disk := range []*vfs.MemFS{oldDisk, vfs.NewCrashableMem()} {
+			peer := c.Peers[index+1]
+			peer.Kill()
+			peer.FS = disk
+			peer.Start()
+			requireReadable(t, peer, hashes)
+		}
+		waitUntilSettled(t, c, 2*time.Minute, hashes)
+	})
+}
+
+// corruptBlock flips one bit of a block on the disk of peer.
+func corruptBlock(t *testing.T, peer *testPeer, hash id.Hash) {
+	t.Helper()
+	data, err := peer.Store.Get(hash)
+	require.NoError(t, err)
+	names, err := peer.FS.List("store")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := peer.FS.OpenReadWrite("store/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		defer file.Close()
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		if offset := bytes.LastIndex(content, data); offset >= 0 {
+			_, err = file.WriteAt([]byte{data[0] ^ 1}, int64(offset))
+			require.NoError(t, err)
+			return
+		}
+	}
+	t.Fatalf("block %s is in no file of %s", hash, peer.Name)
+}
+
+func TestCorruptCopiesAreBypassedAndReplaced(t *testing.T) {
+	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 1, 1000)
+		c.Peers[0].Kill() // empties its cache
+		c.Peers[0].Start()
+		time.Sleep(5 * time.Minute)
+		holders, reader := listHolders(c, hashes[0]), findNonHolder(c, hashes[0])
+		corruptBlock(t, holders[0], hashes[0])
+		corruptBlock(t, holders[1], hashes[0])
+		holders[2].Endpoint.SetDelay(100 * time.Millisecond) // the reader hedges to both corrupt copies
+		requireReadable(t, reader, hashes)
+		time.Sleep(30 * time.Second)
+		for _, holder := range holders {
+			_, err := holder.Store.Get(hashes[0])
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestRepairLeavesCondemnedBlocksAlone(t *testing.T) {
+	runCluster(t, options{PeerCount: 3}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 2, 1000)
+		c.Peers[1].Service.SetCondemned(func(entry blockstore.Entry) bool { return entry.Hash == hashes[0] && entry.Epoch == 1 })
+		_, err := c.Peers[1].Store.Delete(t.Context(), hashes, nil)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.Len(t, listHolders(c, hashes[0]), 2)
+		require.Len(t, listHolders(c, hashes[1]), 3)
+	})
+}
+
+func TestRepairIsThrottled(t *testing.T) {
+	const bytesPerSecond = 100 << 10
+	runCluster(t, options{PeerCount: 3, Configure: func(_ int, config *peerConfig) {
+		config.Replication.RepairBytesPerSecond = bytesPerSecond
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 100, bytesPerSecond)
+		_, err := c.Peers[1].Store.Delete(t.Context(), hashes, nil)
+		require.NoError(t, err)
+		require.Greater(t, waitUntilSettled(t, c, 2*time.Minute, hashes), 85*time.Second)
+	})
+}
+
+func TestBothSidesOfAPartitionMerge(t *testing.T) {
+	runCluster(t, options{PeerCount: 10}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 200, 500)
+		for _, left := range c.Peers[:5] {
+			for _, right := range c.Peers[5:] {
+				c.Network.SetReachable(left.Name, right.Name, false)
+				c.Network.SetReachable(right.Name, left.Name, false)
+			}
+		}
+		for range 2 {
+			hashes = append(hashes, uploadBlocks(t, c.Peers[0], 200, 500)...)
+			hashes = append(hashes, uploadBlocks(t, c.Peers[9], 200, 500)...)
+			time.Sleep(15 * time.Minute)
+		}
+		c.Network.Heal()
+		waitUntil(t, 5*time.Minute, "the overlays have merged", func() bool { return len(getStatus(t, c).Peers) == 10 })
+		requireReadable(t, c.Peers[0], hashes)
+		waitUntilSettled(t, c, 10*time.Minute, hashes)
+	})
+}
+
+func TestDrain(t *testing.T) {
+	runCluster(t, options{PeerCount: 5}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 500, 1000)
+		results := make(chan error)
+		for _, peer := range c.Peers[3:] {
+			go func() { results <- peer.Service.Drain(t.Context()) }()
+		}
+		hashes = append(hashes, uploadBlocks(t, c.Peers[4], 500, 1000)...)
+		require.NoError(t, <-results)
+		require.NoError(t, <-results)
+		hashes = append(hashes, uploadBlocks(t, c.Peers[4], 100, 1000)...)
+		for _, peer := range c.Peers[3:] {
+			require.Zero(t, peer.Store.GetUsage().BlockCount)
+		}
+		fewest, _ := getCopyCountRange(c, hashes)
+		require.Equal(t, 3, fewest)
+		require.ErrorIs(t, c.Peers[0].Service.Drain(t.Context()), errkind.Unavailable)
+	})
+}
