@@ -145,7 +145,14 @@ func (n *Node) joinThrough(ctx context.Context, gateway *member) error {
 		n.isRefusing.Store(true)
 		return err
 	}
-	informed := n.announceJoin(ctx, surrogate, prefixLength, &participants)
+	// While fewer than slotSize other nodes have the prefix, the nodes with a shorter one need this node as a backup.
+	closest := selectClosest(append(n.table.listNeighbors(0), surrogate), n.self.ID, slotSize+1) // has the surrogate twice
+	boundary := closest[len(closest)-1]
+	if countSharedDigits(n.self.ID, boundary.ID) > prefixLength {
+		boundary = surrogate
+	}
+	prefixLength = countSharedDigits(n.self.ID, boundary.ID)
+	informed := n.announceJoin(ctx, surrogate, boundary, &participants)
 
 	// The multicast misses concurrent joiners, which are contacted directly until they name no further one.
 	for len(informed) < maxJoinParticipantCount {
@@ -170,14 +177,14 @@ func (n *Node) joinThrough(ctx context.Context, gateway *member) error {
 	return ctx.Err()
 }
 
-// announceJoin multicasts this node to the nodes that share prefixLength digits with it. It returns those that
-// acknowledged, and appends the nodes that they named to participants.
-func (n *Node) announceJoin(ctx context.Context, surrogate *member, prefixLength int, participants *[]*member) map[ID]bool {
+// announceJoin multicasts this node to the nodes that share as many digits with it as boundary does. It returns those
+// that acknowledged, and appends the nodes that they named to participants.
+func (n *Node) announceJoin(ctx context.Context, surrogate, boundary *member, participants *[]*member) map[ID]bool {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
 	informed := map[ID]bool{n.self.ID: true}
-	payload, _ := (&overlaypb.MemberList{Members: []*overlaypb.Member{n.self.encode(), surrogate.encode()}}).MarshalVT()
-	response, err := n.delegateMulticast(ctx, surrogate, prefixLength, joinTopic, payload)
+	payload, _ := (&overlaypb.MemberList{Members: []*overlaypb.Member{n.self.encode(), boundary.encode()}}).MarshalVT()
+	response, err := n.delegateMulticast(ctx, surrogate, countSharedDigits(n.self.ID, boundary.ID), joinTopic, payload)
 	if err != nil {
 		return informed // the direct contacts take the multicast's place
 	}
@@ -191,15 +198,15 @@ func (n *Node) announceJoin(ctx context.Context, surrogate *member, prefixLength
 	return informed
 }
 
-// handleJoinAnnouncement receives a joiner and its surrogate, and replies with this node and the other participants.
+// handleJoinAnnouncement receives a joiner and its boundary, and replies with this node and the other participants.
 func (n *Node) handleJoinAnnouncement(ctx context.Context, payload []byte) []byte {
 	members, err := decodeMemberList(payload)
 	if err != nil || len(members) != 2 {
 		return nil
 	}
-	joiner, surrogate := members[0], members[1]
+	joiner, boundary := members[0], members[1]
 	n.table.addSender(joiner, false)
-	participants := append([]*member{n.self}, n.listJoinParticipants(joiner.ID, countSharedDigits(joiner.ID, surrogate.ID))...)
+	participants := append([]*member{n.self}, n.listJoinParticipants(joiner.ID, countSharedDigits(joiner.ID, boundary.ID))...)
 	ctx, cancel := context.WithTimeout(ctx, joinTransferTimeout)
 	defer cancel()
 	n.transferPointers(ctx)

@@ -2,7 +2,9 @@ package overlay
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -16,9 +18,6 @@ const (
 
 	// multicastTimeout applies when the caller sets no deadline.
 	multicastTimeout = 30 * time.Second
-
-	// slotRefillProbeCount neighbours are asked for other delegates when all those of a subtree have failed.
-	slotRefillProbeCount = 8
 )
 
 // MulticastHandler answers a multicast at one node. A nil or empty reply means that it has nothing to report. It may
@@ -142,28 +141,48 @@ func (n *Node) deliverMulticast(ctx context.Context, topic string, payload []byt
 	return response
 }
 
-// multicastToSlot tries the usable entries of a slot, and then those that other nodes suggest for it.
+// multicastToSlot tries the usable entries of a slot, and then the live nodes that others know for it.
 func (n *Node) multicastToSlot(ctx context.Context, target subtree, topic string, payload []byte) *overlaypb.MulticastResponse {
 	var failed []ID
-	isRefilled := topic == joinTopic // a joiner contacts the missed nodes itself
-	for ctx.Err() == nil && len(failed) < maxHopAttemptCount {
+	for ctx.Err() == nil && len(failed) < slotSize {
 		delegate := n.table.findUsableInSlot(target.delegates[0].ID, failed)
 		if delegate == nil {
-			if isRefilled {
-				break
-			}
-			isRefilled = true
-			runInParallel(selectRandom(n.table.listPrimaries(target.prefixLength-1), slotRefillProbeCount), func(neighbor *member) {
-				n.verifyMember(ctx, neighbor)
-			})
-			continue
+			break
 		}
 		if response, err := n.delegateMulticast(ctx, delegate, target.prefixLength, topic, payload); err == nil {
 			return response
 		}
 		failed = append(failed, delegate.ID)
 	}
+	if topic == joinTopic { // a joiner contacts the missed nodes itself
+		return target.reportUnreached()
+	}
+	if delegate := n.refillSlot(ctx, target, append(failed, n.table.listSuspects()...)); delegate != nil {
+		if response, err := n.delegateMulticast(ctx, delegate, target.prefixLength, topic, payload); err == nil {
+			return response
+		}
+	}
 	return target.reportUnreached()
+}
+
+// refillSlot asks the neighbours that have the same slot for all nodes that they know in target. It returns the first
+// of those that answers a probe and is not excluded, or nil.
+func (n *Node) refillSlot(ctx context.Context, target subtree, excluded []ID) *member {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	slotIndex := getSlotIndex(n.self.ID, target.delegates[0].ID)
+	var found atomic.Pointer[member]
+	runInParallel(n.table.listPrimaries(target.prefixLength-1), func(neighbor *member) {
+		candidates, _ := n.exchangeWith(ctx, neighbor, &overlaypb.ProbeRequest{FailedSlot: uint32(slotIndex + 1)})
+		runInParallel(candidates, func(candidate *member) {
+			isEligible := countSharedDigits(candidate.ID, target.delegates[0].ID) >= target.prefixLength && !slices.Contains(excluded, candidate.ID)
+			if isEligible && n.verifyMember(ctx, candidate) {
+				found.Store(candidate)
+				cancel()
+			}
+		})
+	})
+	return found.Load()
 }
 
 func (n *Node) delegateMulticast(ctx context.Context, delegate *member, prefixLength int, topic string, payload []byte) (*overlaypb.MulticastResponse, error) {

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -161,6 +162,11 @@ func (n *Node) handleProbe(_ context.Context, _ *rpc.Caller, request *overlaypb.
 	suggestions := n.table.findSuggestions(summary)
 	if isSenderJoining {
 		suggestions = append(suggestions, n.listJoinParticipants(sender.ID, int(request.JoinPrefixLength-1))...)
+	}
+	if request.FailedSlot > 0 {
+		suggestions = append(suggestions, slices.DeleteFunc(n.table.listNeighbors(liveBackpointerAge), func(neighbor *member) bool {
+			return neighbor.ID == sender.ID || getSlotIndex(sender.ID, neighbor.ID) != int(request.FailedSlot-1)
+		})...)
 	}
 	if request.Gateway != "" {
 		n.requestPositionCheck(request.Gateway)

@@ -159,6 +159,7 @@ type ProbeRequest struct {
 	Suspects         [][]byte               `protobuf:"bytes,4,rep,name=suspects,proto3" json:"suspects,omitempty"`                                            // the IDs that the sender suspects
 	JoinPrefixLength uint32                 `protobuf:"varint,5,opt,name=join_prefix_length,json=joinPrefixLength,proto3" json:"join_prefix_length,omitempty"` // from a joining sender: one more than the length of the prefix that must learn of it
 	Gateway          string                 `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`                                              // an address in an overlay that may be separate from the receiver's
+	FailedSlot       uint32                 `protobuf:"varint,7,opt,name=failed_slot,json=failedSlot,proto3" json:"failed_slot,omitempty"`                     // one more than the index of a slot of the sender, for which it requests every known node
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -233,6 +234,13 @@ func (x *ProbeRequest) GetGateway() string {
 		return x.Gateway
 	}
 	return ""
+}
+
+func (x *ProbeRequest) GetFailedSlot() uint32 {
+	if x != nil {
+		return x.FailedSlot
+	}
+	return 0
 }
 
 type ProbeResponse struct {
@@ -1126,7 +1134,7 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x06R\asession\">\n" +
 	"\n" +
 	"MemberList\x120\n" +
-	"\amembers\x18\x01 \x03(\v2\x16.pumalo.overlay.MemberR\amembers\"\xea\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x16.pumalo.overlay.MemberR\amembers\"\x8b\x02\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0etarget_session\x18\x01 \x01(\x06R\rtargetSession\x12.\n" +
 	"\x06sender\x18\x02 \x01(\v2\x16.pumalo.overlay.MemberR\x06sender\x12\x1f\n" +
@@ -1134,7 +1142,9 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"slotCounts\x12\x1a\n" +
 	"\bsuspects\x18\x04 \x03(\fR\bsuspects\x12,\n" +
 	"\x12join_prefix_length\x18\x05 \x01(\rR\x10joinPrefixLength\x12\x18\n" +
-	"\agateway\x18\x06 \x01(\tR\agateway\"\x7f\n" +
+	"\agateway\x18\x06 \x01(\tR\agateway\x12\x1f\n" +
+	"\vfailed_slot\x18\a \x01(\rR\n" +
+	"failedSlot\"\x7f\n" +
 	"\rProbeResponse\x124\n" +
 	"\tresponder\x18\x01 \x01(\v2\x16.pumalo.overlay.MemberR\tresponder\x128\n" +
 	"\vsuggestions\x18\x02 \x03(\v2\x16.pumalo.overlay.MemberR\vsuggestions\"z\n" +
