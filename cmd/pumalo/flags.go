@@ -3,11 +3,13 @@ package main
 import (
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
 )
 
 // versionFlag is a flag whose value is a version ID. An empty value, as from an unset shell variable, is refused.
@@ -37,8 +39,9 @@ func (f *whenFlag) Set(text string) error {
 	if text == "" {
 		return errkind.Invalid.Errorf("WHEN is empty")
 	}
+	text, err := history.AddTimeZone(text, time.Now())
 	*f = whenFlag(text)
-	return nil
+	return err
 }
 
 func (f *whenFlag) String() string { return string(*f) }

@@ -2,12 +2,10 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"strings"
 
@@ -40,11 +38,7 @@ A name with a non-printing character or invalid UTF-8 is shown in the shell's $'
 		}
 		output := bufio.NewWriter(env.stdout)
 		entries := listPath(command.Context(), peer, treePath, getAt())
-		if env.isJSON {
-			err = printEntriesAsJSON(output, entries)
-		} else {
-			err = printEntries(output, entries, isLong)
-		}
+		err = printEntries(env.newListPrinter(output), entries, isLong)
 		return cmp.Or(output.Flush(), err)
 	}
 	return command
@@ -72,7 +66,7 @@ func listPath(ctx context.Context, peer *client.Client, treePath string, at clie
 	}
 }
 
-func printEntries(output io.Writer, entries iter.Seq2[listedEntry, error], isLong bool) error {
+func printEntries(printer *listPrinter, entries iter.Seq2[listedEntry, error], isLong bool) error {
 	for entry, err := range entries {
 		if err != nil {
 			return err
@@ -85,27 +79,9 @@ func printEntries(output io.Writer, entries iter.Seq2[listedEntry, error], isLon
 				line += " -> " + formatName(entry.SymlinkTarget)
 			}
 		}
-		printLine(output, "%s", line)
+		if err := printer.printItem(newFileInfoJSON(entry.treePath, entry.FileInfo), line); err != nil {
+			return err
+		}
 	}
-	return nil
-}
-
-// printEntriesAsJSON streams an array. After an error the array is left open, so that no parser takes it as complete.
-func printEntriesAsJSON(output io.Writer, entries iter.Seq2[listedEntry, error]) error {
-	prefix, suffix := "[\n", "[]"
-	for entry, err := range entries {
-		if err != nil {
-			return err
-		}
-		data, err := encodeJSON(newFileInfoJSON(entry.treePath, entry.FileInfo), "")
-		if err != nil {
-			return err
-		}
-		if _, err := fmt.Fprintf(output, "%s  %s", prefix, bytes.TrimSpace(data)); err != nil {
-			return err
-		}
-		prefix, suffix = ",\n", "\n]"
-	}
-	printLine(output, "%s", suffix)
-	return nil
+	return printer.finishList()
 }

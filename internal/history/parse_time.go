@@ -44,7 +44,7 @@ func normalizeText(text string) string {
 // isTimeSyntax reports whether text has the form of a duration or a time, valid or not.
 func isTimeSyntax(text string) bool {
 	_, isAge := parseAge(text)
-	_, err := ParseTime(text, time.Time{})
+	_, err := parseTime(text, time.Time{})
 	return isAge || !errors.Is(err, errNotTime)
 }
 
@@ -65,10 +65,20 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 	return age, isAge
 }
 
-// ParseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00" or
+// AddTimeZone rewrites a WHEN that is a calendar time in RFC 3339, so that it keeps the time zone of now when a peer
+// with another zone resolves it. It returns any other WHEN unchanged.
+func AddTimeZone(when string, now time.Time) (string, error) {
+	moment, err := parseTime(when, now)
+	if errors.Is(err, errNotTime) {
+		return when, nil
+	}
+	return moment.Format(time.RFC3339Nano), err
+}
+
+// parseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00" or
 // "monday noon". now supplies the default date and time zone. The default time of day is 00:00. A duration before the
 // present is not a calendar time, and neither is "yesterday" alone.
-func ParseTime(text string, now time.Time) (time.Time, error) {
+func parseTime(text string, now time.Time) (time.Time, error) {
 	text = normalizeText(text)
 	match := timePattern.FindStringSubmatch(text)
 	switch {

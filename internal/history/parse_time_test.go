@@ -29,7 +29,7 @@ func TestParseTime(t *testing.T) {
 		"wednesday noon":                   "2027-01-06T12:00:00-05:00",
 		"2026-11-01 02:00":                 "2026-11-01T02:00:00-05:00",
 	} {
-		moment, err := ParseTime(text, now)
+		moment, err := parseTime(text, now)
 		require.NoError(t, err, text)
 		require.Equal(t, expected, moment.Format(time.RFC3339Nano), text)
 	}
@@ -42,7 +42,7 @@ func TestParseTime(t *testing.T) {
 		"2026-11-01 01:30": "2026-11-01T01:30:00-04:00 or 2026-11-01T01:30:00-05:00",
 		"2026-03-08 02:30": "does not exist",
 	} {
-		_, err := ParseTime(text, now)
+		_, err := parseTime(text, now)
 		require.ErrorIs(t, err, errkind.Invalid, text)
 		require.ErrorContains(t, err, expectedCause, text)
 	}
@@ -76,7 +76,7 @@ func FuzzParseTime(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		age, isAge := parseAge(text)
 		require.GreaterOrEqual(t, age, time.Duration(0))
-		if _, err := ParseTime(text, time.Unix(1e9, 0)); err != nil || isAge {
+		if _, err := parseTime(text, time.Unix(1e9, 0)); err != nil || isAge {
 			require.ErrorIs(t, err, errkind.Invalid, "no text is both a duration and a time")
 		}
 	})

@@ -20,7 +20,7 @@ const (
 )
 
 // ResolveWhen returns the commit index that when names: "now", "last-known", "@" and a commit index, a duration ago,
-// a time that ParseTime accepts, or a snapshot name. Only "now" needs a ring majority.
+// a time that parseTime accepts, or a snapshot name. Only "now" needs a ring majority.
 //
 // The error is errkind.Invalid if when is ambiguous or in the future, errkind.Expired if it is past retention, and
 // errkind.NotFound if it names nothing.
@@ -61,7 +61,7 @@ func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex,
 	age, isAge := parseAge(when)
 	moment := now.Add(-age)
 	if !isAge {
-		if moment, err = ParseTime(when, now.Local()); err != nil {
+		if moment, err = parseTime(when, now.Local()); err != nil {
 			return 0, err
 		}
 	}

@@ -106,10 +106,17 @@ func (s *Server) loadVersion(ctx context.Context, credentials *namespace.Credent
 
 // resolveWritable returns the location of path in the current tree, whose last component may be missing.
 func (s *Server) resolveWritable(ctx context.Context, caller *rpc.Caller, path []byte, followSymlink bool) (namespace.Location, error) {
-	if _, isControlPath := splitControlPath(string(path)); isControlPath {
-		return namespace.Location{}, errkind.ReadOnly.Errorf("history and pinned mounts are read-only")
+	if err := checkWritablePath(path); err != nil {
+		return namespace.Location{}, err
 	}
 	return s.Namespace.Resolve(ctx, s.getCredentials(caller), string(path), followSymlink)
+}
+
+func checkWritablePath(path []byte) error {
+	if _, isControlPath := splitControlPath(string(path)); isControlPath {
+		return errkind.ReadOnly.Errorf("history and pinned mounts are read-only")
+	}
+	return nil
 }
 
 // resolveEntry is resolveWritable for an operation on the directory entry itself.

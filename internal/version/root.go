@@ -6,39 +6,12 @@ package version
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
 )
-
-// Kind is the type of a file. The numbers are part of the stored format.
-type Kind uint8
-
-// The kinds. The zero value is not a kind.
-const (
-	KindFile Kind = iota + 1
-	KindDirectory
-	KindSymlink
-	KindFifo
-	KindSocket
-	KindCharacterDevice
-	KindBlockDevice
-)
-
-var kindNames = [...]string{KindFile: "file", KindDirectory: "directory", KindSymlink: "symlink", KindFifo: "fifo",
-	KindSocket: "socket", KindCharacterDevice: "character device", KindBlockDevice: "block device"}
-
-// IsValid reports whether k is one of the defined kinds.
-func (k Kind) IsValid() bool { return k >= KindFile && k <= KindBlockDevice }
-
-func (k Kind) String() string {
-	if !k.IsValid() {
-		return fmt.Sprintf("kind %d", uint8(k))
-	}
-	return kindNames[k]
-}
 
 // MaxXattrBytes limits the names and values of one version's extended attributes, taken together.
 const MaxXattrBytes = 64 << 10
@@ -72,6 +45,17 @@ type Root struct {
 	Xattrs          []Xattr     // sorted by name
 	Author, Host    string
 	Content         Content
+}
+
+// HasSameContent reports whether r and other have the same kind, Content and device number.
+func (r *Root) HasSameContent(other *Root) bool {
+	return r.Kind == other.Kind && r.Device == other.Device && r.Content.Equal(other.Content)
+}
+
+// HasSameAttributes reports whether r and other have the same owner, group, mode and extended attributes.
+func (r *Root) HasSameAttributes(other *Root) bool {
+	return r.UID == other.UID && r.GID == other.GID && r.Mode == other.Mode &&
+		slices.EqualFunc(r.Xattrs, other.Xattrs, func(a, b Xattr) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
 }
 
 // Encode returns the root block:

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/transfer"
+)
+
+const (
+	// maxFilesPerRequest spreads even tiny files over pipelineDepth readers.
+	maxFilesPerRequest = 128
+	// filePipelineDepth is the number of chunks of one large file in flight.
+	filePipelineDepth = 4
+)
+
+// batchSender sends the batches of one publish or import.
+type batchSender struct {
+	client               *Client
+	localDirectory, path string
+	isAtomic             bool
+	baseWhen             string
+	recorder             *transferRecorder
+}
+
+// openBatch is a batch that the peer holds until it is committed or closed.
+type openBatch struct {
+	*batchSender
+	*handle
+	entries []transfer.Entry
+}
+
+func (s *batchSender) scanDirectory(limits transfer.Limits, onBatch func([]transfer.Entry) error) error {
+	if err := checkLocalDirectory(s.localDirectory); err != nil {
+		return err
+	}
+	return (&transfer.Scanner{Directory: s.localDirectory, Limits: limits, OnBatch: onBatch, OnProblem: s.reportProblem}).Run()
+}
+
+// reportProblem records that a local entry cannot be read, and returns the error if that ends the transfer.
+func (s *batchSender) reportProblem(relativePath string, err error) error {
+	if s.isAtomic {
+		return addPath(err, s.localDirectory+"/"+relativePath)
+	}
+	s.recorder.addSkip(relativePath, err)
+	return nil
+}
+
+// sendBatch sends entries, and then the content of those that the peer needs.
+func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (*openBatch, error) {
+	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen)}
+	for _, entry := range entries {
+		if request.Entries = append(request.Entries, entry.TransferEntry); entry.HasDroppedXattrs {
+			s.recorder.addResult(TransferResult{DroppedXattrCount: 1})
+		}
+	}
+	var response localapipb.OpenBatchResponse
+	opened, err := s.client.openHandle(ctx, localapipb.OpenBatchMethod, request, &response)
+	if err != nil {
+		return nil, err
+	}
+	batch := &openBatch{s, opened, entries}
+	batch.recordResult(response.Result)
+	if err := batch.sendFiles(ctx, response.NeededIndexes); err != nil {
+		batch.close(ctx)
+		return nil, err
+	}
+	return batch, nil
+}
+
+func (b *openBatch) commit(ctx context.Context) error {
+	defer b.close(ctx)
+	var result localapipb.BatchResult
+	if err := b.call(ctx, localapipb.CommitBatchMethod, &localapipb.CommitBatchRequest{Handle: b.number}, &result, false); err != nil {
+		return err
+	}
+	b.recordResult(&result)
+	return nil
+}
+
+func (b *openBatch) recordResult(result *localapipb.BatchResult) {
+	for _, refusal := range result.Refusals {
+		b.recorder.addSkip(b.entries[refusal.EntryIndex].Path, errkind.Kind(refusal.ErrorKind).Errorf("%s", refusal.Message))
+	}
+	b.recorder.addResult(TransferResult{CommitIndex: CommitIndex(result.CommitIndex), WrittenCount: result.WrittenCount, UnchangedCount: result.UnchangedCount})
+}
+
+func (b *openBatch) sendFiles(ctx context.Context, indexes []uint32) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(pipelineDepth)
+	for len(indexes) > 0 && groupCtx.Err() == nil {
+		fileCount, freeBytes := 0, int64(chunkSize)
+		for ; fileCount < min(len(indexes), maxFilesPerRequest) && b.entries[indexes[fileCount]].Size <= freeBytes; fileCount++ {
+			freeBytes -= b.entries[indexes[fileCount]].Size
+		}
+		selected := indexes[:max(fileCount, 1)]
+		if indexes = indexes[len(selected):]; fileCount == 0 {
+			group.Go(func() error { return b.sendLargeFile(groupCtx, selected[0]) })
+		} else {
+			group.Go(func() error { return b.sendSmallFiles(groupCtx, selected) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (b *openBatch) sendChunks(ctx context.Context, byteCount int, chunks ...*localapipb.FileChunk) error {
+	err := b.call(ctx, localapipb.WriteBatchMethod, &localapipb.WriteBatchRequest{Handle: b.number, Chunks: chunks}, &localapipb.Empty{}, true)
+	if err == nil {
+		b.recorder.addResult(TransferResult{ByteCount: int64(byteCount)})
+	}
+	return err
+}
+
+// sendSmallFiles sends files that fit in one request together.
+func (b *openBatch) sendSmallFiles(ctx context.Context, indexes []uint32) error {
+	buffer, byteCount := chunkPool.Get().(*[chunkSize]byte), 0
+	defer chunkPool.Put(buffer)
+	var chunks []*localapipb.FileChunk
+	for _, index := range indexes {
+		entry := b.entries[index]
+		data := buffer[byteCount:][:entry.Size]
+		file, err := transfer.OpenSource(b.localDirectory, entry)
+		if err == nil {
+			err = cmp.Or(file.ReadFull(data, 0), file.Close())
+		}
+		if err == nil {
+			chunks, byteCount = append(chunks, &localapipb.FileChunk{EntryIndex: index, Data: data, IsLast: true}), byteCount+len(data)
+		} else if err := b.reportProblem(entry.Path, err); err != nil {
+			return err
+		}
+	}
+	return b.sendChunks(ctx, byteCount, chunks...)
+}
+
+func (b *openBatch) sendLargeFile(ctx context.Context, index uint32) error {
+	entry := b.entries[index]
+	file, readErr := transfer.OpenSource(b.localDirectory, entry)
+	if readErr != nil {
+		return b.reportProblem(entry.Path, readErr)
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(filePipelineDepth)
+	for offset := file.FindData(0); offset < entry.Size && groupCtx.Err() == nil; offset = file.FindData(offset) {
+		buffer := chunkPool.Get().(*[chunkSize]byte)
+		offset -= offset % chunkSize // whole blocks can be stored in any order
+		chunk := &localapipb.FileChunk{EntryIndex: index, Offset: offset, Data: buffer[:min(chunkSize, entry.Size-offset)]}
+		if readErr = file.ReadFull(chunk.Data, offset); readErr != nil {
+			break
+		}
+		offset += int64(len(chunk.Data))
+		group.Go(func() error {
+			defer chunkPool.Put(buffer)
+			return b.sendChunks(groupCtx, len(chunk.Data), chunk)
+		})
+	}
+	readErr = cmp.Or(readErr, file.Close())
+	err := cmp.Or(group.Wait(), ctx.Err())
+	if err == nil && readErr != nil {
+		err = b.reportProblem(entry.Path, readErr)
+	}
+	if err != nil {
+		return err
+	}
+	return b.sendChunks(ctx, 0, &localapipb.FileChunk{EntryIndex: index, IsLast: readErr == nil, IsAbandoned: readErr != nil})
+}

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/transfer"
+)
+
+// Export copies the directory at path, as of one commit, into localDirectory. It keeps symlinks, hard links, modes,
+// times, extended attributes and holes, and owners if the caller is root. With At it needs no ring majority.
+//
+// A file appears only once it is complete. One with the same size and modification time is taken to be copied already,
+// so repeating an export resumes it. If entries are left out the rest is still copied, and the error is ErrIncomplete.
+func (c *Client) Export(ctx context.Context, path, localDirectory string, options TransferOptions, readOptions ...ReadOption) (TransferResult, error) {
+	if err := checkLocalDirectory(localDirectory); err != nil {
+		return TransferResult{}, err
+	}
+	stream, err := c.openStream(ctx, localapipb.OpenExportMethod, &localapipb.StreamRequest{Target: newTarget(path, readOptions)})
+	if err != nil {
+		return TransferResult{}, err
+	}
+	defer stream.close(ctx)
+	recorder := &transferRecorder{options: options, result: TransferResult{CommitIndex: CommitIndex(stream.message.TargetIndex)}}
+	extractor := transfer.Extractor{
+		Directory: localDirectory, Overwrites: options.Overwrite, OnProblem: recorder.addSkip,
+		OnDroppedXattrs: func() { recorder.addResult(TransferResult{DroppedXattrCount: 1}) },
+		OnFile: func(event *localapipb.StreamEvent, wasUnchanged bool) {
+			if wasUnchanged {
+				recorder.addResult(TransferResult{UnchangedCount: 1})
+			} else {
+				recorder.addResult(TransferResult{WrittenCount: 1, ByteCount: int64(len(event.Data))})
+			}
+		},
+		ReadExtent: func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error {
+			file := &File{ctx: ctx, client: c, info: &FileInfo{VersionID: VersionID(version)}}
+			return file.streamRange(extent.Offset, extent.End-extent.Offset, func(data []byte) error {
+				recorder.addResult(TransferResult{ByteCount: int64(len(data))})
+				return consume(data)
+			})
+		},
+	}
+	return recorder.finish(extractor.Run(ctx, stream.readEvents))
+}

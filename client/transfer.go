@@ -1,0 +1,83 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// ErrIncomplete reports an import or export that reached its end, but left entries out.
+var ErrIncomplete = errors.New("the copy is incomplete")
+
+// TransferOptions selects what Import and Export do. Its functions may be nil, and are never called concurrently.
+type TransferOptions struct {
+	// Overwrite replaces a file that differs at the destination. Without it that file is left out.
+	Overwrite bool
+	// OnProgress is called with the files finished and the bytes sent since its last call.
+	OnProgress func(fileCount, byteCount int64)
+	// OnSkip is called for each entry that is left out, with its path below the transferred directory.
+	OnSkip func(relativePath string, err error)
+}
+
+// TransferResult describes a publish, import or export, also one that failed.
+type TransferResult struct {
+	// CommitIndex is the exported one, or that of the last transaction. It is zero if nothing had to be saved.
+	CommitIndex CommitIndex
+
+	WrittenCount   int64 // everything but directories
+	UnchangedCount int64 // the same, if the destination had it already
+	SkippedCount   int64 // entries that were left out; a directory counts once
+	ByteCount      int64 // the file content that was sent
+	// DroppedXattrCount is the number of entries with ACLs or extended attributes that the destination cannot store.
+	DroppedXattrCount int64
+}
+
+// transferRecorder accumulates a TransferResult. It is safe for concurrent use.
+type transferRecorder struct {
+	options TransferOptions
+
+	mu        sync.Mutex
+	result    TransferResult
+	firstSkip error
+}
+
+func (r *transferRecorder) addResult(part TransferResult) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.CommitIndex = max(r.result.CommitIndex, part.CommitIndex)
+	r.result.WrittenCount += part.WrittenCount
+	r.result.UnchangedCount += part.UnchangedCount
+	r.result.ByteCount += part.ByteCount
+	r.result.DroppedXattrCount += part.DroppedXattrCount
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(part.WrittenCount+part.UnchangedCount, part.ByteCount)
+	}
+}
+
+func (r *transferRecorder) addSkip(relativePath string, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.result.SkippedCount++; r.firstSkip == nil {
+		r.firstSkip = addPath(err, relativePath)
+	}
+	if r.options.OnSkip != nil {
+		r.options.OnSkip(relativePath, err)
+	}
+}
+
+// finish returns the result of a transfer that has ended with err.
+func (r *transferRecorder) finish(err error) (TransferResult, error) {
+	if err == nil && r.firstSkip != nil {
+		err = fmt.Errorf("%w (entries left out: %d); the first is %s", ErrIncomplete, r.result.SkippedCount, r.firstSkip.Error())
+	}
+	return r.result, err
+}
+
+func checkLocalDirectory(localDirectory string) error {
+	if localDirectory == "" {
+		return errkind.Invalid.Errorf("the path of the local directory is empty")
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+func init() { registerCommand(groupFiles, newPublishCommand) }
+
+func newPublishCommand(env *environment) *cobra.Command {
+	var base whenFlag
+	command := &cobra.Command{
+		Use:   "publish LOCAL_DIRECTORY PATH",
+		Short: "Save many files in one atomic transaction",
+		Long: `Publish saves the content of LOCAL_DIRECTORY into the directory PATH as one transaction: every commit index, and so
+every pinned mount, shows all of it or none. Files of the same name are replaced and stay in history. Other files
+are kept. The limit is 90,000 files and directories.
+
+If one of the files is saved by someone else after the publish starts, or after --base, nothing is changed and
+the exit code is 3.`,
+		Example: "  pumalo publish build/010 /shots/010\n  pumalo publish edited/010 /shots/010 --base @1234 --json",
+		Args:    requireArguments(2, 2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			peer, treePath, err := env.connectToPath(command.Context(), arguments[1])
+			if err != nil {
+				return err
+			}
+			err = runTransfer(env, "publish", true, func(options client.TransferOptions) (client.TransferResult, error) {
+				return peer.Publish(command.Context(), arguments[0], treePath, client.PublishOptions{Base: string(base), OnProgress: options.OnProgress})
+			})
+			if errors.Is(err, errkind.TooLarge) {
+				return addHint(err, "Copy it under a temporary name with `pumalo import`, then move it into place with `pumalo mv`, which is atomic.")
+			}
+			return err
+		},
+	}
+	command.Flags().Var(&base, "base", "refuse to replace a file that changed after that time, commit index or snapshot")
+	env.addJSONFlag(command)
+	return command
+}

@@ -1,0 +1,111 @@
+package bulk
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	// incompleteXattrName marks a directory that a batch created and a later one must finish, so that a resumed
+	// transfer tells it from a directory that existed before. No user can see or set an attribute with this prefix.
+	incompleteXattrName = "pumalo.incomplete"
+
+	ownerAccess = 0o700
+)
+
+func (a *application) isOwner(root *version.Root) bool {
+	return a.Credentials.IsRoot() || a.Credentials.UID == root.UID
+}
+
+// setFileAttributes gives root as many of the attributes of template as the caller could set after writing it.
+func (a *application) setFileAttributes(root *version.Root, parent tree.Node, template *version.Root) {
+	if a.isOwner(root) {
+		root.AccessTime, root.ModifyTime = template.AccessTime, template.ModifyTime
+		a.setPermissions(root, parent, template)
+	} else {
+		root.ModifyTime = a.change.Time
+		root.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+	}
+}
+
+// setPermissions copies the owner, group, mode and extended attributes of template to root, which the caller owns. Only
+// root sets the owner. For other users, the group of a set-group-ID parent takes precedence over that of a local file.
+func (a *application) setPermissions(root *version.Root, parent tree.Node, template *version.Root) {
+	mode := template.Mode
+	switch {
+	case a.Credentials.IsRoot():
+		root.UID, root.GID = template.UID, template.GID
+	case parent.Root.Mode&syscall.S_ISGID == 0 || !template.Identity.IsZero():
+		_ = namespace.Attributes{GID: &template.GID}.Apply(a.Credentials, root) // a group that the caller is not in stays unset
+	case root.Kind == version.KindDirectory:
+		mode |= syscall.S_ISGID
+	}
+	if root.UID != template.UID {
+		mode &^= syscall.S_ISUID
+	}
+	if root.GID != template.GID && root.Kind != version.KindDirectory {
+		mode &^= syscall.S_ISGID
+	}
+	_ = namespace.Attributes{Mode: &mode}.Apply(a.Credentials, root) // the owner may always set the mode
+
+	if len(root.Xattrs)+len(template.Xattrs) == 0 {
+		return
+	}
+	replacedNames, copiedNames := namespace.ListXattrs(a.Credentials, root), namespace.ListXattrs(a.Credentials, template)
+	root.Xattrs = sortXattrs(slices.Concat(
+		selectXattrs(root, func(name string) bool { return !slices.Contains(replacedNames, name) }),
+		selectXattrs(template, func(name string) bool { return slices.Contains(copiedNames, name) })))
+}
+
+func selectXattrs(root *version.Root, isSelected func(name string) bool) []version.Xattr {
+	return slices.DeleteFunc(slices.Clone(root.Xattrs), func(xattr version.Xattr) bool { return !isSelected(xattr.Name) })
+}
+
+func sortXattrs(xattrs []version.Xattr) []version.Xattr {
+	slices.SortFunc(xattrs, func(a, b version.Xattr) int { return strings.Compare(a.Name, b.Name) })
+	return xattrs
+}
+
+// hasPermissions reports whether setPermissions would leave root as it is.
+func (a *application) hasPermissions(root *version.Root, parent tree.Node, template *version.Root) bool {
+	edited := *root
+	a.setPermissions(&edited, parent, template)
+	return edited.HasSameAttributes(root)
+}
+
+// isUnchanged reports whether current needs no new version to match template, which is not a directory. It is false
+// for a file that the caller cannot read, whose content the answer would otherwise disclose.
+func (a *application) isUnchanged(parent tree.Node, template *version.Root, current tree.Node) bool {
+	root := current.Root
+	if !current.Exists() || !root.HasSameContent(template) || a.Credentials.CheckAccess(root, namespace.AccessRead) != nil {
+		return false
+	}
+	return !a.isOwner(root) || (root.ModifyTime.Equal(template.ModifyTime) && a.hasPermissions(root, parent, template))
+}
+
+// planDirectoryEdit returns the function that drafts the attributes of directory, or nil if they stay.
+func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, directory tree.Node, isNew bool) func() {
+	template, isIncomplete := entry.Template, entry.IsIncomplete
+	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == incompleteXattrName })
+	switch {
+	case !a.isOwner(directory.Root), wasIncomplete && isIncomplete:
+	case isNew && isIncomplete:
+		return func() {
+			directory.Root.Xattrs = sortXattrs(append(directory.Root.Xattrs, version.Xattr{Name: incompleteXattrName}))
+		}
+	case isNew || wasIncomplete:
+		return func() {
+			root := a.change.Modify(directory)
+			root.Xattrs = selectXattrs(root, func(name string) bool { return name != incompleteXattrName })
+			a.setFileAttributes(root, parent, template)
+		}
+	case !isIncomplete && !template.Identity.IsZero() && !a.hasPermissions(directory.Root, parent, template):
+		return func() { a.setPermissions(a.change.Modify(directory), parent, template) }
+	}
+	return nil
+}

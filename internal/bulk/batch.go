@@ -1,0 +1,152 @@
+// Package bulk changes many files below one path in one transaction, for publish, import and restore. It enforces
+// POSIX permissions, and replaces or removes only the content that its caller has seen.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Action is what an Entry does to its name.
+type Action uint8
+
+// The actions.
+const (
+	// Put creates the entry or replaces a file. An existing directory keeps its attributes.
+	Put Action = iota
+	// Enter changes nothing. It names an existing directory as the parent of the entries that follow.
+	Enter
+	// Remove removes a file, or a directory that earlier entries have emptied.
+	Remove
+	// Skip ignores the entry and those below it.
+	Skip
+)
+
+// Entry is one name of a Batch.
+type Entry struct {
+	// Depth is 0 for the batch's path itself, whose Name is ignored. The parent of any other entry is the closest
+	// earlier entry of a lower Depth.
+	Depth  int
+	Name   string
+	Action Action
+
+	// Base is the content that the entry replaces or removes, and is zero if the name must be unused. For a directory
+	// that stays, it is only a hint of what to load.
+	Base namespace.Base
+
+	// Template has the kind, content and attributes to Put. If it is an earlier version, and so has an Identity, its
+	// attributes also apply to an existing directory.
+	Template *version.Root
+	// LinkPath, if not empty, makes the entry a hard link to the file at that path below the batch's path.
+	LinkPath string
+	// IsIncomplete marks a directory to which a later batch adds entries. That batch sets its mode and times.
+	IsIncomplete bool
+}
+
+// Batch is a list of entries in depth-first order.
+type Batch struct {
+	Namespace   *namespace.Namespace
+	Credentials *namespace.Credentials
+	// Path is the destination. Its missing parents are created.
+	Path    string
+	Entries []Entry
+
+	// Upload, which may be nil, holds the new blocks of the templates. SourceIndex is as in pointer.Transaction.
+	Upload      *replication.Upload
+	SourceIndex id.CommitIndex
+	// SkipsRefusals commits the other entries when one is refused, instead of failing.
+	SkipsRefusals bool
+}
+
+// Result describes a committed Batch.
+type Result struct {
+	Index                      id.CommitIndex // zero if nothing changed
+	WrittenCount, RemovedCount int64          // of anything but directories
+	UnchangedCount             int64
+	Refusals                   map[int]error // by entry index, with SkipsRefusals
+}
+
+// destination is the deepest existing directory on a batch's path, and the names that lead from it to that path.
+type destination struct {
+	directory tree.Node
+	names     []string
+	node      tree.Node // what the path names
+}
+
+func (b *Batch) resolveDestination(ctx context.Context, snapshot *tree.Snapshot, treePath string) (destination, error) {
+	location, err := b.Namespace.ResolveAt(ctx, snapshot, b.Credentials, treePath, false)
+	if parentPath, name := path.Split(strings.TrimRight(treePath, "/")); errors.Is(err, errkind.NotFound) && name != "" && name != ".." {
+		parent, err := b.resolveDestination(ctx, snapshot, parentPath)
+		return destination{directory: parent.directory, names: append(parent.names, name)}, err
+	}
+	if !location.Parent.Exists() {
+		return destination{directory: location.Node, node: location.Node}, err
+	}
+	return destination{directory: location.Parent, names: []string{location.Name}, node: location.Node}, err
+}
+
+// getPath returns the path of an entry from the tree's root.
+func (b *Batch) getPath(entryIndex int) string {
+	names := make([]string, b.Entries[entryIndex].Depth+1)
+	for _, entry := range b.Entries[:entryIndex+1] {
+		if entry.Depth < len(names) {
+			names[entry.Depth] = entry.Name
+		}
+	}
+	names[0] = b.Path
+	return path.Join(names...)
+}
+
+// isRefusal reports whether err concerns one entry, as opposed to the cluster.
+func isRefusal(err error) bool {
+	return slices.Contains([]errkind.Kind{errkind.Stale, errkind.Exists, errkind.NotDirectory, errkind.IsDirectory, errkind.AccessDenied,
+		errkind.NotPermitted, errkind.NameTooLong, errkind.ReadOnly, errkind.Invalid, errkind.TooLarge}, errkind.Of(err))
+}
+
+// Commit applies the batch as one transaction.
+func (b *Batch) Commit(ctx context.Context) (Result, error) {
+	var target destination
+	err := b.Namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+		target, err = b.resolveDestination(ctx, snapshot, b.Path)
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	// Starting below the parent keeps it out of the read set, so that changes to siblings never conflict.
+	if top := b.Entries[0]; target.node.IsDirectory() && top.Action == Put && top.Template.Kind == version.KindDirectory {
+		target.directory, target.names = target.node, nil
+	}
+	identities := []id.Identity{target.directory.Identity}
+	for _, entry := range b.Entries {
+		if entry.Action != Skip && !entry.Base.Identity.IsZero() {
+			identities = append(identities, entry.Base.Identity)
+		}
+	}
+	var attempt *application
+	_, commit, err := b.Namespace.Tree.Update(ctx, func(change *tree.Change) error {
+		change.Author = b.Namespace.GetAuthor(b.Credentials)
+		change.RequireUpload(b.Upload)
+		change.RequireSource(b.SourceIndex)
+		if err := change.Preload(ctx, identities); err != nil {
+			return err
+		}
+		attempt = &application{Batch: b, change: change, result: Result{Refusals: map[int]error{}}}
+		return attempt.applyEntries(ctx, target)
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	attempt.result.Index = commit.Index
+	return attempt.result, nil
+}

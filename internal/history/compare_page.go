@@ -1,0 +1,111 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const comparisonPageSize = 512
+
+// comparisonRow is one name with its node on each side.
+type comparisonRow struct {
+	name         string
+	nodes        [2]tree.Node
+	hasDirectory bool
+}
+
+// listRows returns one page of the names in two directories, without the files whose versions are equal. Those cost
+// a pointer read and no block fetch.
+func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, after string) (rows []comparisonRow, lastName string, err error) {
+	var entries [2][]version.Entry
+	for side, directory := range directories {
+		if directory.Exists() {
+			if entries[side], err = c.tree.Versions.ListEntries(ctx, directory.Root.Content, after, comparisonPageSize); err != nil {
+				return nil, "", err
+			}
+		}
+	}
+	if rows = mergeEntries(entries); len(rows) == comparisonPageSize {
+		lastName = rows[len(rows)-1].name
+	}
+	for side := range directories {
+		if err := c.readPointers(ctx, rows, side); err != nil {
+			return nil, "", err
+		}
+	}
+	rows = slices.DeleteFunc(rows, func(row comparisonRow) bool {
+		return !row.hasDirectory && row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version
+	})
+	return rows, lastName, c.loadRoots(ctx, rows)
+}
+
+// mergeEntries returns the first comparisonPageSize names of two sorted lists.
+func mergeEntries(entries [2][]version.Entry) (rows []comparisonRow) {
+	for len(entries[0])+len(entries[1]) > 0 && len(rows) < comparisonPageSize {
+		var row comparisonRow
+		for _, list := range entries {
+			if len(list) > 0 && (row.name == "" || list[0].Name < row.name) {
+				row.name = list[0].Name
+			}
+		}
+		for side, list := range entries {
+			if len(list) > 0 && list[0].Name == row.name {
+				row.nodes[side].Identity, entries[side] = list[0].Identity, list[1:]
+				row.hasDirectory = row.hasDirectory || list[0].Kind == version.KindDirectory
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// collectNodes returns the nodes of rows that exist on the given sides.
+func collectNodes(rows []comparisonRow, sides ...int) (nodes []*tree.Node) {
+	for index := range rows {
+		for _, side := range sides {
+			if node := &rows[index].nodes[side]; !node.Identity.IsZero() {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+func (c *comparison) readPointers(ctx context.Context, rows []comparisonRow, side int) error {
+	nodes := collectNodes(rows, side)
+	if len(nodes) == 0 {
+		return nil
+	}
+	identities := make([]id.Identity, len(nodes))
+	for index, node := range nodes {
+		identities[index] = node.Identity
+	}
+	pointers, err := c.tree.Ring.ReadAt(ctx, c.indexes[side], identities)
+	if err != nil {
+		return err
+	}
+	for index, node := range nodes {
+		if node.Pointer = pointers[index]; node.Pointer.Version.IsZero() {
+			return errkind.Corrupt.Errorf("a directory entry names identity %s, which has no version at @%d", node.Identity, c.indexes[side])
+		}
+	}
+	return nil
+}
+
+func (c *comparison) loadRoots(ctx context.Context, rows []comparisonRow) error {
+	nodes := collectNodes(rows, 0, 1)
+	versions := make([]id.Version, len(nodes))
+	for index, node := range nodes {
+		versions[index] = node.Pointer.Version
+	}
+	roots, err := c.tree.Versions.LoadRoots(ctx, versions)
+	for index, root := range roots {
+		nodes[index].Root = root
+	}
+	return tree.ClassifyBlockError(err)
+}

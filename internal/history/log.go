@@ -1,0 +1,234 @@
+package history
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+const (
+	historyPageSize   = 256
+	lookupConcurrency = 16
+)
+
+// LogEntry is one version of a path. Its Pointer has the commit that put the version at the path.
+type LogEntry struct {
+	tree.Node
+	// RemovalIndex, if not zero, is the commit that left the path without a file, by a deletion or a rename.
+	RemovalIndex id.CommitIndex
+}
+
+// Log calls visit for each retained version that path has had up to index, newest first, whichever identities held
+// the path. It fails with errkind.NotFound if there is none. It needs no ring majority.
+//
+// The ring knows no names, so Log reads every retained version of the directories on the path.
+func (h *History) Log(ctx context.Context, request Request, index id.CommitIndex, visit func(LogEntry) error) error {
+	walker := logWalker{History: h, Request: request, visit: visit}
+	err := request.runStep(ctx, func(ctx context.Context) (err error) {
+		walker.path, err = h.trackPath(ctx, request.Credentials, h.tree.At(index), request.Path)
+		return err
+	})
+	walker.cursors = make([]nameCursor, len(walker.path.components))
+	for err == nil && index > 0 {
+		var current binding
+		err = request.runStep(ctx, func(ctx context.Context) (err error) {
+			current, err = walker.resolveBinding(ctx, index)
+			return err
+		})
+		if err == nil {
+			err = walker.visitBinding(ctx, current, index)
+		}
+		index = max(current.since.Index, 1) - 1
+	}
+	if err == nil {
+		err = walker.flushPending()
+	}
+	if err == nil && !walker.hasEntries {
+		return errkind.NotFound.Errorf("%q: no such file or directory, now or in retained history", request.Path)
+	}
+	return err
+}
+
+// binding is the identity, possibly zero, that a name or path has had since a commit. It may have had it before too.
+type binding struct {
+	identity id.Identity
+	parent   id.Identity
+	since    pointer.Pointer
+}
+
+// nameCursor holds the bindings of one name in one directory that have been read and not yet passed, newest first.
+type nameCursor []binding
+
+// logWalker steps backward through the bindings of a path.
+type logWalker struct {
+	*History
+	Request
+	visit func(LogEntry) error
+
+	path     trackedPath
+	cursors  []nameCursor // by path component
+	previous binding      // of the last step
+	// pending is the oldest version of the last step, if it was committed before that step's binding began.
+	pending      tree.Node
+	removalIndex id.CommitIndex // for the next entry
+	hasEntries   bool
+}
+
+// resolveBinding is trackedPath.resolveAt for an index that need not be retained as a whole.
+func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (binding, error) {
+	var current binding
+	err := w.enterDirectory(ctx, &current, w.path.start, index)
+	for position := 0; err == nil && position < len(w.cursors); position++ {
+		if current.parent = current.identity; current.parent.IsZero() {
+			break
+		}
+		component := w.path.components[position]
+		var found binding
+		if found, err = w.findBinding(ctx, &w.cursors[position], current.parent, component.name, index); err != nil {
+			break
+		}
+		if current.identity = found.identity; found.since.Index > current.since.Index {
+			current.since = found.since
+		}
+		if found.identity.IsZero() {
+			err = w.enterDirectory(ctx, &current, component.directory, index)
+		}
+	}
+	return current, err
+}
+
+// enterDirectory moves current to a directory that no name leads to, if the caller could search all of its
+// ancestors at index. The binding then lasts no longer than their versions do.
+func (w *logWalker) enterDirectory(ctx context.Context, current *binding, directory id.Identity, index id.CommitIndex) error {
+	for identity := directory; !identity.IsZero() && directory != id.RootIdentity && !w.Credentials.IsRoot(); {
+		nodes, err := w.readVersions(ctx, identity, index, 0, 1)
+		if err != nil || len(nodes) == 0 {
+			return err
+		}
+		if nodes[0].Pointer.Index > current.since.Index {
+			current.since = nodes[0].Pointer
+		}
+		if !nodes[0].Exists() || (identity != directory && w.Credentials.CheckAccess(nodes[0].Root, namespace.AccessExecute) != nil) {
+			return nil
+		}
+		if identity == id.RootIdentity {
+			break
+		}
+		identity = nodes[0].Root.ParentDirectory
+	}
+	current.identity = directory
+	return nil
+}
+
+// findBinding returns what name was in directory at index. A version that the caller cannot search has no names.
+func (w *logWalker) findBinding(ctx context.Context, cursor *nameCursor, directory id.Identity, name string, index id.CommitIndex) (binding, error) {
+	for ; len(*cursor) > 0; *cursor = (*cursor)[1:] {
+		if first := (*cursor)[0]; first.parent == directory && first.since.Index <= index {
+			return first, nil
+		}
+	}
+	nodes, err := w.readVersions(ctx, directory, index, 0, historyPageSize)
+	if err != nil || len(nodes) == 0 {
+		return binding{}, err
+	}
+	bindings := make([]binding, len(nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookupConcurrency)
+	for position, node := range nodes {
+		bindings[position] = binding{parent: directory, since: node.Pointer}
+		if w.Credentials.CheckDirectory(node, namespace.AccessExecute) == nil {
+			group.Go(func() error {
+				entry, _, err := w.tree.Versions.LookupEntry(ctx, node.Root.Content, name)
+				bindings[position].identity = entry.Identity
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return binding{}, err
+	}
+	for position, found := range bindings {
+		if position == len(bindings)-1 || bindings[position+1].identity != found.identity {
+			*cursor = append(*cursor, found)
+		}
+	}
+	return (*cursor)[0], nil
+}
+
+// readVersions returns up to limit retained versions of identity, from the one that was current at newestIndex back
+// to the one that was current at oldestIndex.
+func (h *History) readVersions(ctx context.Context, identity id.Identity, newestIndex, oldestIndex id.CommitIndex, limit int) ([]tree.Node, error) {
+	pointers, err := h.tree.Ring.ReadHistory(ctx, identity, newestIndex, limit)
+	if err != nil && !errors.Is(err, errkind.Expired) {
+		return nil, err
+	}
+	var nodes []tree.Node
+	var versions []id.Version
+	for _, committed := range pointers {
+		if nodes = append(nodes, tree.Node{Identity: identity, Pointer: committed}); !committed.Version.IsZero() {
+			versions = append(versions, committed.Version)
+		}
+		if committed.Index <= oldestIndex {
+			break
+		}
+	}
+	roots, err := h.tree.Versions.LoadRoots(ctx, versions)
+	for position := 0; err == nil && position < len(nodes); position++ {
+		if !nodes[position].Pointer.Version.IsZero() {
+			nodes[position].Root, roots = roots[0], roots[1:]
+		}
+	}
+	return nodes, tree.ClassifyBlockError(err)
+}
+
+// visitBinding visits the versions that were committed during a binding, up to index.
+func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.CommitIndex) error {
+	if current.identity != w.previous.identity {
+		if w.previous.identity.IsZero() {
+			w.removalIndex = w.previous.since.Index
+		} else if !current.parent.IsZero() && current.parent != w.previous.parent {
+			// The pending version came to the path when its directory took the place of another.
+			w.pending.Pointer.Index, w.pending.Pointer.UnixNano = w.previous.since.Index, w.previous.since.UnixNano
+		}
+		if err := w.flushPending(); err != nil {
+			return err
+		}
+	}
+	if w.previous = current; current.identity.IsZero() || (w.pending.Exists() && w.pending.Pointer.Index < current.since.Index) {
+		return nil
+	}
+	for hasMore := true; hasMore && index >= current.since.Index; {
+		var nodes []tree.Node
+		err := w.runStep(ctx, func(ctx context.Context) (err error) {
+			nodes, err = w.readVersions(ctx, current.identity, index, current.since.Index, historyPageSize)
+			return err
+		})
+		for position := 0; err == nil && position < len(nodes); position++ {
+			w.pending, index = nodes[position], nodes[position].Pointer.Index-1
+			if w.pending.Pointer.Index >= current.since.Index {
+				err = w.flushPending()
+			}
+		}
+		if err != nil {
+			return err
+		}
+		hasMore = len(nodes) == historyPageSize
+	}
+	return nil
+}
+
+func (w *logWalker) flushPending() error {
+	if !w.pending.Exists() {
+		return nil
+	}
+	entry := LogEntry{w.pending, w.removalIndex}
+	w.pending, w.removalIndex, w.hasEntries = tree.Node{}, 0, true
+	return w.visit(entry)
+}

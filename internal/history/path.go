@@ -1,0 +1,88 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// trackedPath is a path of one snapshot, in a form that can be followed into others. At a time when a name on it was
+// unused, it continues in the directory that has the name in the original snapshot, wherever that directory then was.
+// So the history of a file survives the rename of a parent.
+type trackedPath struct {
+	text       string
+	start      id.Identity // the root, or where the last symlink or ".." leads
+	components []pathComponent
+	node       tree.Node // in the original snapshot
+}
+
+type pathComponent struct {
+	name      string
+	directory id.Identity // zero unless the name is a directory in the original snapshot
+}
+
+// trackPath accepts a path of which any part is missing. It does not follow a symlink in the last component.
+func (h *History) trackPath(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, path string) (trackedPath, error) {
+	root, err := snapshot.Load(ctx, id.RootIdentity)
+	if err != nil {
+		return trackedPath{}, err
+	}
+	tracked, prefix := trackedPath{text: path, start: id.RootIdentity, node: root}, ""
+	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+	for index, name := range names {
+		prefix += "/" + name
+		location, err := h.namespace.ResolveAt(ctx, snapshot, credentials, prefix, index < len(names)-1)
+		if err != nil && !errors.Is(err, errkind.NotFound) && !errors.Is(err, errkind.NotDirectory) {
+			return trackedPath{}, err
+		}
+		switch isRedirected := location.Parent.Identity != tracked.node.Identity || location.Name != name; {
+		case !location.Node.IsDirectory():
+			tracked.components = append(tracked.components, pathComponent{name: name})
+		case isRedirected:
+			tracked.start, tracked.components = location.Node.Identity, nil
+		default:
+			tracked.components = append(tracked.components, pathComponent{name, location.Node.Identity})
+		}
+		tracked.node = location.Node
+	}
+	return tracked, nil
+}
+
+// resolveAt returns the node of p in snapshot, which may not exist.
+func (p trackedPath) resolveAt(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot) (tree.Node, error) {
+	node, err := loadReachableDirectory(ctx, credentials, snapshot, p.start)
+	for _, component := range p.components {
+		if err != nil || !node.IsDirectory() {
+			return tree.Node{}, err
+		}
+		if err = credentials.CheckAccess(node.Root, namespace.AccessExecute); err != nil {
+			return tree.Node{}, fmt.Errorf("%q at @%d: %w", p.text, snapshot.GetIndex(), err)
+		}
+		if node, err = snapshot.Lookup(ctx, node, component.name); err == nil && !node.Exists() {
+			node, err = loadReachableDirectory(ctx, credentials, snapshot, component.directory)
+		}
+	}
+	return node, err
+}
+
+// loadReachableDirectory returns a directory by its identity, if credentials could search all of its ancestors in
+// snapshot. Moving a directory out of a private one therefore does not disclose what it contained before.
+func loadReachableDirectory(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, identity id.Identity) (tree.Node, error) {
+	if identity.IsZero() {
+		return tree.Node{}, nil
+	}
+	directory, err := snapshot.Load(ctx, identity)
+	for ancestor := directory; err == nil && ancestor.Exists() && ancestor.Identity != id.RootIdentity; {
+		ancestor, err = snapshot.Load(ctx, ancestor.Root.ParentDirectory)
+		if err != nil || credentials.CheckDirectory(ancestor, namespace.AccessExecute) != nil {
+			return tree.Node{}, err
+		}
+	}
+	return directory, err
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"context"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/bulk"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// restoreBatchSize is the number of entries up to which a restore is one transaction.
+const restoreBatchSize = 25_000
+
+// RestoreOptions selects what Restore does.
+type RestoreOptions struct {
+	// Current is the commit index of the tree to replace. A file that changed after it fails the restore with
+	// errkind.Stale. Source is the commit index to restore from.
+	Current, Source id.CommitIndex
+	// KeepsAdded leaves in place what did not exist at Source.
+	KeepsAdded bool
+	// OnCommit is called after each transaction.
+	OnCommit func(bulk.Result) error
+}
+
+// Restore makes a path what it was at an earlier commit index, by new versions that share the blocks of the old ones.
+func (h *History) Restore(ctx context.Context, request Request, options RestoreOptions) error {
+	r := &restoration{Request: request, RestoreOptions: options, linkPaths: map[id.Identity]string{},
+		batch: bulk.Batch{Namespace: h.namespace, Credentials: request.Credentials, Path: request.Path, SourceIndex: options.Source}}
+	err := request.runStep(ctx, func(ctx context.Context) error { return h.checkSource(ctx, request, options) })
+	if err == nil {
+		err = h.Diff(ctx, request, options.Current, options.Source, Visitor{
+			Enter: func(pair *Pair) error { return r.enterPair(ctx, pair) },
+			Leave: r.leaveDirectory,
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return r.commitBatch(ctx)
+}
+
+// checkSource refuses a restore that would only delete the path, which is more likely a mistaken time.
+func (h *History) checkSource(ctx context.Context, request Request, options RestoreOptions) error {
+	top, err := h.resolvePair(ctx, request, options.Current, options.Source)
+	if err == nil && !top.To.Exists() {
+		return errkind.NotFound.Errorf("%q did not exist at @%d; `pumalo log` shows when it did", request.Path, options.Source)
+	}
+	return err
+}
+
+// restoration turns the pairs of the current tree (From) and the source (To) into batches.
+type restoration struct {
+	Request
+	RestoreOptions
+	batch bulk.Batch
+	// openDirectories has the index in the batch of each directory that has been entered and not left.
+	openDirectories []int
+	// linkPaths has the first restored path of each source file with several names.
+	linkPaths map[id.Identity]string
+}
+
+func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
+	if r.KeepsAdded && !pair.To.Exists() {
+		return fs.SkipDir
+	}
+	source := pair.To.Root
+	if pair.IsUnreadable || (source != nil && source.Kind == version.KindFile && r.Credentials.CheckAccess(source, namespace.AccessRead) != nil) {
+		return errkind.AccessDenied.Errorf("%q: permission denied: a restore must be able to read it", path.Join(r.Path, pair.Path))
+	}
+	if len(r.batch.Entries) >= restoreBatchSize {
+		if err := r.commitBatch(ctx); err != nil {
+			return err
+		}
+	}
+	entry := bulk.Entry{Depth: pair.Depth, Name: pair.Name, Template: source}
+	if pair.From.Exists() {
+		entry.Base = namespace.GetBase(pair.From)
+	}
+	switch {
+	case pair.IsDirectory():
+		r.openDirectories = append(r.openDirectories, len(r.batch.Entries))
+		if entry.IsIncomplete = true; source == nil {
+			entry.Action = bulk.Enter
+		}
+	case source == nil:
+		entry.Action = bulk.Remove
+	case source.LinkCount > 1:
+		if entry.LinkPath = r.linkPaths[source.Identity]; entry.LinkPath == "" {
+			r.linkPaths[source.Identity] = pair.Path
+		}
+	}
+	r.batch.Entries = append(r.batch.Entries, entry)
+	return nil
+}
+
+func (r *restoration) leaveDirectory(pair *Pair) error {
+	index := r.openDirectories[pair.Depth]
+	r.openDirectories = r.openDirectories[:pair.Depth]
+	entry := &r.batch.Entries[index]
+	entry.IsIncomplete = false
+	switch {
+	case entry.Action == bulk.Enter:
+		r.batch.Entries = append(r.batch.Entries, bulk.Entry{Depth: entry.Depth, Name: entry.Name, Action: bulk.Remove, Base: entry.Base})
+	case index == len(r.batch.Entries)-1 && pair.From.Pointer.Version == pair.To.Pointer.Version:
+		r.batch.Entries = r.batch.Entries[:index] // nothing in it has changed
+	}
+	return nil
+}
+
+// commitBatch commits the entries so far, and starts the next batch with the open directories.
+func (r *restoration) commitBatch(ctx context.Context) error {
+	if len(r.batch.Entries) == 0 {
+		return nil
+	}
+	var result bulk.Result
+	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		result, err = r.batch.Commit(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.batch.Entries = slices.DeleteFunc(r.batch.Entries, func(entry bulk.Entry) bool { return !entry.IsIncomplete })
+	for depth := range r.openDirectories {
+		r.openDirectories[depth] = depth
+	}
+	return r.OnCommit(result)
+}

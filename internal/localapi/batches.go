@@ -1,0 +1,159 @@
+package localapi
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/bulk"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	// maxBatchInlineBytes bounds the content of small files, which stays in memory until the commit.
+	maxBatchInlineBytes = 512 << 20
+	// maxBatchEditors bounds the files of a batch that are partly written.
+	maxBatchEditors = 32
+)
+
+func init() {
+	addMethod(localapipb.OpenBatchMethod, (*Server).handleOpenBatch)
+	addMethod(localapipb.WriteBatchMethod, (*Server).handleWriteBatch)
+	addMethod(localapipb.CommitBatchMethod, (*Server).handleCommitBatch)
+}
+
+// stagedBatch is a batch of a publish or import whose content is arriving.
+type stagedBatch struct {
+	// mu is shared by the writes, and excludes them during the commit. It is held across network calls.
+	mu sync.RWMutex
+	bulk.Batch
+	files       map[uint32]*stagedFile // by entry index; nil after a commit
+	editorCount atomic.Int32
+}
+
+type stagedFile struct {
+	mu         sync.Mutex
+	size       int64
+	editor     *version.FileEditor
+	isClosed   bool // also after a failure, so that content with a missing part is never saved
+	isComplete bool
+}
+
+func (b *stagedBatch) release() { b.Upload.Close() }
+
+func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenBatchRequest) (*localapipb.OpenBatchResponse, error) {
+	if err := checkWritablePath(request.Path); err != nil {
+		return nil, err
+	}
+	if len(request.Entries) > localapipb.MaxBatchEntries {
+		return nil, errkind.TooLarge.Errorf("the batch has %d entries; the limit is %d", len(request.Entries), localapipb.MaxBatchEntries)
+	}
+	// The trailing slash follows a symlink to a directory.
+	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(caller),
+		Path: strings.TrimRight(string(request.Path), "/") + "/", Entries: make([]bulk.Entry, len(request.Entries)), SkipsRefusals: !request.IsAtomic}}
+	fileSizes := make([]int64, len(request.Entries))
+	for index, entry := range request.Entries {
+		batch.Entries[index], fileSizes[index] = decodeTransferEntry(entry), entry.Size
+	}
+	baseIndex, err := s.resolveWhenOrNow(ctx, request.BaseWhen)
+	if err != nil {
+		return nil, err
+	}
+	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), fileSizes, bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites})
+	if err != nil {
+		return nil, err
+	}
+	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(result)}, int64(0)
+	for index, entry := range batch.Entries {
+		if entry.Action == bulk.Put && entry.Template.Kind == version.KindFile && entry.LinkPath == "" {
+			batch.files[uint32(index)] = &stagedFile{size: fileSizes[index]}
+			response.NeededIndexes = append(response.NeededIndexes, uint32(index))
+			if fileSizes[index] <= version.MaxInlineSize {
+				inlineBytes += max(fileSizes[index], 0)
+			}
+		}
+	}
+	if inlineBytes > maxBatchInlineBytes {
+		return nil, errkind.TooLarge.Errorf("the files of at most %d bytes have %d bytes in all; the limit of one transaction is %d",
+			version.MaxInlineSize, inlineBytes, maxBatchInlineBytes)
+	}
+	batch.Upload = s.Namespace.Tree.NewUpload()
+	response.Handle, err = s.handles.add(caller, batch)
+	return response, err
+}
+
+func (s *Server) handleWriteBatch(ctx context.Context, caller *rpc.Caller, request *localapipb.WriteBatchRequest) (*localapipb.Empty, error) {
+	batch, err := getResource[*stagedBatch](&s.handles, caller, request.Handle)
+	if err != nil {
+		return nil, err
+	}
+	s.recordActivity(activity.Write, []byte(batch.Path), int64(request.SizeVT()))
+	batch.mu.RLock()
+	defer batch.mu.RUnlock()
+	for _, chunk := range request.Chunks {
+		if err := batch.writeChunk(ctx, chunk); err != nil {
+			return nil, err
+		}
+	}
+	return &localapipb.Empty{}, nil
+}
+
+func (b *stagedBatch) writeChunk(ctx context.Context, chunk *localapipb.FileChunk) (err error) {
+	file := b.files[chunk.EntryIndex]
+	if file == nil {
+		return errkind.Invalid.Errorf("entry %d of the batch takes no content", chunk.EntryIndex)
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if file.isClosed {
+		return errkind.Invalid.Errorf("entry %d of the batch is closed", chunk.EntryIndex)
+	}
+	defer func() {
+		if file.isClosed = err != nil || chunk.IsLast || chunk.IsAbandoned; file.isClosed {
+			file.editor, file.isComplete = nil, err == nil && !chunk.IsAbandoned
+			b.editorCount.Add(-1)
+		}
+	}()
+	if file.editor == nil {
+		if b.editorCount.Add(1) > maxBatchEditors {
+			return errkind.Overloaded.Errorf("the batch has %d partly written files, which is the limit", maxBatchEditors)
+		}
+		file.editor = b.Namespace.Tree.Versions.NewFileEditor(version.Content{}, b.Upload)
+	}
+	if err := file.editor.WriteAt(ctx, chunk.Data, chunk.Offset); err != nil || !chunk.IsLast {
+		return err
+	}
+	if err := file.editor.Truncate(ctx, file.size); err != nil {
+		return err
+	}
+	b.Entries[chunk.EntryIndex].Template.Content, err = file.editor.Flush(ctx)
+	return err
+}
+
+func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, request *localapipb.CommitBatchRequest) (*localapipb.BatchResult, error) {
+	batch, err := getResource[*stagedBatch](&s.handles, caller, request.Handle)
+	if err != nil {
+		return nil, err
+	}
+	batch.mu.Lock()
+	defer batch.mu.Unlock()
+	if batch.files == nil {
+		return nil, errkind.Invalid.Errorf("a commit of the batch has been attempted already")
+	}
+	for index, file := range batch.files {
+		if !file.isComplete && !batch.SkipsRefusals {
+			return nil, errkind.Invalid.Errorf("the content of entry %d of an atomic batch is incomplete", index)
+		} else if !file.isComplete {
+			batch.Entries[index].Action = bulk.Skip
+		}
+	}
+	batch.files = nil
+	s.recordActivity(activity.Change, []byte(batch.Path), 0)
+	result, err := batch.Commit(ctx)
+	return encodeBatchResult(result), err
+}

@@ -1,0 +1,120 @@
+package localapi
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/bulk"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+func init() {
+	addMethod(localapipb.OpenLogMethod, (*Server).handleOpenLog)
+	addMethod(localapipb.OpenDiffMethod, (*Server).handleOpenDiff)
+	addMethod(localapipb.OpenRestoreMethod, (*Server).handleOpenRestore)
+}
+
+func (s *Server) getHistory() *history.History {
+	return history.New(history.Config{Namespace: s.Namespace})
+}
+
+// resolveWhenOrNow takes an empty WHEN for the current commit index.
+func (s *Server) resolveWhenOrNow(ctx context.Context, when []byte) (id.CommitIndex, error) {
+	return s.ResolveWhen(ctx, cmp.Or(string(when), "now"))
+}
+
+// decodeStreamRequest also returns the commit index of the request's target.
+func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (history.Request, id.CommitIndex, error) {
+	target, err := expandControlPath(message.Target)
+	if err != nil {
+		return history.Request{}, 0, err
+	}
+	if len(target.GetPath()) == 0 {
+		return history.Request{}, 0, errkind.Invalid.Errorf("expected a path; a version ID names neither a history nor a tree")
+	}
+	index, err := s.resolveWhenOrNow(ctx, target.When)
+	return history.Request{Credentials: s.getCredentials(caller), Path: string(target.Path), StepTimeout: time.Duration(message.StepTimeoutNanoseconds)}, index, err
+}
+
+func (s *Server) openStream(caller *rpc.Caller, from, target id.CommitIndex, produce eventProducer) (*localapipb.Stream, error) {
+	handle, err := s.handles.add(caller, newEventStream(produce))
+	return &localapipb.Stream{Handle: handle, FromIndex: uint64(from), TargetIndex: uint64(target)}, err
+}
+
+func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {
+	request, index, err := s.decodeStreamRequest(ctx, caller, message)
+	if err != nil {
+		return nil, err
+	}
+	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+		return s.getHistory().Log(ctx, request, index, func(entry history.LogEntry) error {
+			return sendEvent(&localapipb.StreamEvent{Info: encodeFileInfo(path.Base(request.Path), entry.Node), RemovalIndex: uint64(entry.RemovalIndex)})
+		})
+	})
+}
+
+func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {
+	from, err := s.ResolveWhen(ctx, string(message.FromWhen))
+	if err != nil {
+		return nil, err
+	}
+	request, to, err := s.decodeStreamRequest(ctx, caller, message)
+	if err != nil {
+		return nil, err
+	}
+	return s.openStream(caller, from, to, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{Enter: func(pair *history.Pair) error {
+			if event := encodeDifference(pair); event != nil {
+				return sendEvent(event)
+			}
+			return nil
+		}})
+	})
+}
+
+// encodeDifference returns nil if only times or link counts differ.
+func encodeDifference(pair *history.Pair) *localapipb.StreamEvent {
+	event := &localapipb.StreamEvent{Path: []byte(pair.Path), IsUnreadable: pair.IsUnreadable}
+	from, to := pair.From.Root, pair.To.Root
+	if from != nil && to != nil {
+		event.HasSameContent = to.Kind == version.KindDirectory || from.HasSameContent(to)
+		if event.HasSameContent && from.HasSameAttributes(to) && !pair.IsUnreadable {
+			return nil
+		}
+	}
+	if from != nil {
+		event.FromInfo = encodeFileInfo(pair.Name, pair.From)
+	}
+	if to != nil {
+		event.Info = encodeFileInfo(pair.Name, pair.To)
+	}
+	return event
+}
+
+func (s *Server) handleOpenRestore(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {
+	if err := checkWritablePath(message.Target.GetPath()); err != nil {
+		return nil, err
+	}
+	request, source, err := s.decodeStreamRequest(ctx, caller, message)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.resolveWhenOrNow(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.openStream(caller, current, source, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+		defer s.Namespace.PinIndex(source)()
+		return s.getHistory().Restore(ctx, request, history.RestoreOptions{Current: current, Source: source, KeepsAdded: message.KeepsAdded,
+			OnCommit: func(result bulk.Result) error {
+				return sendEvent(&localapipb.StreamEvent{Result: encodeBatchResult(result)})
+			}})
+	})
+}

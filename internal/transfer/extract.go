@@ -1,0 +1,209 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+)
+
+const (
+	extractConcurrency = 16
+	// maxRunLength is the number of small files of one directory that one goroutine writes. Creating a file takes the
+	// directory's lock, so goroutines gain most in different directories.
+	maxRunLength = 64
+	// incompleteMode is the mode of a directory until it is finished. The sticky bit has no effect on a private
+	// directory, so a resumed export takes it as a mark. Directories that existed before keep their attributes.
+	incompleteMode = unix.S_ISVTX | 0o700
+)
+
+// Extractor writes the events of an export to a local directory. It follows no symlink below the top. The callbacks
+// are called concurrently.
+type Extractor struct {
+	Directory string
+	// Overwrites replaces a local file that differs, instead of reporting it as a problem.
+	Overwrites bool
+	// ReadExtent passes the bytes of part of a version to consume, in order.
+	ReadExtent func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error
+	// OnFile is called for everything but a directory, once it is in place.
+	OnFile func(event *localapipb.StreamEvent, wasUnchanged bool)
+	// OnProblem is called for an entry that is left out.
+	OnProblem func(relativePath string, err error)
+	// OnDroppedXattrs is called for an entry whose extended attributes the local file system does not support.
+	OnDroppedXattrs func()
+
+	writers errgroup.Group
+	// fail ends the export. It is called before a directory is released, so an unfinished one gets no attributes.
+	fail context.CancelCauseFunc
+	// openDirectories is indexed by depth. It has nil for a directory that is left out.
+	openDirectories []*localDirectory
+	run             []pendingFile // of the last open directory
+	linkSources     map[string]*linkSource
+}
+
+// localDirectory gets its attributes when its last user releases it, because creating entries changes its
+// modification time and needs write permission.
+type localDirectory struct {
+	descriptor int
+	event      *localapipb.StreamEvent
+	parent     *localDirectory
+	isCreated  bool // by this export, or by one that was interrupted
+	userCount  atomic.Int32
+}
+
+// linkSource is the first name of a file with several. isPresent is set before done is closed.
+type linkSource struct {
+	done      chan struct{}
+	isPresent bool
+}
+
+type pendingFile struct {
+	*localapipb.StreamEvent
+	link *linkSource
+}
+
+// Run writes the events that readEvents passes to visit, and returns once all are written.
+func (x *Extractor) Run(ctx context.Context, readEvents func(ctx context.Context, visit func(*localapipb.StreamEvent) error) error) error {
+	ctx, x.fail = context.WithCancelCause(ctx)
+	defer x.fail(nil)
+	x.writers.SetLimit(extractConcurrency)
+	x.linkSources = map[string]*linkSource{}
+	if err := readEvents(ctx, func(event *localapipb.StreamEvent) error { return x.addEvent(ctx, event) }); err != nil {
+		x.fail(err)
+	}
+	x.leaveDirectories(ctx, 0)
+	_ = x.writers.Wait() // they report through fail
+	return context.Cause(ctx)
+}
+
+func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent) error {
+	if event.IsUnreadable {
+		x.OnProblem(string(event.Path), errkind.AccessDenied)
+		return nil
+	}
+	entry, depth := event.Entry, int(event.Entry.Depth)
+	isDirectory := getType(entry) == unix.S_IFDIR
+	if isDirectory || depth != len(x.openDirectories) {
+		x.leaveDirectories(ctx, depth)
+	}
+	switch {
+	case depth == 0:
+		return x.enterTop(event)
+	case isDirectory:
+		var directory *localDirectory
+		if parent := x.openDirectories[depth-1]; parent != nil {
+			var err error
+			directory, err = openDirectory(parent, string(entry.Name), event)
+			x.reportError(event, err)
+		}
+		x.openDirectories = append(x.openDirectories, directory)
+	case x.openDirectories[depth-1] != nil:
+		file := pendingFile{event, x.linkSources[string(entry.LinkPath)]}
+		if entry.HasLinks && len(entry.LinkPath) == 0 {
+			file.link = &linkSource{done: make(chan struct{})}
+			x.linkSources[string(event.Path)] = file.link
+		}
+		if x.run = append(x.run, file); len(x.run) == maxRunLength || len(event.Version) > 0 {
+			x.startRun(ctx)
+		}
+	}
+	return nil
+}
+
+func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
+	parentPath, _ := path.Split(strings.TrimRight(x.Directory, "/"))
+	if err := os.MkdirAll(parentPath+".", 0o777); err != nil {
+		return err
+	}
+	top, err := openDirectory(nil, x.Directory, event)
+	if err != nil {
+		return &fs.PathError{Op: "create directory", Path: x.Directory, Err: err}
+	}
+	x.openDirectories = []*localDirectory{top}
+	return nil
+}
+
+// openDirectory creates the directory if it is missing. Without a parent, name is a path.
+func openDirectory(parent *localDirectory, name string, event *localapipb.StreamEvent) (*localDirectory, error) {
+	parentDescriptor, flags := unix.AT_FDCWD, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC
+	if parent != nil {
+		parentDescriptor, flags = parent.descriptor, flags|unix.O_NOFOLLOW
+	}
+	createErr := unix.Mkdirat(parentDescriptor, name, incompleteMode)
+	if createErr != nil && !errors.Is(createErr, unix.EEXIST) {
+		return nil, createErr
+	}
+	descriptor, err := unix.Openat(parentDescriptor, name, flags, 0)
+	if err != nil {
+		return nil, err
+	}
+	var status unix.Stat_t
+	directory := &localDirectory{descriptor: descriptor, event: event, parent: parent,
+		isCreated: createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)}
+	if directory.userCount.Store(1); parent != nil {
+		parent.userCount.Add(1)
+	}
+	return directory, nil
+}
+
+func (x *Extractor) leaveDirectories(ctx context.Context, depth int) {
+	x.startRun(ctx)
+	for _, directory := range x.openDirectories[depth:] {
+		x.releaseDirectory(ctx, directory)
+	}
+	x.openDirectories = x.openDirectories[:depth]
+}
+
+func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirectory) {
+	for ; directory != nil && directory.userCount.Add(-1) == 0; directory = directory.parent {
+		if directory.isCreated && ctx.Err() == nil {
+			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))
+		}
+		_ = unix.Close(directory.descriptor) // it was only read
+	}
+}
+
+func (x *Extractor) startRun(ctx context.Context) {
+	if len(x.run) == 0 {
+		return
+	}
+	run, top, directory := x.run, x.openDirectories[0], x.openDirectories[len(x.openDirectories)-1]
+	x.run = nil
+	directory.userCount.Add(1)
+	x.writers.Go(func() error {
+		defer x.releaseDirectory(ctx, directory)
+		for index := 0; index < len(run) && ctx.Err() == nil; index++ {
+			file := run[index]
+			err := x.writeFile(ctx, top, directory, file)
+			if x.reportError(file.StreamEvent, err); file.link != nil && len(file.Entry.LinkPath) == 0 {
+				file.link.isPresent = err == nil
+				close(file.link.done)
+			}
+		}
+		return nil
+	})
+}
+
+// entryErrors concern one entry. Any other error, such as a full disk, ends the export.
+var entryErrors = []error{errkind.Exists, fs.ErrExist, fs.ErrPermission, unix.ENOTDIR, unix.EISDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EFBIG, unix.EINVAL}
+
+func (x *Extractor) reportError(event *localapipb.StreamEvent, err error) {
+	switch {
+	case err == nil:
+	case slices.ContainsFunc(entryErrors, func(target error) bool { return errors.Is(err, target) }):
+		x.OnProblem(string(event.Path), err)
+	default:
+		x.fail(fmt.Errorf("%q: %w", path.Join(x.Directory, string(event.Path)), err))
+	}
+}

@@ -1,0 +1,175 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+)
+
+var isRoot = os.Geteuid() == 0
+
+// writeFile creates anything but a directory under a temporary name, and renames it once it is complete.
+func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirectory, file pendingFile) error {
+	entry, name, parent := file.Entry, string(file.Entry.Name), directory.descriptor
+	var status unix.Stat_t
+	switch err := unix.Fstatat(parent, name, &status, unix.AT_SYMLINK_NOFOLLOW); {
+	case errors.Is(err, unix.ENOENT):
+	case err != nil:
+		return err
+	case matchesStatus(entry, &status) && hasSymlinkTarget(parent, entry):
+		x.OnFile(file.StreamEvent, true)
+		return nil
+	case !x.Overwrites:
+		return errkind.Exists.Errorf("the destination exists, and differs in type, size or modification time")
+	}
+
+	// The temporary name follows from the final one, so a resumed export removes what a killed one left.
+	temporaryName := ".pumalo-export-" + id.HashBlock(entry.Name).String()[:32]
+	err := x.createNode(ctx, top, parent, temporaryName, file)
+	if errors.Is(err, unix.EEXIST) && unix.Unlinkat(parent, temporaryName, 0) == nil {
+		err = x.createNode(ctx, top, parent, temporaryName, file)
+	}
+	if err == nil {
+		err = x.renameFile(parent, temporaryName, name)
+	}
+	if err != nil {
+		_ = unix.Unlinkat(parent, temporaryName, 0) // it may not have been created
+		return err
+	}
+	x.OnFile(file.StreamEvent, false)
+	return nil
+}
+
+// hasSymlinkTarget is true for an entry that is not a symlink.
+func hasSymlinkTarget(parent int, entry *localapipb.TransferEntry) bool {
+	if getType(entry) != unix.S_IFLNK {
+		return true
+	}
+	target := make([]byte, len(entry.SymlinkTarget)+1)
+	length, err := unix.Readlinkat(parent, string(entry.Name), target)
+	return err == nil && bytes.Equal(target[:length], entry.SymlinkTarget)
+}
+
+func (x *Extractor) renameFile(parent int, oldName, newName string) error {
+	if !x.Overwrites {
+		// NFS refuses the flag with EINVAL.
+		if err := unix.Renameat2(parent, oldName, parent, newName, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EINVAL) {
+			return err
+		}
+	}
+	return unix.Renameat(parent, oldName, parent, newName)
+}
+
+func (x *Extractor) createNode(ctx context.Context, top *localDirectory, parent int, name string, file pendingFile) (err error) {
+	entry := file.Entry
+	switch {
+	case len(entry.LinkPath) > 0:
+		return createLink(ctx, top, parent, name, file)
+	case getType(entry) == unix.S_IFREG:
+		return x.createRegularFile(ctx, parent, name, file.StreamEvent)
+	case getType(entry) == unix.S_IFLNK:
+		err = unix.Symlinkat(string(entry.SymlinkTarget), parent, name)
+	default:
+		err = unix.Mknodat(parent, name, entry.Mode, int(entry.Device))
+	}
+	if err == nil && isRoot {
+		err = unix.Fchownat(parent, name, int(entry.Uid), int(entry.Gid), unix.AT_SYMLINK_NOFOLLOW)
+	}
+	if err != nil {
+		return err
+	}
+	if len(entry.Xattrs) > 0 {
+		x.OnDroppedXattrs()
+	}
+	return unix.UtimesNanoAt(parent, name, getTimes(entry), unix.AT_SYMLINK_NOFOLLOW)
+}
+
+func createLink(ctx context.Context, top *localDirectory, parent int, name string, file pendingFile) error {
+	if file.link != nil {
+		select {
+		case <-file.link.done: // its run started before this one
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if file.link == nil || !file.link.isPresent {
+		return errkind.Exists.Errorf("it is a hard link to %q, which was left out", file.Entry.LinkPath)
+	}
+	return unix.Linkat(top.descriptor, string(file.Entry.LinkPath), parent, name, 0)
+}
+
+func (x *Extractor) createRegularFile(ctx context.Context, parent int, name string, event *localapipb.StreamEvent) error {
+	descriptor, err := unix.Openat(parent, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(descriptor), name)
+	if err = x.writeContent(ctx, file, event); err == nil {
+		err = x.setAttributes(descriptor, event.Entry)
+	}
+	return cmp.Or(err, file.Close())
+}
+
+// writeContent leaves a hole wherever the peer sends a slice of zeros.
+func (x *Extractor) writeContent(ctx context.Context, file *os.File, event *localapipb.StreamEvent) error {
+	if len(event.Version) == 0 {
+		_, err := file.Write(event.Data)
+		return err
+	}
+	for _, extent := range event.Extents {
+		offset := extent.Offset
+		err := x.ReadExtent(ctx, event.Version, extent, func(data []byte) (err error) {
+			if slices.ContainsFunc(data, func(value byte) bool { return value != 0 }) {
+				_, err = file.WriteAt(data, offset)
+			}
+			offset += int64(len(data))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return file.Truncate(event.Entry.Size)
+}
+
+func getTimes(entry *localapipb.TransferEntry) []unix.Timespec {
+	return []unix.Timespec{{Sec: entry.AccessSeconds, Nsec: int64(entry.AccessNanoseconds)}, {Sec: entry.ModifySeconds, Nsec: int64(entry.ModifyNanoseconds)}}
+}
+
+// setAttributes sets those of an open file or directory. Only root sets the owner, and so only root's copy of a file
+// keeps the set-user-ID and set-group-ID bits.
+func (x *Extractor) setAttributes(descriptor int, entry *localapipb.TransferEntry) error {
+	for _, xattr := range entry.Xattrs {
+		err := unix.Fsetxattr(descriptor, string(xattr.Name), xattr.Value, 0)
+		// ext4 answers ENOSPC if the attributes exceed one block.
+		if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.E2BIG) {
+			x.OnDroppedXattrs()
+			break
+		} else if err != nil {
+			return fmt.Errorf("set extended attribute %q: %w", xattr.Name, err)
+		}
+	}
+	mode := entry.Mode &^ unix.S_IFMT
+	if isRoot {
+		if err := unix.Fchown(descriptor, int(entry.Uid), int(entry.Gid)); err != nil {
+			return fmt.Errorf("set owner: %w", err)
+		}
+	} else if getType(entry) == unix.S_IFREG {
+		mode &^= unix.S_ISUID | unix.S_ISGID
+	}
+	if err := unix.Fchmod(descriptor, mode); err != nil {
+		return err
+	}
+	return unix.UtimesNano("/proc/self/fd/"+strconv.Itoa(descriptor), getTimes(entry))
+}
