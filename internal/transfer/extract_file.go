@@ -81,7 +81,7 @@ func (x *Extractor) createNode(ctx context.Context, top *localDirectory, parent 
 	case getType(entry) == unix.S_IFLNK:
 		err = unix.Symlinkat(string(entry.SymlinkTarget), parent, name)
 	default:
-		err = unix.Mknodat(parent, name, entry.Mode, int(entry.Device))
+		err = createSpecialFile(parent, name, entry)
 	}
 	if err == nil && isRoot {
 		err = unix.Fchownat(parent, name, int(entry.Uid), int(entry.Gid), unix.AT_SYMLINK_NOFOLLOW)
@@ -94,6 +94,20 @@ func (x *Extractor) createNode(ctx context.Context, top *localDirectory, parent 
 	}
 	return unix.UtimesNanoAt(parent, name, getTimes(entry), unix.AT_SYMLINK_NOFOLLOW)
 }
+
+func createSpecialFile(parent int, name string, entry *localapipb.TransferEntry) error {
+	if err := unix.Mknodat(parent, name, getType(entry), int(entry.Device)); err != nil {
+		return err
+	}
+	// mknod applies the umask, and chmod by name would follow a symlink that replaced the file.
+	descriptor, err := unix.Openat(parent, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(unix.Chmod(getDescriptorPath(descriptor), entry.Mode&0o777), unix.Close(descriptor))
+}
+
+func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
 func createLink(ctx context.Context, top *localDirectory, parent int, name string, file pendingFile) error {
 	if file.link != nil {
@@ -171,5 +185,5 @@ func (x *Extractor) setAttributes(descriptor int, entry *localapipb.TransferEntr
 	if err := unix.Fchmod(descriptor, mode); err != nil {
 		return err
 	}
-	return unix.UtimesNano("/proc/self/fd/"+strconv.Itoa(descriptor), getTimes(entry))
+	return unix.UtimesNano(getDescriptorPath(descriptor), getTimes(entry))
 }
