@@ -1,0 +1,159 @@
+package ring
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	checkpointChunkSize = 4 << 20
+	maxOpenCheckpoints  = 16
+
+	// checkpointIdleTimeout ends an abandoned download. It is also how long the log is kept after a complete one, while
+	// the receiver loads it.
+	checkpointIdleTimeout = time.Minute
+)
+
+// checkpoint is a copy of the state that another member or a backup downloads.
+type checkpoint struct {
+	files       []*ringpb.CheckpointFile // nil once the download is complete
+	logIndex    uint64                   // it has at least the entries up to here
+	lastUseTime time.Time
+}
+
+type checkpointTable struct {
+	mutex sync.Mutex
+	byID  map[uint64]*checkpoint
+}
+
+func (t *checkpointTable) add(checkpointID uint64, added *checkpoint) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	openCount := 0
+	for _, existing := range t.byID {
+		if existing.files != nil {
+			openCount++
+		}
+	}
+	if openCount >= maxOpenCheckpoints {
+		return errkind.Overloaded.Errorf("%d downloads of the ring's state are in progress", openCount)
+	}
+	if t.byID == nil {
+		t.byID = map[uint64]*checkpoint{}
+	}
+	t.byID[checkpointID] = added
+	return nil
+}
+
+func (t *checkpointTable) findFile(request *ringpb.ChunkRequest) (*ringpb.CheckpointFile, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	source := t.byID[request.CheckpointId]
+	if source == nil || int(request.FileIndex) >= len(source.files) {
+		return nil, errkind.Unavailable.Errorf("checkpoint %x has expired or has no file %d", request.CheckpointId, request.FileIndex)
+	}
+	source.lastUseTime = time.Now()
+	return source.files[request.FileIndex], nil
+}
+
+func (r *replica) getCheckpointPath(checkpointID uint64) string {
+	return r.server.directory.getPath(checkpointsDirectory, fmt.Sprintf("%016x", checkpointID))
+}
+
+func (r *replica) openCheckpoint(ctx context.Context, _ *ringpb.Empty) (*ringpb.Checkpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.lifetime, cancel)()
+
+	checkpointID, logIndex := rand.Uint64(), r.store.GetSummary().Applied.Index
+	files, err := r.writeCheckpoint(ctx, r.getCheckpointPath(checkpointID))
+	if err == nil {
+		err = r.checkpoints.add(checkpointID, &checkpoint{files: files, logIndex: logIndex, lastUseTime: time.Now()})
+	}
+	if err != nil {
+		r.removeCheckpointFiles(checkpointID)
+		return nil, fmt.Errorf("create a checkpoint on ring member %s: %w", r.config.Name, err)
+	}
+	return &ringpb.Checkpoint{Id: checkpointID, Files: files}, nil
+}
+
+func (r *replica) writeCheckpoint(ctx context.Context, path string) ([]*ringpb.CheckpointFile, error) {
+	if err := r.store.WriteCheckpoint(ctx, path); err != nil {
+		return nil, err
+	}
+	names, err := r.config.FS.List(path)
+	slices.Sort(names)
+	var files []*ringpb.CheckpointFile
+	for _, name := range names {
+		info, err := r.config.FS.Stat(r.config.FS.PathJoin(path, name))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, &ringpb.CheckpointFile{Name: name, Size: info.Size()})
+	}
+	return files, err
+}
+
+func (r *replica) readCheckpoint(_ context.Context, request *ringpb.ChunkRequest) (*ringpb.Chunk, error) {
+	source, err := r.checkpoints.findFile(request)
+	if err != nil {
+		return nil, err
+	}
+	if request.Offset < 0 || request.Offset >= source.Size {
+		return nil, errkind.Invalid.Errorf("offset %d is outside checkpoint file %s of %d bytes", request.Offset, source.Name, source.Size)
+	}
+	file, err := r.config.FS.Open(r.config.FS.PathJoin(r.getCheckpointPath(request.CheckpointId), source.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	chunk := &ringpb.Chunk{Data: make([]byte, min(checkpointChunkSize, source.Size-request.Offset))}
+	if size, err := file.ReadAt(chunk.Data, request.Offset); size < len(chunk.Data) {
+		return nil, fmt.Errorf("read checkpoint file %s at offset %d: %w", source.Name, request.Offset, err)
+	}
+	return chunk, nil
+}
+
+func (r *replica) closeCheckpoint(_ context.Context, request *ringpb.Checkpoint) (*ringpb.Empty, error) {
+	r.checkpoints.mutex.Lock()
+	if closed := r.checkpoints.byID[request.Id]; closed != nil {
+		closed.files = nil
+	}
+	r.checkpoints.mutex.Unlock()
+	r.removeCheckpointFiles(request.Id)
+	return &ringpb.Empty{}, nil
+}
+
+// expireCheckpoints removes idle checkpoints, and returns the log index after which the others need every entry.
+func (r *replica) expireCheckpoints() (logIndex uint64) {
+	logIndex = math.MaxUint64
+	var expiredIDs []uint64
+	r.checkpoints.mutex.Lock()
+	for checkpointID, existing := range r.checkpoints.byID {
+		if time.Since(existing.lastUseTime) < checkpointIdleTimeout {
+			logIndex = min(logIndex, existing.logIndex)
+		} else {
+			delete(r.checkpoints.byID, checkpointID)
+			expiredIDs = append(expiredIDs, checkpointID)
+		}
+	}
+	r.checkpoints.mutex.Unlock()
+	for _, checkpointID := range expiredIDs {
+		r.removeCheckpointFiles(checkpointID)
+	}
+	return logIndex
+}
+
+func (r *replica) removeCheckpointFiles(checkpointID uint64) {
+	if err := r.config.FS.RemoveAll(r.getCheckpointPath(checkpointID)); err != nil {
+		r.config.Logger.Warn("ring checkpoint stays until the next restart", "error", err)
+	}
+}

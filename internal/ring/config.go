@@ -1,0 +1,52 @@
+package ring
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// DefaultRetention is how long a replaced version stays readable unless the cluster sets another period.
+const DefaultRetention = 48 * time.Hour
+
+// Member names a ring member.
+type Member struct {
+	Name, Address string
+}
+
+// Config describes one ring member.
+type Config struct {
+	Name      string
+	Transport rpc.Transport
+
+	FS        vfs.FS // nil: the operating system's
+	Directory string
+
+	// RuntimeDirectory holds the high-water mark, with which a restarted process proves alone that its disk lost
+	// nothing. It must be outside Directory and must not survive a reboot. Empty means no mark.
+	RuntimeFS        vfs.FS // nil: the operating system's
+	RuntimeDirectory string
+
+	// InitialMembers are the founding members for Initialize and Restore. For Start they are the members that an empty
+	// directory asks for admission.
+	InitialMembers []Member
+
+	Retention time.Duration    // for Initialize; zero: DefaultRetention
+	Now       func() time.Time // the wall clock; nil: time.Now
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() {
+	c.FS, c.RuntimeFS = cmp.Or(c.FS, vfs.Default), cmp.Or(c.RuntimeFS, vfs.Default)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+}

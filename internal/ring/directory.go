@@ -1,0 +1,114 @@
+package ring
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/raftlog"
+)
+
+// The subdirectories of a member's data directory. See docs/formats/ring.md.
+const (
+	logDirectory         = "log"
+	stateDirectory       = "state"
+	incomingDirectory    = "incoming"    // a state that is being written
+	receivedDirectory    = "received"    // a complete state that replaces stateDirectory
+	checkpointsDirectory = "checkpoints" // states that are being sent
+	damagedSuffix        = ".damaged"    // the last log or state that was found damaged
+)
+
+// dataDirectory is a member's locked data directory.
+type dataDirectory struct {
+	fs   vfs.FS
+	root string
+	lock io.Closer
+}
+
+func lockDataDirectory(config Config) (*dataDirectory, error) {
+	d := &dataDirectory{fs: config.FS, root: config.Directory}
+	var createdIn []string
+	for path := d.root; path != d.fs.PathDir(path); path = d.fs.PathDir(path) {
+		if _, err := d.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			createdIn = append(createdIn, d.fs.PathDir(path))
+		}
+	}
+	err := d.fs.MkdirAll(d.root, 0o700)
+	for _, parent := range createdIn {
+		err = errors.Join(err, raftlog.SyncDirectory(d.fs, parent))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.lock, err = d.fs.Lock(d.getPath("LOCK")); err != nil {
+		return nil, errkind.Unavailable.Errorf("another process uses the ring directory %s: %w", d.root, err)
+	}
+	return d, nil
+}
+
+func (d *dataDirectory) getPath(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.root}, names...)...)
+}
+
+// contains reports true unless name certainly does not exist.
+func (d *dataDirectory) contains(name string) bool {
+	_, err := d.fs.Stat(d.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// replace durably moves the subdirectory source to target, which it removes first.
+func (d *dataDirectory) replace(source, target string) error {
+	if err := d.fs.RemoveAll(d.getPath(target)); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(d.getPath(source), d.getPath(target)); err != nil {
+		return err
+	}
+	return raftlog.SyncDirectory(d.fs, d.root)
+}
+
+// receiveState lets produce fill incomingDirectory, and then makes that the state which the member opens next.
+func (d *dataDirectory) receiveState(produce func() error) error {
+	path := d.getPath(incomingDirectory)
+	if err := errors.Join(d.fs.RemoveAll(path), d.fs.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	if err := errors.Join(produce(), raftlog.SyncDirectory(d.fs, path)); err != nil {
+		return errors.Join(err, d.fs.RemoveAll(path))
+	}
+	return d.replace(incomingDirectory, receivedDirectory)
+}
+
+// installReceivedState completes receiveState. The state must not be open.
+func (d *dataDirectory) installReceivedState() error {
+	if !d.contains(receivedDirectory) {
+		return nil
+	}
+	return d.replace(receivedDirectory, stateDirectory)
+}
+
+// writeIncomingFile durably writes one file of a checkpoint to incomingDirectory.
+func (d *dataDirectory) writeIncomingFile(name string, _ int64, content io.Reader) error {
+	if !fs.ValidPath(name) || name == "." || d.fs.PathBase(name) != name {
+		return errkind.Invalid.Errorf("%q is not the name of a checkpoint file", name)
+	}
+	file, err := d.fs.Create(d.getPath(incomingDirectory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Gradual writeback keeps the final sync from stalling the Raft log on the same disk.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// isDamage reports whether err, from opening a log or state, means that stored bytes are wrong or missing. The other
+// errors, such as a full disk or a later format version, leave the data in place.
+func isDamage(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return err != nil && !errors.Is(err, errkind.Unsupported) && (!isSystemError || errno == syscall.ENOENT)
+}

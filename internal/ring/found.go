@@ -1,0 +1,178 @@
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/raftlog"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/ring/state"
+)
+
+// membershipVersionGap makes the membership of a restored ring newer than any that its clients have seen.
+const membershipVersionGap = 1 << 20
+
+// Initialize prepares the empty directory of one of config.InitialMembers, once, when the cluster is created. Every
+// founder must be given the same members and retention. It does not use config.Transport.
+func Initialize(config Config) error {
+	config.applyDefaults()
+	if config.Retention < 0 {
+		return errkind.Invalid.Errorf("retention %s is negative", config.Retention)
+	}
+	return foundInEmptyDirectory(config, func(directory *dataDirectory) error {
+		return state.Create(newStateConfig(config, directory, incomingDirectory), newMembership(config.InitialMembers, nil, 0), config.Retention)
+	})
+}
+
+// Restore is Initialize with the state in backup, which ringclient.Client.Backup wrote. The restored ring is a new
+// one: members of the old ring cannot take part until their directories are emptied.
+func Restore(config Config, backup io.Reader) error {
+	config.applyDefaults()
+	return foundInEmptyDirectory(config, func(directory *dataDirectory) error {
+		if err := ringclient.ReadBackup(backup, directory.writeIncomingFile); err != nil {
+			return err
+		}
+		return reassignIncomingState(config, directory, func(*state.Store) error { return nil })
+	})
+}
+
+// Recover turns the directory of a stopped member into that of a new ring whose only member it is, with everything in
+// its log. It is the last resort after a majority of the disks is lost, and loses the commits that never reached this
+// member. The other members then join with empty directories.
+func Recover(config Config) error {
+	config.applyDefaults()
+	directory, err := lockDataDirectory(config)
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	if err := directory.installReceivedState(); err != nil {
+		return err
+	}
+	if !directory.contains(stateDirectory) {
+		return errkind.NotFound.Errorf("%s holds no ring state to recover from", config.Directory)
+	}
+	log, err := raftlog.Open(config.FS, directory.getPath(logDirectory))
+	if err != nil {
+		return err
+	}
+	return foundRing(config, directory, func(directory *dataDirectory) error {
+		self, err := copyStateToIncoming(config, directory)
+		if err != nil {
+			return err
+		}
+		config.InitialMembers = []Member{self}
+		return reassignIncomingState(config, directory, func(store *state.Store) error { return applyWholeLog(log, store) })
+	})
+}
+
+func copyStateToIncoming(config Config, directory *dataDirectory) (self Member, err error) {
+	store, err := state.Open(newStateConfig(config, directory, stateDirectory))
+	if err != nil {
+		return Member{}, err
+	}
+	defer store.Close()
+	member := store.GetMembership().FindByName(config.Name)
+	if member == nil {
+		return Member{}, errkind.Invalid.Errorf("%s was removed from the ring; recover from another member", config.Name)
+	}
+	path := directory.getPath(incomingDirectory)
+	return Member{member.Name, member.Address}, errors.Join(config.FS.RemoveAll(path), store.WriteCheckpoint(context.Background(), path))
+}
+
+func applyWholeLog(log *raftlog.Log, store *state.Store) error {
+	applied := store.GetSummary().Applied
+	if !containsPosition(log, applied) || applied == log.GetLast() {
+		return nil
+	}
+	entries, err := log.Entries.Entries(applied.Index+1, log.GetLast().Index+1, math.MaxUint64)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if entries[i].GetType() == raftpb.EntryNormal {
+			_, err = store.Apply(getPosition(entries[i]), entries[i].Data)
+		}
+	}
+	return err
+}
+
+func reassignIncomingState(config Config, directory *dataDirectory, prepare func(*state.Store) error) error {
+	store, err := state.Open(newStateConfig(config, directory, incomingDirectory))
+	if err != nil {
+		return err
+	}
+	if err = prepare(store); err == nil {
+		err = store.Reassign(context.Background(), newMembership(config.InitialMembers, store.GetMembership(), store.GetSummary().Applied.Index))
+	}
+	return errors.Join(err, store.Close())
+}
+
+func foundInEmptyDirectory(config Config, produceState func(*dataDirectory) error) error {
+	if err := checkFounders(config); err != nil {
+		return err
+	}
+	directory, err := lockDataDirectory(config)
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	if slices.ContainsFunc([]string{stateDirectory, receivedDirectory, logDirectory}, directory.contains) {
+		return errkind.Exists.Errorf("%s already holds a ring member's data", config.Directory)
+	}
+	return foundRing(config, directory, produceState)
+}
+
+// foundRing installs the state that produceState writes to incomingDirectory, with an empty, undamaged log.
+func foundRing(config Config, directory *dataDirectory, produceState func(*dataDirectory) error) error {
+	if err := directory.receiveState(func() error { return produceState(directory) }); err != nil {
+		return err
+	}
+	opened, err := openStorage(config, directory, nil)
+	if err != nil {
+		return err
+	}
+	logState := opened.log.GetState()
+	logState.IsDamaged = false
+	if err = opened.log.Append(nil, logState); err == nil {
+		err = opened.markFile.write(newMark(opened.log))
+	}
+	return errors.Join(err, opened.close())
+}
+
+func checkFounders(config Config) error {
+	names, addresses := map[string]bool{}, map[string]bool{}
+	for _, member := range config.InitialMembers {
+		if member.Name == "" || member.Address == "" || names[member.Name] || addresses[member.Address] {
+			return errkind.Invalid.Errorf("founding member %q at %q needs a name and an address of its own", member.Name, member.Address)
+		}
+		names[member.Name], addresses[member.Address] = true, true
+	}
+	if !names[config.Name] || len(names) > maxMemberCount {
+		return errkind.Invalid.Errorf("expected 1 to %d founding members that include %q, got %v", maxMemberCount, config.Name, config.InitialMembers)
+	}
+	return nil
+}
+
+// newMembership returns the same value on every founder. predecessor and logIndex identify the state that the ring
+// starts from, if any.
+func newMembership(founders []Member, predecessor *ringpb.Membership, logIndex uint64) *ringpb.Membership {
+	founders = slices.SortedFunc(slices.Values(founders), func(first, second Member) int { return strings.Compare(first.Name, second.Name) })
+	hash := fnv.New64a()
+	_, _ = fmt.Fprint(hash, founders, predecessor.GetClusterId(), logIndex)
+	membership := &ringpb.Membership{ClusterId: hash.Sum64(), Version: 1, NextMemberId: uint64(len(founders)) + 1}
+	if predecessor != nil {
+		membership.Version = predecessor.Version + membershipVersionGap
+	}
+	for i, founder := range founders {
+		membership.Members = append(membership.Members, &ringpb.Member{Id: uint64(i) + 1, Name: founder.Name, Address: founder.Address})
+	}
+	return membership
+}

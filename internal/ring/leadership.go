@@ -1,0 +1,92 @@
+package ring
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// leadership is the state of one term as the leader. It begins once every entry of earlier terms is applied.
+type leadership struct {
+	term  uint64
+	clock commitClock
+
+	queue       []*proposal // admitted, and not proposed yet
+	queuedBytes int
+	proposed    map[uint64][]*proposal // by log index
+	idleTicks   int                    // since the last entry
+
+	activeConfirmation, nextConfirmation *confirmation
+}
+
+// confirmation is one round of heartbeats that proves the leadership to every request that arrived before it began.
+type confirmation struct {
+	done        chan struct{}
+	isConfirmed bool
+}
+
+func (r *replica) newNotLeaderError() error {
+	return errkind.Unavailable.Errorf("ring member %s is not the leader", r.config.Name)
+}
+
+func (r *replica) updateLeadershipLocked() {
+	isLeader := r.status.leaderID == r.memberID
+	if ended := r.leadership; ended != nil && (!isLeader || ended.term != r.status.term) {
+		r.leadership = nil
+		failProposals(ended.queue, r.newNotLeaderError())
+		for _, proposals := range ended.proposed {
+			failProposals(proposals, errkind.OutcomeUnknown.Errorf("ring member %s lost the leadership during the commit", r.config.Name))
+		}
+		for _, pending := range []*confirmation{ended.activeConfirmation, ended.nextConfirmation} {
+			if pending != nil {
+				close(pending.done)
+			}
+		}
+	}
+	if r.leadership == nil && isLeader && r.applier.applied.Term == r.status.term {
+		r.leadership = &leadership{
+			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64][]*proposal{}, idleTicks: ticksPerIdleEntry,
+		}
+	}
+}
+
+// confirmLeadership answers once a majority has acknowledged this leader after the request arrived. Clients use it
+// when they cannot check the term with the followers themselves.
+func (r *replica) confirmLeadership(ctx context.Context, _ *ringpb.Empty) (*ringpb.Header, error) {
+	r.mutex.Lock()
+	current := r.leadership
+	if current == nil {
+		r.mutex.Unlock()
+		return nil, r.newNotLeaderError()
+	}
+	if current.nextConfirmation == nil {
+		current.nextConfirmation = &confirmation{done: make(chan struct{})}
+	}
+	round := current.nextConfirmation
+	r.startConfirmationLocked()
+	r.unlockAndSend()
+
+	if r.waitUntilClosed(ctx, round.done) != nil || !round.isConfirmed {
+		return nil, r.newNotLeaderError()
+	}
+	return &ringpb.Header{Term: current.term}, nil
+}
+
+func (r *replica) startConfirmationLocked() {
+	if current := r.leadership; current.activeConfirmation == nil && current.nextConfirmation != nil {
+		current.activeConfirmation, current.nextConfirmation = current.nextConfirmation, nil
+		r.node.ReadIndex(nil)
+	}
+}
+
+func (r *replica) finishConfirmationLocked() {
+	current := r.leadership
+	if current == nil || current.activeConfirmation == nil || current.term != r.status.term || r.status.leaderID != r.memberID {
+		return
+	}
+	current.activeConfirmation.isConfirmed = true
+	close(current.activeConfirmation.done)
+	current.activeConfirmation = nil
+	r.startConfirmationLocked()
+}

@@ -1,0 +1,128 @@
+package ring
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// maxEntrySize limits the batches that are packed into one entry. A larger batch is an entry by itself.
+	maxEntrySize = 1 << 20
+
+	// Batches wait, and so share an entry, while this many entries are uncommitted or unapplied.
+	maxUncommittedProposals = 2
+	maxUnappliedProposals   = 16
+
+	// maxQueuedBytes is the size of waiting batches at which more are refused with errkind.Overloaded.
+	maxQueuedBytes = 64 << 20
+
+	// ticksPerIdleEntry is the interval of the empty entries that advance commit time while nobody commits.
+	ticksPerIdleEntry = int(500 * time.Millisecond / tickInterval)
+)
+
+// proposal is a client's batch on its way through the log.
+type proposal struct {
+	encodedBatch []byte
+	done         chan struct{}
+	result       *ringpb.BatchResult
+	err          error
+}
+
+func failProposals(proposals []*proposal, err error) {
+	for _, failed := range proposals {
+		failed.err = err
+		close(failed.done)
+	}
+}
+
+// commitBatch serves ringpb.MethodCommit. Every error except errkind.OutcomeUnknown means that this request had no
+// effect.
+func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch []byte) (rpc.Message, error) {
+	if _, err := ringpb.DecodeBatch(encodedBatch); err != nil {
+		return nil, err
+	}
+	pending := &proposal{encodedBatch: encodedBatch, done: make(chan struct{})}
+	if err := r.admitProposal(pending); err != nil {
+		return nil, err
+	}
+	if err := r.waitUntilClosed(ctx, pending.done); err != nil {
+		return nil, errkind.OutcomeUnknown.Errorf("wait for the commit: %w", err)
+	}
+	if pending.err != nil {
+		return nil, pending.err
+	}
+	if pending.result == nil {
+		return nil, errkind.Unavailable.Errorf("the batch is too old for the ring to know whether it was applied")
+	}
+	return &ringpb.CommitResponse{Header: r.newHeader(), Result: pending.result}, nil
+}
+
+// admitProposal is the only way by which transactions enter the log.
+func (r *replica) admitProposal(pending *proposal) error {
+	r.mutex.Lock()
+	defer r.unlockAndSend()
+	current := r.leadership
+	if current == nil || r.election.hasLostMajority {
+		return r.newNotLeaderError()
+	}
+	if current.queuedBytes >= maxQueuedBytes {
+		r.metrics.refusedBatches.Inc()
+		return errkind.Overloaded.Errorf("%d bytes of transactions are waiting at the ring leader", current.queuedBytes)
+	}
+	current.queue = append(current.queue, pending)
+	current.queuedBytes += len(pending.encodedBatch)
+	return nil
+}
+
+// proposeLocked packs waiting batches into one entry if the pipeline has space, and reports whether it did.
+func (r *replica) proposeLocked() bool {
+	current, lastIndex := r.leadership, r.status.last.Index
+	if current == nil || len(current.queue) == 0 && current.idleTicks < ticksPerIdleEntry ||
+		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
+		return false
+	}
+	entry := &ringpb.Entry{}
+	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked())
+	size := 0
+	for _, pending := range current.queue {
+		if size > 0 && size+len(pending.encodedBatch) > maxEntrySize {
+			break
+		}
+		entry.Batches, size = append(entry.Batches, pending.encodedBatch), size+len(pending.encodedBatch)
+	}
+	count := len(entry.Batches)
+	packed := current.queue[:count:count]
+	current.queue, current.queuedBytes, current.idleTicks = current.queue[count:], current.queuedBytes-size, 0
+
+	data, _ := entry.MarshalVT() // generated marshalers do not fail
+	if r.node.Propose(data) != nil {
+		failProposals(packed, r.newNotLeaderError()) // the leadership is being transferred
+	} else {
+		current.proposed[lastIndex+1] = packed
+	}
+	return true
+}
+
+func (r *replica) finishProposalsLocked(applied recovery.Position, results []*ringpb.BatchResult) {
+	if current := r.leadership; current != nil && current.term == applied.Term {
+		for i, finished := range current.proposed[applied.Index] {
+			finished.result = results[i]
+			close(finished.done)
+		}
+		delete(current.proposed, applied.Index)
+	}
+}
+
+// requestTick makes a leader advance commit time now.
+func (r *replica) requestTick() {
+	r.mutex.Lock()
+	defer r.unlockAndSend()
+	if r.leadership != nil {
+		r.leadership.idleTicks = ticksPerIdleEntry
+	}
+}

@@ -1,0 +1,113 @@
+package ring
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	// maxClockSkew is how far a time may be ahead of the ring's and still be waited for.
+	maxClockSkew     = 2 * time.Second
+	tickWaitTimeout  = 100 * time.Millisecond
+	tickPollInterval = 2 * time.Millisecond
+)
+
+// newHeader reads the role before the state, so the state has everything that was acknowledged up to that term.
+func (r *replica) newHeader() *ringpb.Header {
+	current := r.role.Load()
+	summary := r.store.GetSummary()
+	return &ringpb.Header{
+		ClusterId: r.clusterID, MemberId: r.memberID, Term: current.term, IsLeader: current.isLeader, IsCurrent: current.isCurrent(),
+		MembershipVersion: r.store.GetMembership().Version, CommitIndex: uint64(summary.CommitIndex), CommitUnixNano: summary.CommitUnixNano,
+		ElapsedNanoseconds: int64(summary.Elapsed), Epoch: uint32(summary.Epoch), RetentionNanoseconds: int64(summary.Retention),
+	}
+}
+
+func (r *replica) answerProbe(request *ringpb.ProbeRequest) *ringpb.ProbeResponse {
+	response := &ringpb.ProbeResponse{Header: r.newHeader()}
+	if membership := r.store.GetMembership(); membership.Version > request.MembershipVersion {
+		response.Membership = membership
+	}
+	return response
+}
+
+// queryHandler fills in answer from the applied state.
+type queryHandler func(r *replica, ctx context.Context, query *ringpb.Query, answer *ringpb.Answer) error
+
+// answerQuery checks the preconditions that every query has. A leader's answer is linearizable once the client has
+// seen that no majority had left the header's term when the read began.
+func (handle queryHandler) answerQuery(r *replica, ctx context.Context, query *ringpb.Query) (*ringpb.Answer, error) { //nolint:revive // has the signature of a method expression
+	answer := &ringpb.Answer{Header: r.newHeader()}
+	if query.RequiresLeader && !answer.Header.IsLeader {
+		return nil, r.newNotLeaderError()
+	}
+	if answer.Header.CommitIndex < query.MinimumIndex {
+		return nil, errkind.Unavailable.Errorf("ring member %s has applied commit index %d, expected %d", r.config.Name, answer.Header.CommitIndex, query.MinimumIndex)
+	}
+	return answer, handle(r, ctx, query, answer)
+}
+
+func (r *replica) readCurrent(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	identities, err := ringpb.UnpackIdentities(query.Identities)
+	pointers, index := r.store.Read(identities)
+	answer.Pointers, answer.Index = pointers, uint64(index)
+	r.metrics.pointerReads.Add(float64(len(identities)))
+	return err
+}
+
+func (r *replica) readAt(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	identities, err := ringpb.UnpackIdentities(query.Identities)
+	if err == nil {
+		answer.Pointers, err = r.store.ReadAt(id.CommitIndex(query.MinimumIndex), identities)
+	}
+	return err
+}
+
+func (r *replica) readHistory(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	identity, err := id.IdentityFromBytes(query.Identities)
+	if err == nil {
+		answer.Pointers, err = r.store.ReadHistory(identity, id.CommitIndex(query.MinimumIndex), int(min(query.Limit, ringpb.MaxHistoryLimit)))
+	}
+	return err
+}
+
+func (r *replica) readRecords(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	answer.Records = r.store.ReadRecords(query.Keys)
+	return nil
+}
+
+func (r *replica) listRecords(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	answer.Records, answer.NextCursor = r.store.ListRecords(query.Prefix, query.Cursor)
+	return nil
+}
+
+func (r *replica) scanRetained(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) (err error) {
+	answer.Versions, answer.NextCursor, err = r.store.ScanRetained(query.Partition, query.PartitionCount, query.Cursor)
+	return err
+}
+
+// resolveTime answers only after an entry with a later time is applied, so that the answer never changes.
+func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
+	ctx, cancel := context.WithTimeout(ctx, tickWaitTimeout)
+	defer cancel()
+	moment, startUnixNano := time.Unix(0, query.UnixNano).UTC(), r.store.GetSummary().UnixNano
+	for unixNano := startUnixNano; unixNano <= query.UnixNano; unixNano = r.store.GetSummary().UnixNano {
+		now := time.Unix(0, unixNano) // is current if an entry was applied meanwhile
+		if unixNano == startUnixNano {
+			now = time.Unix(0, max(unixNano, r.config.Now().UnixNano()))
+		}
+		if moment.Sub(now) > maxClockSkew {
+			return errkind.Invalid.Errorf("%s is in the future: the ring's time is %s", moment.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		}
+		if r.requestTick(); !sleep(ctx, tickPollInterval) {
+			return errkind.Unavailable.Errorf("ring member %s knows no commit time after %s", r.config.Name, moment.Format(time.RFC3339))
+		}
+	}
+	index, err := r.store.ResolveTime(query.UnixNano)
+	answer.Index = uint64(index)
+	return err
+}

@@ -1,0 +1,246 @@
+package ring
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pumalo/pumalo/internal/ring/recovery"
+)
+
+// role is the part of a replica's Raft state that requests read without a lock.
+type role struct {
+	term, leaderID uint64
+	isLeader       bool // and able to answer: it has applied an entry of its term, and a majority is connected
+	isVerified     bool // its term and fence cover everything that it ever promised
+	isDamaged      bool // see raftlog.State
+}
+
+func (r *role) isCurrent() bool { return r.isVerified && !r.isDamaged }
+
+// replica is one run of a member, from opening its storage until closing it.
+type replica struct {
+	*storage
+	server              *Server
+	config              Config
+	metrics             *metrics
+	clusterID, memberID uint64
+
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup // every user of storage's files
+
+	role        atomic.Pointer[role]
+	checkpoints checkpointTable
+	lastMark    mark // owned by the appender
+
+	mutex      sync.Mutex // release it with unlockAndSend
+	node       *raft.RawNode
+	status     raftStatus
+	isVerified bool
+	isDamaged  bool
+	fence      recovery.Fence
+	problem    string // why the member is not verified
+	appender   appender
+	applier    applier
+	messenger  messenger
+	election   election
+	leadership *leadership // nil unless the replica is the leader and has applied an entry of its term
+}
+
+// raftStatus is what the Raft library last reported.
+type raftStatus struct {
+	term, commit, leaderID uint64
+	last                   recovery.Position // synced or not
+	membershipChangeIndex  uint64            // of the last such entry that was appended
+}
+
+func openReplica(server *Server) (*replica, error) {
+	r := &replica{server: server, config: server.config, metrics: server.metrics}
+	r.lifetime, r.stop = context.WithCancelCause(server.lifetime)
+	var err error
+	if r.storage, err = openStorage(r.config, server.directory, r.stop); err != nil {
+		r.stop(err)
+		return nil, err
+	}
+	if err := r.initialize(); err != nil {
+		r.stop(err)
+		return nil, errors.Join(err, r.storage.close())
+	}
+	for _, task := range []func(){r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.writeState, r.truncateLog, r.pruneHistory} {
+		r.tasks.Go(task)
+	}
+	return r, nil
+}
+
+func (r *replica) initialize() (err error) {
+	highWater := r.server.lastMark
+	if !highWater.describes(newMark(r.log)) {
+		highWater = r.markFile.read()
+	}
+	if r.isVerified, err = r.verifyWithMark(highWater); err != nil {
+		return err
+	}
+	if r.isVerified {
+		r.lastMark = newMark(r.log)
+	}
+	if err := r.config.FS.RemoveAll(r.server.directory.getPath(checkpointsDirectory)); err != nil {
+		return err
+	}
+	logState, applied := r.log.GetState(), r.store.GetSummary().Applied
+	r.clusterID, r.memberID, r.fence, r.isDamaged = logState.ClusterID, logState.MemberID, logState.Fence, logState.IsDamaged
+	r.status = raftStatus{
+		term: logState.Term, commit: max(logState.Commit, applied.Index), last: r.log.GetLast(),
+		membershipChangeIndex: r.log.GetMembershipChangeIndex(),
+	}
+	r.appender = appender{wakeup: newSignal()}
+	r.applier = applier{wakeup: newSignal(), applied: applied}
+	r.messenger.remotes = map[uint64]*remoteMember{}
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.memberID, Storage: raftStorage{r.log.Entries, r.storage}, Applied: applied.Index,
+		ElectionTick: electionTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: maxEntrySize, MaxCommittedSizePerReady: 16 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return err
+	}
+	r.role.Store(&role{})
+	r.mutex.Lock()
+	defer r.unlockAndSend()
+	r.startElectionTimerLocked()
+	return nil
+}
+
+// close waits for the replica's tasks, after its lifetime has ended.
+func (r *replica) close() error {
+	r.mutex.Lock() // orders the end of the lifetime with beginTask
+	r.election.timer.Stop()
+	r.mutex.Unlock()
+	r.tasks.Wait()
+	return r.storage.close()
+}
+
+// beginTask keeps the storage open until r.tasks.Done is called. It reports false if the replica has ended.
+func (r *replica) beginTask() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.beginTaskLocked()
+}
+
+func (r *replica) beginTaskLocked() bool {
+	if r.lifetime.Err() != nil {
+		return false
+	}
+	r.tasks.Add(1)
+	return true
+}
+
+// unlockAndSend does the work that the Raft library has ready, releases r.mutex, and sends the outgoing messages.
+func (r *replica) unlockAndSend() {
+	for {
+		for r.node.HasReady() {
+			r.handleReadyLocked(r.node.Ready())
+		}
+		r.updateLeadershipLocked()
+		if !r.proposeLocked() {
+			break
+		}
+	}
+	r.publishRoleLocked()
+	r.sendOutboxAndUnlock()
+}
+
+func (r *replica) handleReadyLocked(ready raft.Ready) {
+	if ready.SoftState != nil {
+		r.status.leaderID = ready.Lead
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		r.status.term, r.status.commit = ready.GetTerm(), ready.GetCommit()
+	}
+	for _, entry := range ready.Entries {
+		r.status.last = getPosition(entry)
+		if entry.GetType() != raftpb.EntryNormal {
+			r.status.membershipChangeIndex = entry.GetIndex()
+		}
+	}
+	if len(ready.ReadStates) > 0 {
+		r.finishConfirmationLocked()
+	}
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			r.appender.enqueue(message)
+		case raft.LocalApplyThread:
+			r.applier.enqueue(message)
+		default:
+			r.enqueueOutgoingLocked(message)
+		}
+	}
+}
+
+func (r *replica) publishRoleLocked() {
+	next := role{
+		term: r.status.term, leaderID: r.status.leaderID, isVerified: r.isVerified, isDamaged: r.isDamaged,
+		isLeader: r.leadership != nil && !r.election.hasLostMajority,
+	}
+	previous := r.role.Load()
+	if next == *previous {
+		return
+	}
+	r.role.Store(new(next))
+	setFlag(r.metrics.isLeader, next.isLeader)
+	setFlag(r.metrics.hasLeader, next.leaderID != raft.None)
+	setFlag(r.metrics.isCurrent, next.isCurrent())
+	r.metrics.term.Set(float64(next.term))
+	if next.leaderID != previous.leaderID {
+		r.config.Logger.Info("ring leader changed", "leader", r.store.GetMembership().FindByID(next.leaderID).GetName(), "term", next.term)
+	}
+}
+
+// raiseTermLocked moves the replica to term, as a follower without a leader, unless it has reached that term.
+func (r *replica) raiseTermLocked(term uint64) {
+	if term > r.node.BasicStatus().GetTerm() {
+		// The library adopts the term of any message, and a follower then ignores this type.
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+	}
+}
+
+// signal wakes one goroutine. Notifications before it waits merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false if ctx has ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// waitUntilClosed waits for done, the end of the request or the end of the replica.
+func (r *replica) waitUntilClosed(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.lifetime.Done():
+		return context.Cause(r.lifetime)
+	}
+}

@@ -1,0 +1,111 @@
+// Package ringclient implements pointer.Ring over the ring's RPC methods, and the ring's administration.
+package ringclient
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Config describes a client.
+type Config struct {
+	Transport rpc.Transport
+
+	// Addresses are those of some members. The client learns the others from any that answers.
+	Addresses []string
+	// OnMembersChanged, if not nil, is told the addresses of all members when they differ from the last known ones.
+	OnMembersChanged func(addresses []string)
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Client is one session with the ring. It is safe for concurrent use, and sends nothing while it is idle.
+type Client struct {
+	config      Config
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	// The newest values that any answer had.
+	commitIndex, elapsedNanoseconds, epoch atomic.Uint64
+	retention                              atomic.Int64
+
+	discovery discovery
+	reads     readQueue
+	commits   commitQueue
+
+	retries, leaderConfirmations prometheus.Counter
+	isUnavailable                prometheus.Gauge
+}
+
+var _ pointer.Ring = (*Client)(nil)
+
+// New returns a client. It does no I/O.
+func New(config Config) *Client {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	factory := promauto.With(config.Metrics)
+	c := &Client{
+		config: config,
+		retries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_ring_client_retries_total", Help: "Requests to the ring leader that were repeated.",
+		}),
+		leaderConfirmations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_ring_client_slow_reads_total", Help: "Read requests that took extra round trips because a follower did not answer.",
+		}),
+		isUnavailable: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "pumalo_ring_client_outage", Help: "1 while this node knows that the ring has no majority or no leader.",
+		}),
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.discovery.initialize(slices.Clone(config.Addresses))
+	cryptorand.Read(c.commits.session[:])
+	c.reads.witnessOffset = rand.IntN(1 << 16)
+	return c
+}
+
+// Close ends the client's calls and background work.
+func (c *Client) Close() { c.endLifetime() }
+
+// GetEpoch implements pointer.Ring.
+func (c *Client) GetEpoch() id.Epoch { return id.Epoch(c.epoch.Load()) }
+
+// GetRetention returns the retention period that the ring last reported, or zero before its first answer.
+func (c *Client) GetRetention() time.Duration { return time.Duration(c.retention.Load()) }
+
+func (c *Client) observeHeader(header *ringpb.Header) {
+	if retention := header.GetRetentionNanoseconds(); retention > 0 && retention != c.retention.Load() && header.CommitIndex >= c.commitIndex.Load() {
+		c.retention.Store(retention)
+	}
+	storeMaximum(&c.epoch, uint64(header.GetEpoch()))
+	storeMaximum(&c.elapsedNanoseconds, uint64(header.GetElapsedNanoseconds()))
+	storeMaximum(&c.commitIndex, header.GetCommitIndex())
+}
+
+func storeMaximum(target *atomic.Uint64, value uint64) {
+	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}
+
+// sleep reports false if ctx or the client ended first.
+func (c *Client) sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	case <-c.lifetime.Done():
+	}
+	return ctx.Err() == nil && c.lifetime.Err() == nil
+}

@@ -1,0 +1,230 @@
+package ringclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	// maxActiveBatches is the number of batches in flight at which further transactions wait and share a batch.
+	maxActiveBatches = 2
+
+	// targetBatchSize leaves space for the batch's windows within ringpb.MaxBatchSize.
+	targetBatchSize = ringpb.MaxBatchSize / 2
+)
+
+// commitQueue coalesces transactions into batches. It holds one transaction for each waiting caller.
+type commitQueue struct {
+	session [ringpb.SessionSize]byte
+
+	mutex                        sync.Mutex
+	activeCount                  int
+	queue                        []*pendingCommit
+	batchWindow, operationWindow window
+	hasUnreportedRelease         bool
+	isReportScheduled            bool
+}
+
+type pendingCommit struct {
+	transaction *ringpb.Transaction
+	done        chan struct{}
+	commit      pointer.Commit
+	err         error
+
+	// Guarded by commitQueue.mutex.
+	mayBeApplied bool // a request with the transaction was sent and not refused
+	isAbandoned  bool // its caller has returned
+}
+
+// Commit implements pointer.Ring.
+func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
+	return c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction))
+}
+
+// AdvanceEpoch implements pointer.Ring.
+func (c *Client) AdvanceEpoch(ctx context.Context, expected id.Epoch) (pointer.Commit, error) {
+	return c.commitEncoded(ctx, &ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)})
+}
+
+func (c *Client) commitEncoded(ctx context.Context, transaction *ringpb.Transaction) (pointer.Commit, error) {
+	if err := transaction.Validate(); err != nil {
+		return pointer.Commit{}, err
+	}
+	pending := &pendingCommit{transaction: transaction, done: make(chan struct{})}
+	if !c.commits.enqueueIfBusy(pending) {
+		c.sendBatch(ctx, []*pendingCommit{pending})
+		if next := c.commits.takeNext(); next != nil {
+			go c.sendQueuedBatches(next)
+		}
+		return pending.commit, pending.err
+	}
+	select {
+	case <-pending.done:
+	case <-ctx.Done():
+		if err := c.commits.abandon(pending, ctx.Err()); err != nil {
+			return pointer.Commit{}, err
+		}
+	}
+	return pending.commit, pending.err
+}
+
+// enqueueIfBusy reports false if the caller is to send pending itself, and then call takeNext.
+func (q *commitQueue) enqueueIfBusy(pending *pendingCommit) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.activeCount < maxActiveBatches {
+		q.activeCount++
+		return false
+	}
+	q.queue = append(q.queue, pending)
+	return true
+}
+
+// takeNext ends an active batch. It returns the transactions of the batch that takes its place, if any are queued.
+func (q *commitQueue) takeNext() []*pendingCommit {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, size := 0, 0
+	for ; count < len(q.queue); count++ {
+		if size += q.queue[count].transaction.SizeVT(); count > 0 && size > targetBatchSize {
+			break
+		}
+	}
+	if count == 0 {
+		q.activeCount--
+		return nil
+	}
+	next := slices.Clone(q.queue[:count])
+	q.queue = slices.Delete(q.queue, 0, count)
+	return next
+}
+
+// abandon returns the error for a caller whose context has ended, or nil if pending has its result.
+func (q *commitQueue) abandon(pending *pendingCommit, contextErr error) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	select {
+	case <-pending.done:
+		return nil
+	default:
+	}
+	pending.isAbandoned = true
+	q.queue = slices.DeleteFunc(q.queue, func(queued *pendingCommit) bool { return queued == pending })
+	if pending.mayBeApplied {
+		return newOutcomeUnknownError(contextErr)
+	}
+	return newContextError(contextErr, errAbandoned)
+}
+
+func newOutcomeUnknownError(cause error) error {
+	return errkind.OutcomeUnknown.Errorf("the transaction was sent to the ring and may or may not be applied: %w", cause)
+}
+
+func (c *Client) sendQueuedBatches(commits []*pendingCommit) {
+	for ; commits != nil; commits = c.commits.takeNext() {
+		c.sendBatch(context.Background(), commits)
+	}
+}
+
+// batchSender is the state of one batch across its attempts.
+type batchSender struct {
+	client  *Client
+	commits []*pendingCommit
+	request *ringpb.Batch // not nil from an attempt that may have been applied; it is then repeated unchanged
+	result  *ringpb.BatchResult
+}
+
+// sendBatch commits a batch and sets the result of each of its transactions.
+func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit) {
+	sender := &batchSender{client: c, commits: commits}
+	err := c.callLeader(ctx, sender.sendAttempt)
+	// A batch with an unknown outcome outlasts an outage, for as long as a caller waits for the answer.
+	for isRetryable(err) && sender.request != nil && sender.hasCaller() && c.sleep(ctx, maxRetryDelay) {
+		err = c.callLeader(ctx, sender.sendAttempt)
+	}
+	if err != nil && sender.request != nil {
+		err = newOutcomeUnknownError(err)
+	}
+	c.commits.mutex.Lock()
+	c.commits.batchWindow.release(sender.request.GetSequence())
+	c.commits.mutex.Unlock()
+
+	index, refusals := sender.result.GetFirstIndex(), sender.result.GetRefusals()
+	for i, pending := range sender.commits {
+		switch {
+		case err != nil:
+			pending.err = err
+		case len(refusals) > 0 && int(refusals[0].TransactionIndex) == i:
+			pending.err, refusals = decodeRefusal(refusals[0]), refusals[1:]
+		default:
+			pending.commit = newCommit(index, sender.result.GetUnixNano())
+			index++
+		}
+		close(pending.done)
+	}
+}
+
+func (s *batchSender) hasCaller() bool {
+	s.client.commits.mutex.Lock()
+	defer s.client.commits.mutex.Unlock()
+	return slices.ContainsFunc(s.commits, func(pending *pendingCommit) bool { return !pending.isAbandoned })
+}
+
+func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
+	isRepetition := s.request != nil
+	if !isRepetition {
+		s.buildRequest()
+	}
+	method := ringpb.MethodCommit
+	if s.request.SizeVT() > ringpb.MaxBatchSize {
+		method = ringpb.MethodCommitBulk
+	}
+	var response ringpb.CommitResponse
+	err := s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)
+	switch errkind.Of(err) {
+	case errkind.None:
+		s.result = response.Result
+		s.client.observeHeader(response.Header)
+	case errkind.Unavailable, errkind.Overloaded, errkind.Canceled, errkind.AccessDenied, errkind.TooLarge:
+		if !isRepetition {
+			s.withdrawRequest()
+		}
+	}
+	return err
+}
+
+// buildRequest leaves out the transactions whose callers were told that they will never be applied.
+func (s *batchSender) buildRequest() {
+	q := &s.client.commits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s.commits = slices.DeleteFunc(s.commits, func(pending *pendingCommit) bool { return pending.isAbandoned })
+	sequence := q.batchWindow.allocate()
+	s.request = &ringpb.Batch{
+		Session: q.session[:], Sequence: sequence, ElapsedNanoseconds: int64(s.client.elapsedNanoseconds.Load()),
+		BatchWindow: q.batchWindow.encode(), OperationWindow: q.operationWindow.encode(),
+		Transactions: make([]*ringpb.Transaction, len(s.commits)),
+	}
+	q.hasUnreportedRelease = false
+	for i, pending := range s.commits {
+		s.request.Transactions[i], pending.mayBeApplied = pending.transaction, true
+	}
+}
+
+// withdrawRequest undoes buildRequest after an attempt that certainly had no effect.
+func (s *batchSender) withdrawRequest() {
+	q := &s.client.commits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batchWindow.release(s.request.Sequence)
+	s.request = nil
+	for _, pending := range s.commits {
+		pending.mayBeApplied = false
+	}
+}

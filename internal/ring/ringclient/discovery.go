@@ -1,0 +1,255 @@
+package ringclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	minProbeInterval    = 2 * time.Millisecond
+	maxProbeInterval    = 50 * time.Millisecond
+	outageProbeInterval = 150 * time.Millisecond
+
+	// A member with an unanswered probe gets another after probeRepeatDelay.
+	probeRepeatDelay = 300 * time.Millisecond
+	probeTimeout     = 3 * time.Second
+
+	// An outage is known once no majority has answered for noMajorityTimeout, or no leader for noLeaderTimeout.
+	noMajorityTimeout = 4 * time.Second
+	noLeaderTimeout   = 15 * time.Second
+)
+
+// discovery finds the leader, and notices an outage. It probes every member while a call lacks a leader or is slow.
+type discovery struct {
+	leader     atomic.Pointer[leader] // the last one found; nil during an outage
+	membership atomic.Pointer[ringpb.Membership]
+
+	notifySemaphore   chan struct{} // guards notifiedAddresses, and serializes Config.OnMembersChanged
+	notifiedAddresses []string
+
+	mutex         sync.Mutex
+	addresses     []string      // immutable; the first is tried first for reads that any member answers
+	changed       chan struct{} // closed and replaced when a leader is found or an outage begins
+	outage        error
+	isRunning     bool
+	slowCallCount int
+	probeInterval time.Duration
+
+	// clock is the sum of the probe intervals. Unlike real time it does not jump when this process is paused.
+	clock      time.Duration
+	leaderTime time.Duration // when a leader last answered, or the search began
+	members    map[string]*probeTimes
+}
+
+// probeTimes are readings of discovery.clock.
+type probeTimes struct {
+	nextProbe, lastAnswer time.Duration
+}
+
+func (d *discovery) initialize(addresses []string) {
+	d.addresses, d.notifiedAddresses = addresses, slices.Sorted(slices.Values(addresses))
+	d.changed, d.notifySemaphore = make(chan struct{}), make(chan struct{}, 1)
+}
+
+func (d *discovery) getAddresses() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.addresses
+}
+
+// getTrustedLeader returns nil if there is no leader whose last call succeeded.
+func (d *discovery) getTrustedLeader() *leader {
+	if current := d.leader.Load(); current != nil && !current.isSuspected.Load() {
+		return current
+	}
+	return nil
+}
+
+func (d *discovery) replaceLeaderLocked(next *leader, outage error) {
+	if previous := d.leader.Swap(next); previous != nil && previous != next {
+		previous.endLifetime()
+	}
+	d.outage = outage
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+// searchLeader starts a search unless a leader is known. It returns a channel that is closed when the search has a
+// result, or the known outage.
+func (c *Client) searchLeader() (found *leader, changed <-chan struct{}, outage error) {
+	d := &c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if found = d.getTrustedLeader(); found == nil {
+		c.startProbingLocked()
+	}
+	return found, d.changed, d.outage
+}
+
+func (c *Client) addSlowCalls(count int) {
+	c.discovery.mutex.Lock()
+	defer c.discovery.mutex.Unlock()
+	if c.discovery.slowCallCount += count; count > 0 {
+		c.startProbingLocked()
+	}
+}
+
+func (c *Client) startProbingLocked() {
+	if d := &c.discovery; !d.isRunning {
+		d.isRunning, d.probeInterval, d.leaderTime, d.members = true, minProbeInterval, d.clock, map[string]*probeTimes{}
+		go func() {
+			for interval := c.probeMembers(); interval > 0 && c.sleep(c.lifetime, interval); {
+				interval = c.probeMembers()
+			}
+		}()
+	}
+}
+
+// probeMembers starts one round of probes, and returns the delay until the next, or zero if none is needed.
+func (c *Client) probeMembers() time.Duration {
+	d := &c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.getTrustedLeader() != nil && d.slowCallCount <= 0 {
+		d.isRunning = false
+		return 0
+	}
+	answeringCount := 0
+	for _, address := range d.addresses {
+		times := d.members[address]
+		if times == nil {
+			times = &probeTimes{lastAnswer: d.clock}
+			d.members[address] = times
+		}
+		if d.clock >= times.nextProbe {
+			times.nextProbe = d.clock + probeRepeatDelay
+			go c.probeInBackground(address, times)
+		}
+		if d.clock-times.lastAnswer < noMajorityTimeout {
+			answeringCount++
+		}
+	}
+	c.updateOutageLocked(answeringCount)
+	interval := d.probeInterval
+	if d.probeInterval = min(interval+interval/4, maxProbeInterval); d.outage != nil {
+		interval = outageProbeInterval
+	}
+	d.clock += interval
+	return interval
+}
+
+func (c *Client) updateOutageLocked(answeringCount int) {
+	d := &c.discovery
+	majority := 1
+	if membership := d.membership.Load(); membership != nil {
+		majority = membership.GetMajority()
+	}
+	var outage error
+	switch leaderlessTime := d.clock - d.leaderTime; {
+	case answeringCount < majority && leaderlessTime >= noMajorityTimeout:
+		outage = errkind.Unavailable.Errorf("the ring has no majority: %d of its %d members answer", answeringCount, len(d.addresses))
+		d.leaderTime = d.clock - noMajorityTimeout // a returning majority gets time for an election
+	case leaderlessTime >= noLeaderTimeout:
+		outage = errkind.Unavailable.Errorf("the ring has had no leader for %s; `pumalo status` shows why", noLeaderTimeout)
+	}
+	if outage != nil && d.outage == nil {
+		c.config.Logger.Warn("the ring is unavailable", "error", outage)
+		c.isUnavailable.Set(1)
+		d.replaceLeaderLocked(nil, outage)
+	}
+	d.outage = outage
+}
+
+func (c *Client) probeInBackground(address string, times *probeTimes) {
+	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
+	defer cancel()
+	_, err := c.probeMember(ctx, address)
+	d := &c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if ctx.Err() == nil {
+		times.nextProbe = d.clock
+	}
+	if err == nil {
+		times.lastAnswer = d.clock
+	}
+}
+
+// probeMember asks one member for its header, and learns the membership and the leader from the answer.
+func (c *Client) probeMember(ctx context.Context, address string) (*ringpb.Header, error) {
+	var response ringpb.ProbeResponse
+	request := &ringpb.ProbeRequest{MembershipVersion: c.discovery.membership.Load().GetVersion()}
+	if err := c.config.Transport.Call(ctx, address, ringpb.MethodProbe, request, &response); err != nil {
+		return nil, err
+	}
+	c.observeMembership(response.Membership)
+	if response.Header.GetIsLeader() {
+		c.observeHeader(response.Header)
+		c.observeLeader(address, response.Header)
+	}
+	return response.Header, nil
+}
+
+func (c *Client) observeLeader(address string, header *ringpb.Header) {
+	d := &c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	current := d.leader.Load()
+	switch {
+	case header.ClusterId != d.membership.Load().GetClusterId():
+		return
+	case current != nil && current.term == header.Term && current.memberID == header.MemberId:
+		current.isSuspected.Store(false)
+	case current != nil && current.term > header.Term:
+		return
+	default:
+		current = &leader{address: address, memberID: header.MemberId, term: header.Term}
+		current.lifetime, current.endLifetime = context.WithCancel(c.lifetime)
+		d.preferAddressLocked(address)
+	}
+	d.leaderTime = d.clock
+	c.isUnavailable.Set(0)
+	d.replaceLeaderLocked(current, nil)
+}
+
+func (d *discovery) preferAddressLocked(address string) {
+	if i := slices.Index(d.addresses, address); i > 0 {
+		d.addresses = slices.Concat(d.addresses[i:], d.addresses[:i])
+	}
+}
+
+func (c *Client) observeMembership(membership *ringpb.Membership) {
+	d := &c.discovery
+	if membership == nil {
+		return
+	}
+	d.mutex.Lock()
+	if previous := d.membership.Load(); membership.Version > previous.GetVersion() {
+		d.membership.Store(membership)
+		d.addresses = nil
+		for _, member := range membership.Members {
+			d.addresses = append(d.addresses, member.Address)
+		}
+		if current := d.leader.Load(); current != nil && membership.ClusterId == previous.GetClusterId() {
+			d.preferAddressLocked(current.address)
+		} else {
+			d.replaceLeaderLocked(nil, d.outage)
+		}
+	}
+	d.mutex.Unlock()
+
+	if c.config.OnMembersChanged != nil {
+		d.notifySemaphore <- struct{}{}
+		defer func() { <-d.notifySemaphore }()
+		if addresses := slices.Sorted(slices.Values(d.getAddresses())); !slices.Equal(addresses, d.notifiedAddresses) {
+			d.notifiedAddresses = addresses
+			c.config.OnMembersChanged(slices.Clone(addresses))
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package ringclient
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// A member gets this long to answer before the next is asked. It doubles with each pass over the members.
+	memberTimeout, bulkMemberTimeout = 250 * time.Millisecond, 4 * time.Second
+	maxTimeoutDoubling               = 6
+
+	passDelay = 20 * time.Millisecond
+
+	// newerAnswerTimeout is how long GetLastKnown waits for a newer answer after the first acceptable one.
+	newerAnswerTimeout = 100 * time.Millisecond
+)
+
+// queryAnyMember sends a query whose answer never changes to one member after another, until one has applied enough.
+func (c *Client) queryAnyMember(ctx context.Context, method *rpc.Method, query *ringpb.Query) (*ringpb.Answer, error) {
+	timeout := memberTimeout
+	if method.Bulk {
+		timeout = bulkMemberTimeout
+	}
+	for pass := 0; ; pass++ {
+		answer, err := c.queryEachMember(ctx, method, query, timeout<<min(pass, maxTimeoutDoubling))
+		if !isRetryable(err) {
+			return answer, err
+		}
+		if query.MinimumIndex > c.commitIndex.Load() && !errors.Is(err, context.DeadlineExceeded) {
+			if _, newest, err := c.Read(ctx, nil); err == nil && query.MinimumIndex > uint64(newest) {
+				return nil, errkind.NotFound.Errorf("commit index %d is in the future: the newest is %d", query.MinimumIndex, newest)
+			}
+		}
+		if err := c.waitForNextPass(ctx, pass, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForNextPass returns an error instead if no later pass over the members is likely to succeed.
+func (c *Client) waitForNextPass(ctx context.Context, pass int, passErr error) error {
+	const minPassCount = 3 // lets the timeout grow for a member that is only slow
+	if _, _, outage := c.searchLeader(); outage != nil && pass+1 >= minPassCount {
+		return errkind.Unavailable.Errorf("%w, and %w", outage, passErr)
+	}
+	if !c.sleep(ctx, passDelay) {
+		return newContextError(ctx.Err(), passErr)
+	}
+	return nil
+}
+
+// queryEachMember prefers a member's own error to a transport failure.
+func (c *Client) queryEachMember(ctx context.Context, method *rpc.Method, query *ringpb.Query, timeout time.Duration) (*ringpb.Answer, error) {
+	passErr := errkind.Unavailable.Errorf("no ring member is configured: %w", rpc.ErrTransport)
+	for i, address := range c.discovery.getAddresses() {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		answer := &ringpb.Answer{}
+		err := c.config.Transport.Call(attemptContext, address, method, query, answer)
+		cancel()
+		switch errkind.Of(err) {
+		case errkind.None:
+			c.observeHeader(answer.Header)
+			if i > 0 {
+				c.discovery.mutex.Lock()
+				c.discovery.preferAddressLocked(address)
+				c.discovery.mutex.Unlock()
+			}
+			return answer, nil
+		case errkind.Expired, errkind.Invalid, errkind.TooLarge:
+			return nil, err
+		}
+		if errors.Is(passErr, rpc.ErrTransport) {
+			passErr = err
+		}
+	}
+	return nil, passErr
+}
+
+// ReadAt implements pointer.Ring.
+func (c *Client) ReadAt(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
+	var pointers []pointer.Pointer
+	for isFirst := true; isFirst || len(identities) > 0; isFirst = false {
+		count := min(len(identities), ringpb.MaxQueryIdentities)
+		query := &ringpb.Query{MinimumIndex: uint64(index), Identities: ringpb.AppendIdentities(nil, identities[:count])}
+		answer, err := c.queryAnyMember(ctx, ringpb.MethodReadAt, query)
+		if err != nil {
+			return nil, err
+		}
+		page, err := unpackAnswer(answer, count)
+		if err != nil {
+			return nil, err
+		}
+		pointers, identities = append(pointers, page...), identities[count:]
+	}
+	return pointers, nil
+}
+
+// ReadHistory implements pointer.Ring.
+func (c *Client) ReadHistory(ctx context.Context, identity id.Identity, index id.CommitIndex, limit int) ([]pointer.Pointer, error) {
+	var pointers []pointer.Pointer
+	for len(pointers) < limit {
+		pageLimit := min(limit-len(pointers), ringpb.MaxHistoryLimit)
+		query := &ringpb.Query{MinimumIndex: uint64(index), Identities: identity[:], Limit: uint32(pageLimit)}
+		answer, err := c.queryAnyMember(ctx, ringpb.MethodReadHistory, query)
+		if err != nil {
+			return nil, err
+		}
+		page, err := ringpb.UnpackPointers(answer.Pointers)
+		if pointers = append(pointers, page...); err != nil || len(page) < pageLimit {
+			return pointers, err
+		}
+		index = page[len(page)-1].Index - 1
+	}
+	return pointers, nil
+}
+
+// ResolveTime implements pointer.Ring.
+func (c *Client) ResolveTime(ctx context.Context, moment time.Time) (id.CommitIndex, error) {
+	// Unlike UnixNano, Sub saturates.
+	answer, err := c.queryAnyMember(ctx, ringpb.MethodResolveTime, &ringpb.Query{UnixNano: int64(moment.Sub(time.Unix(0, 0)))})
+	return id.CommitIndex(answer.GetIndex()), err
+}
+
+// ScanRetained implements pointer.Ring.
+func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partition, partitionCount int, cursor []byte) (pointer.Retained, error) {
+	if partition < 0 || partition >= partitionCount || partitionCount > math.MaxInt32 {
+		return pointer.Retained{}, errkind.Invalid.Errorf("there is no partition %d of %d", partition, partitionCount)
+	}
+	query := &ringpb.Query{MinimumIndex: uint64(index), Partition: uint32(partition), PartitionCount: uint32(partitionCount), Cursor: cursor}
+	answer, err := c.queryAnyMember(ctx, ringpb.MethodScanRetained, query)
+	if err != nil {
+		return pointer.Retained{}, err
+	}
+	versions, err := ringpb.UnpackVersions(answer.Versions)
+	return pointer.Retained{Versions: versions, Next: slices.Clone(answer.NextCursor)}, err
+}
+
+// GetLastKnown implements pointer.Ring.
+func (c *Client) GetLastKnown(ctx context.Context) (pointer.Commit, error) {
+	observedIndex := c.commitIndex.Load()
+	for pass := 0; ; pass++ {
+		if header := c.findNewestHeader(ctx, observedIndex, memberTimeout<<min(pass, maxTimeoutDoubling)); header != nil {
+			c.observeHeader(header)
+			return newCommit(header.CommitIndex, header.CommitUnixNano), nil
+		}
+		passErr := errkind.Unavailable.Errorf("no reachable ring member with a verified disk has applied commit index %d", observedIndex)
+		if err := c.waitForNextPass(ctx, pass, passErr); err != nil {
+			return pointer.Commit{}, err
+		}
+	}
+}
+
+// findNewestHeader returns nil if no current member that has applied minimumIndex answers within timeout.
+func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, timeout time.Duration) (newest *ringpb.Header) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	addresses := c.discovery.getAddresses()
+	headers := make(chan *ringpb.Header, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			header, _ := c.probeMember(ctx, address)
+			headers <- header
+		}()
+	}
+	var expiry <-chan time.Time
+	for range addresses {
+		select {
+		case header := <-headers:
+			if !header.GetIsCurrent() || header.CommitIndex < max(minimumIndex, newest.GetCommitIndex()) {
+				continue
+			}
+			if newest = header; expiry == nil {
+				expiry = time.After(newerAnswerTimeout)
+			}
+		case <-expiry:
+			return newest
+		}
+	}
+	return newest
+}
+
+func newCommit(index uint64, unixNano int64) pointer.Commit {
+	if index == 0 {
+		return pointer.Commit{}
+	}
+	return pointer.Commit{Index: id.CommitIndex(index), Time: time.Unix(0, unixNano)}
+}

@@ -1,0 +1,134 @@
+package ringclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	// maxActiveReads is the number of read requests in flight at which further reads wait and share a request.
+	maxActiveReads = 2
+	maxQueuedReads = 1024 // requests
+)
+
+var errAbandoned = errors.New("the request is still queued or in flight")
+
+// readQueue coalesces reads. A read only joins a request that has not been sent.
+type readQueue struct {
+	witnessOffset int
+
+	mutex            sync.Mutex
+	activeCount      int
+	queue            []*sharedRead
+	failedWitnessIDs []uint64 // the most recent failure last
+}
+
+type sharedRead struct {
+	identities []byte // packed
+	done       chan struct{}
+	pointers   []pointer.Pointer
+	index      id.CommitIndex
+	err        error
+}
+
+// Read implements pointer.Ring.
+func (c *Client) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
+	count := min(len(identities), ringpb.MaxQueryIdentities)
+	pointers, index, err := c.readCoalesced(ctx, identities[:count])
+	if err != nil || count == len(identities) {
+		return pointers, index, err
+	}
+	remainder, err := c.ReadAt(ctx, index, identities[count:])
+	if err != nil {
+		return nil, 0, err
+	}
+	return append(pointers, remainder...), index, nil
+}
+
+func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
+	shared, offset, err := c.reads.join(identities)
+	if err != nil {
+		return nil, 0, err
+	}
+	if shared == nil {
+		defer func() {
+			if next := c.reads.takeNext(); next != nil {
+				go c.sendQueuedReads(next)
+			}
+		}()
+		return c.sendRead(ctx, ringpb.AppendIdentities(nil, identities))
+	}
+	select {
+	case <-shared.done:
+	case <-ctx.Done():
+		return nil, 0, newContextError(ctx.Err(), errAbandoned)
+	}
+	if shared.err != nil {
+		return nil, 0, shared.err
+	}
+	end := offset + len(identities)
+	return shared.pointers[offset:end:end], shared.index, nil
+}
+
+// join adds identities to a queued request, at offset. If it returns none, the caller sends its own request and then
+// calls takeNext.
+func (q *readQueue) join(identities []id.Identity) (shared *sharedRead, offset int, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.activeCount < maxActiveReads {
+		q.activeCount++
+		return nil, 0, nil
+	}
+	if len(q.queue) == 0 || len(q.queue[len(q.queue)-1].identities)/ringpb.IdentitySize+len(identities) > ringpb.MaxQueryIdentities {
+		if len(q.queue) >= maxQueuedReads {
+			return nil, 0, errkind.Overloaded.Errorf("%d read requests are waiting for the ring", len(q.queue))
+		}
+		q.queue = append(q.queue, &sharedRead{done: make(chan struct{})})
+	}
+	shared = q.queue[len(q.queue)-1]
+	offset = len(shared.identities) / ringpb.IdentitySize
+	shared.identities = ringpb.AppendIdentities(shared.identities, identities)
+	return shared, offset, nil
+}
+
+// takeNext ends an active request. It returns the request that takes its place, if one is queued.
+func (q *readQueue) takeNext() *sharedRead {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.queue) == 0 {
+		q.activeCount--
+		return nil
+	}
+	next := q.queue[0]
+	q.queue = q.queue[1:]
+	return next
+}
+
+func (c *Client) sendQueuedReads(shared *sharedRead) {
+	for ; shared != nil; shared = c.reads.takeNext() {
+		shared.pointers, shared.index, shared.err = c.sendRead(context.Background(), shared.identities)
+		close(shared.done)
+	}
+}
+
+func (c *Client) sendRead(ctx context.Context, identities []byte) ([]pointer.Pointer, id.CommitIndex, error) {
+	answer, err := c.queryLeader(ctx, ringpb.MethodRead, &ringpb.Query{Identities: identities})
+	if err != nil {
+		return nil, 0, err
+	}
+	pointers, err := unpackAnswer(answer, len(identities)/ringpb.IdentitySize)
+	return pointers, id.CommitIndex(answer.Index), err
+}
+
+func unpackAnswer(answer *ringpb.Answer, expectedCount int) ([]pointer.Pointer, error) {
+	if len(answer.Pointers) != expectedCount*ringpb.PointerSize {
+		return nil, errkind.Internal.Errorf("the ring answered %d bytes for %d pointers", len(answer.Pointers), expectedCount)
+	}
+	return ringpb.UnpackPointers(answer.Pointers)
+}

@@ -1,0 +1,56 @@
+// Package ringpb defines the ring's methods, messages and packed fields.
+package ringpb
+
+import "github.com/pumalo/pumalo/internal/rpc"
+
+// Limits of one request or response.
+const (
+	MaxQueryIdentities = 4096
+	MaxHistoryLimit    = 4096
+	MaxBatchSize       = 256 << 10 // bytes, for MethodCommit
+	MaxBulkBatchSize   = 32 << 20  // bytes, for MethodCommitBulk
+)
+
+const (
+	anyNode      = rpc.RoleRing | rpc.RolePeer
+	maxQuerySize = 512 << 10
+)
+
+// The ring's methods.
+var (
+	MethodRaft = &rpc.Method{ID: 100, Name: "ring.Raft", Callers: rpc.RoleRing, MaxRequestSize: MaxBulkBatchSize + 8<<20, Inline: true}
+	MethodPoll = &rpc.Method{ID: 101, Name: "ring.Poll", Callers: rpc.RoleRing}
+
+	MethodProbe             = &rpc.Method{ID: 110, Name: "ring.Probe", Callers: anyNode, Inline: true}
+	MethodConfirmLeadership = &rpc.Method{ID: 111, Name: "ring.ConfirmLeadership", Callers: anyNode}
+	MethodCommit            = &rpc.Method{ID: 112, Name: "ring.Commit", Callers: anyNode, MaxRequestSize: MaxBatchSize}
+	MethodCommitBulk        = &rpc.Method{ID: 113, Name: "ring.CommitBulk", Callers: anyNode, MaxRequestSize: MaxBulkBatchSize, Bulk: true}
+
+	MethodRead         = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
+	MethodReadAt       = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}
+	MethodReadHistory  = &rpc.Method{ID: 122, Name: "ring.ReadHistory", Callers: anyNode}
+	MethodResolveTime  = &rpc.Method{ID: 123, Name: "ring.ResolveTime", Callers: anyNode}
+	MethodReadRecords  = &rpc.Method{ID: 124, Name: "ring.ReadRecords", Callers: anyNode, MaxRequestSize: maxQuerySize}
+	MethodListRecords  = &rpc.Method{ID: 125, Name: "ring.ListRecords", Callers: anyNode}
+	MethodScanRetained = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
+
+	MethodGetStatus       = &rpc.Method{ID: 140, Name: "ring.GetStatus", Callers: anyNode}
+	MethodAddMember       = &rpc.Method{ID: 141, Name: "ring.AddMember", Callers: rpc.RoleRing}
+	MethodRemoveMember    = &rpc.Method{ID: 142, Name: "ring.RemoveMember", Callers: anyNode}
+	MethodTrustDisk       = &rpc.Method{ID: 143, Name: "ring.TrustDisk", Callers: anyNode}
+	MethodOpenCheckpoint  = &rpc.Method{ID: 144, Name: "ring.OpenCheckpoint", Callers: anyNode}
+	MethodReadCheckpoint  = &rpc.Method{ID: 145, Name: "ring.ReadCheckpoint", Callers: anyNode, Bulk: true}
+	MethodCloseCheckpoint = &rpc.Method{ID: 146, Name: "ring.CloseCheckpoint", Callers: anyNode}
+)
+
+// The values of MemberStatus.State.
+const (
+	StateLeader      = "leader"
+	StateFollower    = "follower"
+	StateLearner     = "learner"
+	StateStarting    = "starting"    // loading or downloading its state
+	StateVerifying   = "verifying"   // has not proved that its disk is current
+	StateCatchingUp  = "catching-up" // lost data, and does not vote yet
+	StateRemoved     = "removed"
+	StateUnreachable = "unreachable"
+)

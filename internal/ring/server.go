@@ -1,0 +1,172 @@
+// Package ring is a member of the consensus ring, which orders the changes of identity-to-version pointers.
+//
+// A Server owns the data directory and runs one replica at a time. It reopens the replica after a disk error, and to
+// install a downloaded state. The replica drives etcd's Raft library: whichever goroutine has an input steps it under
+// one mutex, while one goroutine appends to the log and another applies committed entries.
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+)
+
+const (
+	reopenDelay = 500 * time.Millisecond
+	joinTimeout = 10 * time.Second
+)
+
+var (
+	errClosed        = errors.New("the ring member is closed")
+	errStateReceived = errors.New("a newer state was downloaded")
+)
+
+// Server is a running ring member.
+type Server struct {
+	config    Config
+	directory *dataDirectory
+	metrics   *metrics
+
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	supervisor  sync.WaitGroup
+	closeOnce   func() error
+
+	replica atomic.Pointer[replica] // nil while none is open
+	problem atomic.Pointer[string]  // why none is open
+
+	// Owned by the supervisor.
+	lastMark      mark     // of the previous replica, if that was verified
+	seedAddresses []string // of the members that a join asks
+}
+
+// Start opens the member's directory and serves on config.Transport. With an empty directory it asks
+// config.InitialMembers for admission and downloads their state, in the background.
+func Start(config Config) (*Server, error) {
+	config.applyDefaults()
+	directory, err := lockDataDirectory(config)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, directory: directory}
+	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
+	s.closeOnce = sync.OnceValue(directory.lock.Close)
+	s.metrics = newMetrics(config.Metrics)
+	for _, member := range config.InitialMembers {
+		s.seedAddresses = append(s.seedAddresses, member.Address)
+	}
+	s.registerHandlers()
+	first, err := s.openReplica()
+	if err != nil && !errors.Is(err, errNoState) {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.supervisor.Go(func() { s.superviseReplicas(first, err) })
+	return s, nil
+}
+
+// Close stops the member. It writes nothing, so it is equivalent to a crash of the process.
+func (s *Server) Close() error {
+	s.endLifetime(errClosed)
+	s.supervisor.Wait()
+	return s.closeOnce()
+}
+
+func (s *Server) setProblem(format string, arguments ...any) {
+	s.problem.Store(new(fmt.Sprintf(format, arguments...)))
+}
+
+func (s *Server) openReplica() (*replica, error) {
+	s.setProblem("is loading its state")
+	opened, err := openReplica(s)
+	s.replica.Store(opened)
+	return opened, err
+}
+
+// superviseReplicas takes the result of openReplica, and opens the next replica whenever one ends or fails to open.
+func (s *Server) superviseReplicas(current *replica, err error) {
+	for ; ; current, err = s.openReplica() {
+		if current != nil {
+			err = s.waitForReplica(current)
+		}
+		for errors.Is(err, errNoState) && s.lifetime.Err() == nil {
+			if joinErr := s.joinRing(); joinErr == nil {
+				err = errStateReceived
+			} else {
+				s.reportAndWait("has no state and cannot fetch it", joinErr)
+			}
+		}
+		if !errors.Is(err, errStateReceived) {
+			s.reportAndWait("cannot use its disk", err)
+		}
+		if s.lifetime.Err() != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) reportAndWait(problem string, cause error) {
+	if s.lifetime.Err() == nil {
+		s.setProblem("%s: %v", problem, cause)
+		s.config.Logger.Warn("ring member "+problem, "error", cause)
+		sleep(s.lifetime, reopenDelay)
+	}
+}
+
+// waitForReplica closes current once it has ended, and returns the cause.
+func (s *Server) waitForReplica(current *replica) error {
+	<-current.lifetime.Done()
+	s.replica.Store(nil)
+	cause := context.Cause(current.lifetime)
+	if err := current.close(); err != nil {
+		s.config.Logger.Warn("ring member did not close cleanly", "error", err)
+	}
+	s.lastMark, s.seedAddresses = current.lastMark, nil
+	for _, member := range current.store.GetMembership().Members {
+		s.seedAddresses = append(s.seedAddresses, member.Address)
+	}
+	if !errors.Is(cause, errkind.Corrupt) {
+		return cause
+	}
+	if err := quarantine(s.config, s.directory, stateDirectory, cause); err != nil {
+		return err
+	}
+	return errNoState
+}
+
+// joinRing makes this node a member, unless it is one, and downloads the leader's state.
+func (s *Server) joinRing() error {
+	client := ringclient.New(ringclient.Config{Transport: s.config.Transport, Addresses: s.seedAddresses})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(s.lifetime, joinTimeout)
+	defer cancel()
+	leaderAddress, err := client.AddMember(ctx, s.config.Name, s.config.Transport.Address())
+	if err != nil {
+		return err
+	}
+	s.setProblem("is downloading the state from %s", leaderAddress)
+	return s.downloadState(s.lifetime, leaderAddress)
+}
+
+func (s *Server) downloadState(ctx context.Context, address string) error {
+	s.config.Logger.Info("ring member downloads the state", "source", address)
+	s.metrics.stateDownloads.Inc()
+	return s.directory.receiveState(func() error {
+		return ringclient.CopyCheckpoint(ctx, s.config.Transport, address, s.directory.writeIncomingFile)
+	})
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// seekThreshold is the number of one identity's rows after which a seek to the next identity is cheaper than stepping.
+const seekThreshold = 16
+
+type databaseLogger struct{ logger *slog.Logger }
+
+func (databaseLogger) Infof(string, ...any) {}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("ring database error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (databaseLogger) Fatalf(format string, arguments ...any) {
+	panic("ring database: " + fmt.Sprintf(format, arguments...))
+}
+
+func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
+	logger := databaseLogger{config.Logger}
+	options := &pebble.Options{
+		FS: config.FS, Logger: logger, ErrorIfNotExists: mustExist,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   384 << 20, // memtables are charged to the cache
+		MemTableSize:                64 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               512 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { logger.Errorf("%v", err) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				if config.OnCorruption != nil {
+					config.OnCorruption(errkind.Corrupt.Errorf("%s: %w", info.Path, info.Details))
+				}
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // rows are mostly hashes
+	return pebble.Open(config.Directory, options)
+}
+
+// Create writes the state that every founding member starts from, as if it had applied entry 1 of term 1.
+func Create(config Config, membership *ringpb.Membership, retention time.Duration) error {
+	database, err := openDatabase(config, false)
+	if err != nil {
+		return err
+	}
+	metadata := &ringpb.Metadata{
+		FormatVersion: formatVersion, LogIndex: 1, LogTerm: 1, RetentionNanoseconds: int64(retention),
+		Membership: membership, Samples: []*ringpb.TimeSample{{}},
+	}
+	return errors.Join(database.Set([]byte{prefixMetadata}, encodeMessage(metadata), pebble.NoSync), database.Flush(), database.Close())
+}
+
+// Open loads the store that Create or Store.WriteCheckpoint wrote.
+func Open(config Config) (*Store, error) {
+	database, err := openDatabase(config, true)
+	if err != nil {
+		return nil, fmt.Errorf("open the database in %s: %w", config.Directory, err)
+	}
+	s := &Store{
+		config: config, database: database, writeSemaphore: make(chan struct{}, 1),
+		metadata: &ringpb.Metadata{}, records: newRecordTable(), sessions: map[sessionID]*ringpb.Session{}, pending: newPendingWrites(),
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, err), database.Close())
+	}
+	s.writtenIndex.Store(s.metadata.CommitIndex)
+	s.durableIndex.Store(s.metadata.LogIndex)
+	s.membership.Store(s.metadata.Membership)
+	return s, nil
+}
+
+func (s *Store) load() error {
+	if err := s.scanPrefix(prefixMetadata, func(_, value []byte) error { return s.metadata.UnmarshalVT(value) }); err != nil {
+		return err
+	}
+	if s.metadata.FormatVersion > formatVersion {
+		return errkind.Unsupported.Errorf("format version is %d, expected %d", s.metadata.FormatVersion, formatVersion)
+	}
+	if len(s.metadata.Samples) == 0 || s.metadata.Membership == nil {
+		return errkind.Corrupt.Errorf("the metadata row is missing or incomplete")
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.Go(func() error { return s.scanPrefix(prefixRecord, s.loadRecord) })
+	group.Go(func() error { return s.scanPrefix(prefixSession, s.loadSession) })
+	for shard := range s.pointers {
+		group.Go(func() error { return s.loadPointers(uint32(shard)) })
+	}
+	return group.Wait()
+}
+
+func (s *Store) scanPrefix(prefix byte, visit func(key, value []byte) error) error {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		err = visit(iterator.Key()[1:], iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func (s *Store) loadRecord(_, value []byte) error {
+	record := &ringpb.Record{}
+	if err := record.UnmarshalVT(value); err != nil {
+		return err
+	}
+	s.records.put(record)
+	return nil
+}
+
+func (s *Store) loadSession(key, value []byte) error {
+	if len(key) != ringpb.SessionSize {
+		return errkind.Corrupt.Errorf("session key %x has %d bytes", key, len(key))
+	}
+	session := &ringpb.Session{}
+	s.sessions[sessionID(key)] = session
+	return session.UnmarshalVT(value)
+}
+
+// loadPointers fills one shard with the newest history row of each identity.
+func (s *Store) loadPointers(shard uint32) error {
+	shardCount := uint32(len(s.pointers))
+	iterator, err := s.database.NewIter(&pebble.IterOptions{
+		LowerBound: getPartitionStart(shard, shardCount), UpperBound: getPartitionStart(shard+1, shardCount),
+	})
+	if err != nil {
+		return err
+	}
+	pointers := map[id.Identity]pointer.Pointer{}
+	s.pointers[shard] = pointers
+	var identity id.Identity
+	rowCount := 0 // of identity
+	for isValid := iterator.First(); isValid; {
+		row, err := decodeHistoryRow(iterator.Key(), iterator.Value())
+		if err != nil {
+			return errors.Join(err, iterator.Close())
+		}
+		if rowCount == 0 || row.identity != identity {
+			identity, rowCount = row.identity, 0
+			pointers[identity] = row.Pointer
+		}
+		if rowCount++; rowCount == seekThreshold {
+			isValid = iterator.SeekGE(appendHistoryKey(nil, identity, 0))
+		} else {
+			isValid = iterator.Next()
+		}
+	}
+	return iterator.Close()
+}

@@ -1,0 +1,119 @@
+// Package state is the ring's replicated state machine. Current pointers, records and sessions are in memory. A
+// Pebble database trails them and also holds pointer history; it has no write-ahead log, because a restart replays the
+// Raft log from the database's last flush.
+package state
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// Config locates a store.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+
+	// OnCorruption is called, and must not block, when a read or a compaction finds damaged data.
+	OnCorruption func(error)
+}
+
+// pointerTable maps identities to current pointers, sharded by first byte so that it loads in parallel. Its keys and
+// values contain no Go pointers, so the garbage collector does not scan them.
+type pointerTable [256]map[id.Identity]pointer.Pointer
+
+type sessionID = [ringpb.SessionSize]byte
+
+// Store is safe for concurrent use, but only one goroutine may apply entries.
+type Store struct {
+	config   Config
+	database *pebble.DB
+
+	writeSemaphore chan struct{} // serializes WritePending
+	writtenIndex   atomic.Uint64 // the last commit index that database reads reflect
+	durableIndex   atomic.Uint64 // a log index that is flushed
+	membership     atomic.Pointer[ringpb.Membership]
+
+	mutex    sync.RWMutex
+	metadata *ringpb.Metadata
+	pointers pointerTable
+	records  recordTable
+	sessions map[sessionID]*ringpb.Session
+	pending  pendingWrites
+}
+
+// Summary is the scalar state after one entry.
+type Summary struct {
+	Applied        recovery.Position
+	CommitIndex    id.CommitIndex
+	CommitUnixNano int64
+	UnixNano       int64 // of the last entry, which may be a tick
+	Elapsed        time.Duration
+	Epoch          id.Epoch
+	Retention      time.Duration
+	Horizon        id.CommitIndex // the oldest index that is retained without a pin
+}
+
+// GetSummary returns the current scalar state.
+func (s *Store) GetSummary() Summary {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	metadata := s.metadata
+	return Summary{
+		Applied:     recovery.Position{Term: metadata.LogTerm, Index: metadata.LogIndex},
+		CommitIndex: id.CommitIndex(metadata.CommitIndex), CommitUnixNano: metadata.CommitUnixNano,
+		UnixNano: metadata.UnixNano, Elapsed: time.Duration(metadata.ElapsedNanoseconds),
+		Epoch: id.Epoch(metadata.Epoch), Retention: time.Duration(metadata.RetentionNanoseconds),
+		Horizon: s.getHorizonLocked(),
+	}
+}
+
+// GetMembership returns the applied membership without blocking. The caller must not change it.
+func (s *Store) GetMembership() *ringpb.Membership { return s.membership.Load() }
+
+// CountPointers returns the number of identities in memory, retained deletions included.
+func (s *Store) CountPointers() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	count := 0
+	for _, shard := range &s.pointers {
+		count += len(shard)
+	}
+	return count
+}
+
+// GetDiskSize returns the size of the database's files in bytes.
+func (s *Store) GetDiskSize() uint64 { return s.database.Metrics().DiskSpaceUsage() }
+
+// Read returns the current pointers of identities in packed form, and the index as of which they are current.
+func (s *Store) Read(identities []id.Identity) (packed []byte, index id.CommitIndex) {
+	packed = make([]byte, 0, len(identities)*ringpb.PointerSize)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	horizon := s.getHorizonLocked()
+	for _, identity := range identities {
+		packed = ringpb.AppendPointer(packed, hideExpiredDeletion(s.pointers[identity[0]][identity], horizon))
+	}
+	return packed, id.CommitIndex(s.metadata.CommitIndex)
+}
+
+// hideExpiredDeletion makes answers independent of whether this member has pruned a deletion yet.
+func hideExpiredDeletion(value pointer.Pointer, horizon id.CommitIndex) pointer.Pointer {
+	if value.Index <= horizon && value.Version.IsZero() {
+		return pointer.Pointer{}
+	}
+	return value
+}
+
+// Close releases the database without flushing it. No other call may be in progress.
+func (s *Store) Close() error { return s.database.Close() }

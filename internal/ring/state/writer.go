@@ -1,0 +1,143 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// maxPendingRows is the number of unwritten history rows at which Apply waits for the database.
+const maxPendingRows = 1 << 19
+
+type timeRow struct {
+	unixNano    int64
+	commitIndex uint64
+}
+
+// pendingWrites is what has changed in memory since the last write to the database.
+type pendingWrites struct {
+	hasChanges bool
+	history    []historyRow
+	times      []timeRow
+	recordKeys map[string]struct{}
+	sessionIDs map[sessionID]struct{}
+}
+
+func newPendingWrites() pendingWrites {
+	return pendingWrites{recordKeys: map[string]struct{}{}, sessionIDs: map[sessionID]struct{}{}}
+}
+
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, _ := message.MarshalVT() // generated marshalers do not fail
+	return data
+}
+
+// WritePending writes every applied change to the database as one atomic, unsynced batch.
+func (s *Store) WritePending() error {
+	s.writeSemaphore <- struct{}{}
+	defer func() { <-s.writeSemaphore }()
+
+	// Set and Delete fail only on an indexed batch.
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	pending, commitIndex := s.takePending(batch)
+	if !pending.hasChanges {
+		return nil
+	}
+	// The memtable inserts ascending keys faster than random ones.
+	slices.SortFunc(pending.history, func(first, second historyRow) int {
+		if order := bytes.Compare(first.identity[:], second.identity[:]); order != 0 {
+			return order
+		}
+		return cmp.Compare(second.Index, first.Index)
+	})
+	var key, value []byte
+	for _, row := range pending.history {
+		key, value = appendHistoryKey(key[:0], row.identity, row.Index), appendHistoryValue(value[:0], row.Pointer)
+		_ = batch.Set(key, value, nil)
+	}
+	for _, row := range pending.times {
+		_ = batch.Set(encodeTimeKey(row.unixNano), binary.BigEndian.AppendUint64(value[:0], row.commitIndex), nil)
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	s.writtenIndex.Store(commitIndex)
+	return nil
+}
+
+// takePending resets the pending writes, and adds the metadata, records and sessions among them to batch.
+func (s *Store) takePending(batch *pebble.Batch) (pending pendingWrites, commitIndex uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.pending.hasChanges {
+		return pendingWrites{}, 0
+	}
+	pending, s.pending = s.pending, newPendingWrites()
+	_ = batch.Set([]byte{prefixMetadata}, encodeMessage(s.metadata), nil)
+	for recordKey := range pending.recordKeys {
+		key := append([]byte{prefixRecord}, recordKey...)
+		if record := s.records.get(key[1:]); record != nil {
+			_ = batch.Set(key, encodeMessage(record), nil)
+		} else {
+			_ = batch.Delete(key, nil)
+		}
+	}
+	for changedID := range pending.sessionIDs {
+		key := append([]byte{prefixSession}, changedID[:]...)
+		if session := s.sessions[changedID]; session != nil {
+			_ = batch.Set(key, encodeMessage(session), nil)
+		} else {
+			_ = batch.Delete(key, nil)
+		}
+	}
+	return pending, s.metadata.CommitIndex
+}
+
+// Flush makes every applied entry durable, so that the Raft log no longer needs it.
+func (s *Store) Flush(ctx context.Context) error {
+	logIndex := s.GetSummary().Applied.Index
+	if err := s.WritePending(); err != nil {
+		return err
+	}
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		s.durableIndex.Store(logIndex)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetDurableIndex returns a log index up to which a restart needs no entries.
+func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
+
+// WriteCheckpoint creates directory with a copy of the store, made of hard links, that has every applied entry.
+func (s *Store) WriteCheckpoint(ctx context.Context, directory string) error {
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	return s.database.Checkpoint(directory)
+}
+
+// Reassign makes a restored store the founding state of a new ring. It skips many commit indexes and epochs, because
+// peers remember those that the old ring assigned after the backup.
+func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership) error {
+	const indexGap, epochGap = 10_000_000_000, 1 << 16
+	s.mutex.Lock()
+	s.metadata.CommitIndex += indexGap
+	s.metadata.Epoch += epochGap
+	s.mutex.Unlock()
+	s.ApplyMembership(s.GetSummary().Applied, membership)
+	return s.Flush(ctx)
+}

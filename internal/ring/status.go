@@ -1,0 +1,43 @@
+package ring
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const removedProblem = "was removed from the ring. Stop it, or empty its data directory to add it again"
+
+func (r *replica) getStatus() *ringpb.MemberStatus {
+	status := &ringpb.MemberStatus{
+		Header: r.newHeader(), Membership: r.store.GetMembership(), PointerCount: uint64(r.store.CountPointers()),
+		OldestRetainedIndex: uint64(r.store.GetSummary().Horizon), DiskBytes: r.store.GetDiskSize(),
+	}
+	self := status.Membership.FindByID(r.memberID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case self == nil || r.problem == removedProblem:
+		status.State, status.Problem = ringpb.StateRemoved, removedProblem
+	case !r.isVerified:
+		status.State, status.Problem = ringpb.StateVerifying, r.problem
+	case r.isDamaged && !self.IsLearner:
+		status.State, status.Problem = ringpb.StateCatchingUp, "has lost data, and does not vote until a leader has sent it again"
+	case self.IsLearner:
+		status.State = ringpb.StateLearner
+	case status.Header.IsLeader:
+		status.State = ringpb.StateLeader
+	default:
+		status.State = ringpb.StateFollower
+	}
+	switch {
+	case status.Problem != "":
+	case r.messenger.isDownloading:
+		status.Problem = "is far behind, and downloads the leader's state"
+	case r.appender.writingTicks >= stalledWriteTicks:
+		status.Problem = "has a slow disk: one write of its log takes more than a second"
+	case r.status.leaderID == raft.None:
+		status.Problem = "knows no leader"
+	}
+	return status
+}

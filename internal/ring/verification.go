@@ -1,0 +1,171 @@
+package ring
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/raftlog"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+const (
+	minPollTimeout, maxPollTimeout = 500 * time.Millisecond, 8 * time.Second
+	pollInterval                   = 50 * time.Millisecond
+
+	// absentVoterTimeout is how long a restarted member waits for every voter before it relies on members that have
+	// restarted too.
+	absentVoterTimeout = 3 * time.Second
+)
+
+// answerPoll reports this member's durable term and log position to a restarted member.
+func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (*ringpb.PollResponse, error) {
+	if request.ClusterId != r.clusterID {
+		return nil, errkind.Invalid.Errorf("the poll is for ring %x, expected %x", request.ClusterId, r.clusterID)
+	}
+	r.mutex.Lock()
+	if request.MinimumTerm > r.status.term {
+		r.raiseTermLocked(request.MinimumTerm)
+		r.scheduleFirstCampaignLocked()
+	}
+	isVerified, leaderTerm := r.isVerified, uint64(0)
+	if r.status.leaderID == r.memberID {
+		leaderTerm = r.status.term
+	}
+	r.unlockAndSend()
+
+	var stored mark
+	if err := r.runWithLog(ctx, func(log *raftlog.Log) { stored = newMark(log) }); err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &ringpb.PollResponse{
+		MemberId: r.memberID, Term: stored.Term, LogTerm: stored.Last.Term, LogIndex: stored.Last.Index,
+		IsLeader: leaderTerm == stored.Term, IsVerified: isVerified, IsDamaged: r.isDamaged,
+		HasPendingMembershipChange: r.hasPendingMembershipChangeLocked(), Membership: r.store.GetMembership(),
+	}, nil
+}
+
+// verifyByPolling runs recovery.Poll until the replica is verified.
+func (r *replica) verifyByPolling() {
+	var poll recovery.Poll
+	membership, startTime := r.store.GetMembership(), time.Now()
+	for !r.role.Load().isVerified && r.lifetime.Err() == nil {
+		timeout := min(max(minPollTimeout, time.Since(startTime)/4), maxPollTimeout)
+		round, newest := r.pollVoters(membership, poll.MinimumTerm, timeout)
+		round.AcceptsUnverified = time.Since(startTime) >= absentVoterTimeout
+		if newest.Version > membership.Version {
+			membership, poll = newest, recovery.Poll{}
+			continue
+		}
+		if membership.FindByID(r.memberID) == nil {
+			r.handleRemoval(membership)
+			return
+		}
+		previous := poll
+		if fence, isDone := poll.Advance(round); isDone {
+			r.finishVerification(fence)
+		} else if poll == previous {
+			r.explainIncompletePoll(membership, round)
+			sleep(r.lifetime, pollInterval)
+		}
+	}
+}
+
+// pollVoters runs one round, and also returns the newest membership that any answer had.
+func (r *replica) pollVoters(membership *ringpb.Membership, minimumTerm uint64, timeout time.Duration) (recovery.Round, *ringpb.Membership) {
+	ctx, cancel := context.WithTimeout(r.lifetime, timeout)
+	defer cancel()
+	request := &ringpb.PollRequest{ClusterId: r.clusterID, MinimumTerm: minimumTerm}
+	responses := make([]*ringpb.PollResponse, len(membership.Members)+1)
+	var calls sync.WaitGroup
+	for i, member := range membership.Members {
+		if member.Id != r.memberID && !member.IsLearner {
+			calls.Go(func() {
+				response := &ringpb.PollResponse{}
+				if r.config.Transport.Call(ctx, member.Address, ringpb.MethodPoll, request, response) == nil && response.MemberId == member.Id {
+					responses[i] = response
+				}
+			})
+		}
+	}
+	responses[len(membership.Members)], _ = r.answerPoll(r.lifetime, request) // fails only if the replica has ended
+	calls.Wait()
+
+	round := recovery.Round{Voters: membership.ListVoters()}
+	for _, response := range responses {
+		if response == nil {
+			continue
+		}
+		report := recovery.Report{
+			MemberID: response.MemberId, Term: response.Term, Last: recovery.Position{Term: response.LogTerm, Index: response.LogIndex},
+			IsLeader: response.IsLeader, IsVerified: response.IsVerified, IsDamaged: response.IsDamaged,
+			HasPendingMembershipChange: response.HasPendingMembershipChange,
+		}
+		if report.MemberID == r.memberID {
+			round.Own = report
+		} else {
+			round.Others = append(round.Others, report)
+		}
+		if response.Membership.GetVersion() > membership.Version {
+			membership = response.Membership
+		}
+	}
+	return round, membership
+}
+
+func (r *replica) finishVerification(fence recovery.Fence) {
+	r.mutex.Lock()
+	defer r.unlockAndSend()
+	if r.lifetime.Err() != nil {
+		return
+	}
+	r.raiseTermLocked(fence.Term)
+	r.fence, r.isVerified, r.problem = r.fence.Merge(fence), true, ""
+	r.appender.wakeup.notify()
+	r.scheduleFirstCampaignLocked()
+}
+
+// handleRemoval deals with a directory whose Raft ID is not in membership.
+func (r *replica) handleRemoval(membership *ringpb.Membership) {
+	if successor := membership.FindByName(r.config.Name); successor.GetAddress() == r.config.Transport.Address() {
+		r.stop(errkind.Corrupt.Errorf("the directory belongs to Raft ID %d, but this member now has ID %d", r.memberID, successor.Id))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.problem = removedProblem
+}
+
+func (r *replica) explainIncompletePoll(membership *ringpb.Membership, round recovery.Round) {
+	var absentNames []string
+	for _, voterID := range round.Voters {
+		hasAnswered := slices.ContainsFunc(round.Others, func(report recovery.Report) bool { return report.MemberID == voterID })
+		if voterID != r.memberID && !hasAnswered {
+			absentNames = append(absentNames, membership.FindByID(voterID).Name)
+		}
+	}
+	remedy := fmt.Sprintf("If its disk was not restored from a copy, run `pumalo ring trust %s`", r.config.Name)
+	if round.Own.IsDamaged {
+		remedy = "Its own log is lost; if a majority of the disks is lost, run `pumalo ring recover` on the member with the highest commit index"
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.problem = fmt.Sprintf("cannot prove that its disk is current, and does not vote. Start the members that did not answer: %v. %s", absentNames, remedy)
+}
+
+// trustDisk is the operator's statement that this member's disk has lost nothing.
+func (r *replica) trustDisk(context.Context, *ringpb.Empty) (*ringpb.Empty, error) {
+	if current := r.role.Load(); !current.isVerified {
+		if current.isDamaged {
+			return nil, errkind.NotPermitted.Errorf("ring member %s is known to have lost data", r.config.Name)
+		}
+		r.config.Logger.Warn("ring member trusts its disk at the operator's request")
+		r.finishVerification(recovery.Fence{})
+	}
+	return &ringpb.Empty{}, nil
+}
