@@ -27,5 +27,7 @@ type Config struct {
 	Collector *gc.Collector
 	Checker   *fsck.Checker
 
+	Node Node
+
 	Logger *slog.Logger
 }

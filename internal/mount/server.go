@@ -74,10 +74,8 @@ func Mount(config Config) (*Server, error) {
 	if err := CheckAvailable(); err != nil {
 		return nil, err
 	}
-	for errors.Is(unix.Statfs(config.Directory, new(unix.Statfs_t)), unix.ENOTCONN) {
-		if err := Detach(config.Directory); err != nil {
-			return nil, err
-		}
+	if err := DetachIfDead(config.Directory); err != nil {
+		return nil, err
 	}
 	fs := newFileSystem(config)
 	connection, err := fuse.NewServer(fs, config.Directory, newMountOptions(config))
@@ -155,4 +153,17 @@ func CheckAvailable() error {
 		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", mountHelper)
 	}
 	return nil
+}
+
+// DetachIfDead removes the mounts at directory whose daemon has ended.
+func DetachIfDead(directory string) error {
+	for {
+		// A request that was waiting when the daemon ended fails with ECONNABORTED, and a later one with ENOTCONN.
+		if err := unix.Statfs(directory, new(unix.Statfs_t)); !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
+			return nil
+		}
+		if err := Detach(directory); err != nil {
+			return err
+		}
+	}
 }

@@ -74,7 +74,7 @@ func Listen(config Config) (*Endpoint, error) {
 		if bound := listener.Addr().(*net.TCPAddr); !bound.IP.IsUnspecified() {
 			e.dialer.LocalAddr = &net.TCPAddr{IP: bound.IP, Zone: bound.Zone}
 		}
-		e.server = startServer(listener, e.authenticate, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), e.pool.metrics)
+		e.server = startServer(listener, &Mux{}, e.authenticate, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), e.pool.metrics)
 	}
 	return e, nil
 }

@@ -20,8 +20,11 @@ type LocalServer struct {
 	socketPath string
 }
 
-// ListenLocal starts a LocalServer at socketPath. It replaces a socket that no process is listening on.
-func ListenLocal(socketPath string) (*LocalServer, error) {
+// ListenLocal is ServeLocal with no method registered yet.
+func ListenLocal(socketPath string) (*LocalServer, error) { return ServeLocal(socketPath, &Mux{}) }
+
+// ServeLocal starts a LocalServer at socketPath. It replaces a socket that no process is listening on.
+func ServeLocal(socketPath string, methods *Mux) (*LocalServer, error) {
 	listener, err := listenOnSocket(socketPath)
 	if errors.Is(err, syscall.EADDRINUSE) && isStaleSocket(socketPath) {
 		if err = os.Remove(socketPath); err == nil {
@@ -43,7 +46,7 @@ func ListenLocal(socketPath string) (*LocalServer, error) {
 		caller, err := getLocalCaller(established.socket.raw)
 		return established, caller, err
 	}
-	return &LocalServer{server: startServer(listener, authenticate, slog.Default(), metrics), socketPath: socketPath}, nil
+	return &LocalServer{server: startServer(listener, methods, authenticate, slog.Default(), metrics), socketPath: socketPath}, nil
 }
 
 func listenOnSocket(socketPath string) (listener *net.UnixListener, err error) {

@@ -25,7 +25,7 @@ const (
 
 // server accepts connections and runs handlers. Its Mux is the method table.
 type server struct {
-	Mux
+	*Mux
 
 	listener     net.Listener
 	authenticate func(net.Conn) (*stream, Caller, error)
@@ -46,9 +46,9 @@ type server struct {
 	connections map[net.Conn]*serverConnection // nil values during the handshake
 }
 
-func startServer(listener net.Listener, authenticate func(net.Conn) (*stream, Caller, error), logger *slog.Logger, metrics *metrics) *server {
+func startServer(listener net.Listener, methods *Mux, authenticate func(net.Conn) (*stream, Caller, error), logger *slog.Logger, metrics *metrics) *server {
 	s := &server{
-		listener: listener, authenticate: authenticate, logger: logger, metrics: metrics,
+		Mux: methods, listener: listener, authenticate: authenticate, logger: logger, metrics: metrics,
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		budget:      semaphore.NewWeighted(requestBudget),
 		tasks:       make(chan *task),

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const maxTokenLength = 16 << 10
+
+func init() { registerCommand(groupCluster, newJoinCommand) }
+
+func newJoinCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "join TOKEN",
+		Short: "Enroll this machine as a peer or ring member",
+		Long: `Generate a key, have the ring certify it, and write the node's configuration file. TOKEN comes from
+"pumalo ring token" and decides the role. Pass - to read it from standard input, where other users cannot see it.
+
+Running it again replaces an expired certificate, and leaves an existing configuration file unchanged.`,
+		Example: "  pumalo join - --mount /studio --capacity 400GiB < peer.token\n  systemctl enable --now pumalo-peer",
+		Args:    requireArguments(1, 1),
+	}
+	var options setupOptions
+	options.addFlags(command)
+	var peer node.PeerConfig
+	command.Flags().StringVar(&peer.Mount, "mount", "/mnt/pumalo", "peer: `directory` to mount the tree at; empty for none")
+	command.Flags().StringVar(&peer.Zone, "zone", "", "peer: name of a group of machines that may fail together, such as a room")
+	command.Flags().Var(&peer.Capacity, "capacity", "peer: disk space for the cluster's blocks (default: half of the file system)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		token, err := readToken(env.stdin, arguments[0])
+		if err != nil {
+			return err
+		}
+		role := node.GetTokenRole(token)
+		config, err := options.buildConfig(role)
+		if err != nil {
+			return err
+		}
+		if role == rpc.RolePeer {
+			config.Peer, peer.Socket = &peer, cmp.Or(env.socketPath, client.DefaultSocketPath)
+			if peer.Socket, err = filepath.Abs(peer.Socket); err == nil && peer.Mount != "" {
+				peer.Mount, err = filepath.Abs(peer.Mount)
+			}
+			if err != nil {
+				return err
+			}
+		} else if flags := command.Flags(); flags.Changed("mount") || flags.Changed("zone") || flags.Changed("capacity") {
+			return newUsageError("--mount, --zone and --capacity configure a peer, but the token enrolls a ring member")
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), env.timeout)
+		defer cancel()
+		if err = node.Join(ctx, options.configPath, config, options.name, token); errors.Is(err, errkind.Unavailable) {
+			return addHint(err, "Check that this machine reaches those addresses, and run `pumalo ring status` on a ring member.")
+		}
+		return options.reportSetup(env, role, err)
+	}
+	return command
+}
+
+func readToken(stdin io.Reader, argument string) (*pki.Token, error) {
+	if argument == "-" {
+		text, err := io.ReadAll(io.LimitReader(stdin, maxTokenLength))
+		if err != nil {
+			return nil, err
+		}
+		argument = string(text)
+	}
+	return pki.ParseToken(argument)
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// maxTokenLifetime is a limit because a token cannot be revoked.
+const maxTokenLifetime = 7 * 24 * time.Hour
+
+func newRingTokenCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Print a token with which machines enroll",
+		Long: `Print a token for "pumalo join". Until it expires, whoever has it can enroll any number of machines, so keep it
+secret. A ring token also gives access to the certificate authority's key.`,
+		Example: "  (umask 077; pumalo ring token --lifetime 8h > peer.token)\n  pumalo ring token --role ring | ssh root@ring2 pumalo join -",
+		Args:    requireArguments(0, 0),
+	}
+	roleName := command.Flags().String("role", rpc.RolePeer.String(), "role of the enrolled nodes: peer or ring")
+	lifetime := command.Flags().Duration("lifetime", time.Hour, "how long the token is valid, at most 168h")
+	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, _ []string) error {
+		role := map[string]rpc.Role{rpc.RolePeer.String(): rpc.RolePeer, rpc.RoleRing.String(): rpc.RoleRing}[*roleName]
+		if role == 0 {
+			return newUsageError("--role is %q, expected peer or ring", *roleName)
+		}
+		if *lifetime < time.Second || *lifetime > maxTokenLifetime {
+			return newUsageError("--lifetime is %v, expected 1s to %v", *lifetime, maxTokenLifetime)
+		}
+		token, err := administrator.IssueToken(ctx, role, *lifetime)
+		if err != nil {
+			return err
+		}
+		_, err = io.WriteString(env.stdout, token.Encode()+"\n")
+		return err
+	})
+}
+
+type enrolledNodeJSON struct {
+	Name  string    `json:"name"`
+	Role  string    `json:"role"`
+	State string    `json:"state"`
+	Time  time.Time `json:"time"`
+}
+
+func newRingNodesCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "nodes", Short: "List the enrolled and the revoked nodes", Example: "  pumalo ring nodes", Args: requireArguments(0, 0)}
+	env.addJSONFlag(command)
+	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, _ []string) error {
+		rows := []enrolledNodeJSON{}
+		for _, state := range []string{"enrolled", "revoked"} {
+			nodes, err := enrollment.ListNodes(ctx, administrator.Ring, state == "revoked")
+			if err != nil {
+				return err
+			}
+			for _, listed := range nodes {
+				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: listed.Role.String(), State: state, Time: listed.Time})
+			}
+		}
+		return env.printResult(rows, func(output io.Writer) {
+			printLine(output, "NAME\tROLE\tSTATE\tSINCE")
+			for _, row := range rows {
+				printLine(output, "%s\t%s\t%s\t%s", formatName(row.Name), row.Role, row.State, formatTime(row.Time))
+			}
+		})
+	})
+}
+
+func newRingRevokeCommand(env *environment) *cobra.Command {
+	return env.administer(&cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Permanently end a node's access",
+		Long: `Within a minute, every running node closes its connections with the revoked one and refuses new ones. The blocks
+that it stored are copied again from their other holders, so revoke at most two peers at a time unless they were
+drained. Its name can then be enrolled again, with a new key.`,
+		Example: "  pumalo ring revoke ws-042",
+		Args:    requireArguments(1, 1),
+	}, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
+		if err := administrator.RevokeNode(ctx, arguments[0]); err != nil {
+			return err
+		}
+		printLine(env.stdout, "Revoked %s. It loses access within a minute.", arguments[0])
+		return nil
+	})
+}

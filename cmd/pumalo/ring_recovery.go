@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const newRingSteps = `This member now forms a new ring alone. Next:
+  1. Start it.
+  2. On each other member, move the data directory away and start the member.
+  3. Restart every peer.`
+
+func newRingBackupCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the ring's state and the certificate authority",
+		Long: `Write every pointer, its history, the snapshots and the enrollments to FILE, while commits continue. FILE holds the
+certificate authority's key, so keep it secret. It holds no file content: "pumalo export" copies that.`,
+		Example: "  pumalo ring backup /backup/pumalo-ring.backup",
+		Args:    requireArguments(1, 1),
+	}
+	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
+		// --timeout limits the wait for a majority, and not the transfer.
+		if _, _, err := administrator.Ring.Read(ctx, nil); err != nil {
+			return err
+		}
+		progress := env.startProgress("Saving")
+		defer progress.stop()
+		return administrator.WriteBackup(command.Context(), arguments[0], progress)
+	})
+}
+
+func addBackupHint(err error) error {
+	if errors.Is(err, errkind.Corrupt) {
+		return addHint(err, "Use another copy of the backup, or an earlier one.")
+	}
+	return err
+}
+
+func newRingRestoreCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Form a new ring from a backup",
+		Long: `Stop every ring member, and move this one's data directory away. This command then fills it from the backup.
+Commits made after the backup are lost. If any member's disk survives, "pumalo ring recover" loses less.
+On a machine that is not a member yet, use "pumalo init --backup FILE".`,
+		Example: "  sudo -u pumalo pumalo ring restore /backup/pumalo-ring.backup",
+		Args:    requireArguments(1, 1),
+	}
+	loadConfig := addConfigFlag(command, rpc.RoleRing)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		config, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		backup, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		if err := node.RestoreMember(config, backup); err != nil {
+			return addBackupHint(err)
+		}
+		printLine(env.stdout, newRingSteps)
+		return nil
+	}
+	return command
+}
+
+// requireDataLossConsent refuses command unless --accept-data-loss is given.
+func requireDataLossConsent(command *cobra.Command) *cobra.Command {
+	isAccepted := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged commits may be lost")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if !*isAccepted {
+			return newUsageError("this command can lose acknowledged commits: read its help, then pass --accept-data-loss")
+		}
+		return nil
+	}
+	return command
+}
+
+func newRingRecoverCommand(env *environment) *cobra.Command {
+	command := requireDataLossConsent(&cobra.Command{
+		Use:   "recover",
+		Short: "Form a new ring from this member's disk, after a majority of the disks is lost",
+		Long: `Choose the surviving member with the highest commit index in "pumalo ring status", stop every member, and run this
+command on the chosen one. Commits that never reached it are lost. A ring whose members are only stopped needs no
+recovery: start them.`,
+		Example: "  sudo -u pumalo pumalo ring recover --accept-data-loss",
+		Args:    requireArguments(0, 0),
+	})
+	loadConfig := addConfigFlag(command, rpc.RoleRing)
+	command.RunE = func(*cobra.Command, []string) error {
+		config, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		if err := node.RecoverMember(config); err != nil {
+			return err
+		}
+		printLine(env.stdout, newRingSteps)
+		return nil
+	}
+	return command
+}
+
+func newRingTrustDiskCommand(env *environment) *cobra.Command {
+	return env.administer(requireDataLossConsent(&cobra.Command{
+		Use:   "trust-disk NAME",
+		Short: "Let a member vote although it cannot prove that its disk is current",
+		Long: `After a reboot a member votes only once enough others confirm that its disk was not rolled back. If too few of them
+can be started, this command replaces their confirmation. It loses nothing if the disk is the one that the member
+last wrote; if it was restored from a copy or a virtual machine snapshot, acknowledged commits can be lost.`,
+		Example: "  pumalo ring trust-disk ring-a --accept-data-loss",
+		Args:    requireArguments(1, 1),
+	}), func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
+		return administrator.Ring.TrustDisk(ctx, arguments[0])
+	})
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pumalo/pumalo/internal/health"
+)
+
+func init() { registerCommand(groupOperation, newStatusCommand) }
+
+func newStatusCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's state, what is wrong and what to do",
+		Long: `Ask every ring member and peer for its state. This needs no ring majority. The exit code is 0 whenever the local
+peer answers, also if the report lists problems.`,
+		Example: "  pumalo status --peers\n  pumalo status --json | jq -r .ring.leader",
+		Args:    requireArguments(0, 0),
+	}
+	shouldListPeers := command.Flags().Bool("peers", false, "list every peer")
+	env.addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		peer, err := env.connect(command.Context())
+		if err != nil {
+			return err
+		}
+		report, err := peer.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		return env.printResult(report, func(output io.Writer) {
+			printRingStatus(output, report.Ring)
+			printLine(output, "Peers:\t%d answering, %d absent", report.PeerCount, len(report.AbsentPeers))
+			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
+			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d moving\n",
+				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.MovingBuckets)
+			if *shouldListPeers {
+				printPeers(output, report.Storage)
+			}
+			printProblems(output, report.Problems)
+		})
+	}
+	return command
+}
+
+func printRingStatus(output io.Writer, ring health.Ring) {
+	printLine(output, "Ring: leader %s, commit index %d, retention %s", cmp.Or(ring.Leader, "none"), ring.CommitIndex, time.Duration(ring.RetentionSeconds)*time.Second)
+	printLine(output, "  MEMBER\tADDRESS\tSTATE\tCOMMIT INDEX\tDISK")
+	for _, member := range ring.Members {
+		if member.IsReachable {
+			printLine(output, "  %s\t%s\t%s\t%d\t%s", member.Name, formatName(member.Address), member.State, member.CommitIndex, formatSize(member.DiskBytes))
+		} else {
+			printLine(output, "  %s\t%s\t%s\t-\t-", cmp.Or(member.Name, "-"), formatName(member.Address), member.State)
+		}
+	}
+	printLine(output, "")
+}
+
+func printPeers(output io.Writer, storage health.Storage) {
+	printLine(output, "  PEER\tSTATE\tADDRESS\tZONE\tBUCKETS\tUSED\tFREE\tUPTIME")
+	for _, peer := range storage.Peers {
+		state := "serving"
+		if peer.IsDraining {
+			state = "draining"
+		}
+		printLine(output, "  %s\t%s\t%s\t%s\t%d\t%s\t%s\t%s", formatName(peer.Name), state, formatName(peer.Address), formatName(cmp.Or(peer.Zone, "-")),
+			peer.BucketCount, formatSize(peer.UsedBytes), formatSize(peer.FreeBytes), time.Duration(peer.UptimeSeconds)*time.Second)
+	}
+	for _, name := range storage.AbsentPeers {
+		printLine(output, "  %s\tabsent", formatName(name))
+	}
+	printLine(output, "")
+}
+
+func printProblems(output io.Writer, problems []health.Problem) {
+	if len(problems) == 0 {
+		printLine(output, "No problems.")
+	}
+	for _, problem := range problems {
+		printLine(output, "%s: %s\n  %s", strings.ToUpper(string(problem.Severity)), sanitizeText(problem.Description), sanitizeText(problem.Action))
+	}
+}

@@ -1,0 +1,123 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	minFaultTolerantRingSize = 3
+	minWritableFreeBytes     = 1 << 20
+	minFreePercent           = 10
+	maxListedNameCount       = 8
+
+	// certificateWarningPeriod is far below the validity at which renewal starts.
+	certificateWarningPeriod = 90 * 24 * time.Hour
+)
+
+type problemList []Problem
+
+func (l *problemList) add(severity Severity, action, format string, arguments ...any) {
+	*l = append(*l, Problem{Severity: severity, Description: fmt.Sprintf(format, arguments...), Action: action})
+}
+
+// FindProblems returns the cluster's problems, critical ones first.
+func (r *Report) FindProblems() []Problem {
+	problems := problemList(append(r.Ring.FindProblems(), r.findStorageProblems()...))
+	if time.Until(r.CertificateExpiry) < certificateWarningPeriod {
+		problems.add(Warning, "Check the clocks of this machine and of the ring members. Once it has expired, run `pumalo join` again.",
+			"The certificate of %s has not been renewed, and is valid until %s.", r.Node, r.CertificateExpiry.Format(time.DateOnly))
+	}
+	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+	return problems
+}
+
+// FindProblems returns the ring's problems, critical ones first.
+func (r *Ring) FindProblems() []Problem {
+	problems := problemList{}
+	var voterCount int
+	var unreachableVoters []string
+	for _, member := range r.Members {
+		if member.IsVoter {
+			voterCount++
+			if !member.IsReachable {
+				unreachableVoters = append(unreachableVoters, cmp.Or(member.Name, member.Address))
+			}
+		}
+	}
+	const outageEffect = "Writes and reads of the current tree fail; reads by version ID and under .pumalo/at/ continue."
+	reachableCount, majority := voterCount-len(unreachableVoters), voterCount/2+1
+	switch {
+	case !slices.ContainsFunc(r.Members, func(member RingMember) bool { return member.IsReachable }):
+		problems.add(Critical, "Start the ring members, or check this machine's network. If they report a bad certificate, this node "+
+			"was revoked or its certificate expired: enroll it again with `pumalo join`.",
+			"No ring member answers. Only reads by version ID and of open files continue.")
+	case reachableCount < majority:
+		problems.add(Critical, fmt.Sprintf("Start or reconnect %d of %s. If their disks are lost, see `pumalo ring recover --help`.",
+			majority-reachableCount, formatNames(unreachableVoters)),
+			"Only %d of %d ring members answer, and a majority is %d. %s", reachableCount, voterCount, majority, outageEffect)
+	case r.Leader == "":
+		problems.add(Critical, "An election takes a few seconds. If this persists, see the members' problems below.", "The ring has no leader. %s", outageEffect)
+	case voterCount < minFaultTolerantRingSize:
+		problems.add(Warning, "Add members up to five: `pumalo ring token --role ring`, then `pumalo join` on each new machine.",
+			"The ring tolerates no failure, because its member count is %d.", voterCount)
+	}
+	for _, member := range r.Members {
+		action := "If this persists, read its log."
+		if !member.IsReachable {
+			action = "Start it, or check the network. To replace its machine, see `pumalo ring remove --help`."
+		}
+		if member.Problem != "" {
+			problems.add(Warning, action, "Ring member %s %s.", cmp.Or(member.Name, member.Address), member.Problem)
+		}
+	}
+	return problems
+}
+
+func (s *Storage) findStorageProblems() (problems problemList) {
+	machines, writableMachines := map[string]bool{}, map[string]bool{}
+	for _, peer := range s.Peers {
+		if !peer.IsDraining {
+			machines[peer.Machine] = true
+			if peer.FreeBytes >= minWritableFreeBytes {
+				writableMachines[peer.Machine] = true
+			}
+		}
+	}
+	startPeers := "Start or enroll more peers."
+	if len(s.AbsentPeers) > 0 {
+		startPeers = "Start the absent peers: " + formatNames(s.AbsentPeers) + "."
+	}
+	const addSpace = "Add peers, raise their capacity, or delete files and snapshots. Space returns after the retention period."
+	switch {
+	case len(machines) < s.CopyCount:
+		problems.add(Critical, startPeers, "Writes fail: they need peers on %d machines, and the count of those that answer is %d.", s.CopyCount, len(machines))
+	case len(writableMachines) < s.CopyCount:
+		problems.add(Critical, addSpace, "Writes fail: they need free space on %d machines, and %d of %d are full.",
+			s.CopyCount, len(machines)-len(writableMachines), len(machines))
+	case s.FreeBytes < (s.UsedBytes+s.FreeBytes)/100*minFreePercent:
+		problems.add(Warning, addSpace, "Less than %d%% of the peers' space is free.", minFreePercent)
+	}
+	if s.UnreachableBuckets > 0 {
+		problems.add(Critical, startPeers+" `pumalo fsck` lists the affected files.",
+			"No peer that answers holds %d of the %d buckets, so their blocks cannot be read.", s.UnreachableBuckets, s.BucketCount)
+	}
+	if s.UnderReplicatedBuckets > 0 {
+		problems.add(Warning, "Repair is automatic while enough peers have space. Avoid stopping more peers until the count is 0.",
+			"%d of the %d buckets have fewer than %d complete copies.", s.UnderReplicatedBuckets, s.BucketCount, s.CopyCount)
+	}
+	if !s.IsComplete {
+		problems.add(Warning, "Run `pumalo status` again in a minute.", "A peer stopped answering recently, so the counts may be incomplete.")
+	}
+	return problems
+}
+
+func formatNames(names []string) string {
+	if len(names) > maxListedNameCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNameCount], ", "), len(names)-maxListedNameCount)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,84 @@
+// Package health describes a cluster's state, and derives from it what is wrong and what to do.
+// Its types are the JSON output of `pumalo status`, whose field names scripts rely on.
+package health
+
+import "time"
+
+// Report is the cluster as one peer sees it.
+type Report struct {
+	Node              string    `json:"node"` // the reporting peer
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+	Problems          []Problem `json:"problems"`
+	Ring              Ring      `json:"ring"`
+	Storage
+}
+
+// Ring is the consensus ring as its reachable members describe it.
+type Ring struct {
+	Leader           string       `json:"leader"` // empty if there is none
+	CommitIndex      uint64       `json:"commit_index"`
+	RetentionSeconds float64      `json:"retention_seconds"`
+	PointerCount     uint64       `json:"pointer_count"`
+	Members          []RingMember `json:"members"`
+}
+
+// RingMember describes one member of the ring.
+type RingMember struct {
+	Name        string `json:"name"` // empty if no member has answered yet
+	Address     string `json:"address"`
+	State       string `json:"state"`
+	IsVoter     bool   `json:"is_voter"`
+	IsReachable bool   `json:"is_reachable"`
+	CommitIndex uint64 `json:"commit_index"`
+	DiskBytes   int64  `json:"disk_bytes"`
+	Problem     string `json:"problem,omitempty"` // a clause whose subject is the member
+}
+
+// Storage describes the peers and their buckets. Byte counts include every copy of a block.
+type Storage struct {
+	PeerCount  int  `json:"peer_count"`  // the peers that answered
+	IsComplete bool `json:"is_complete"` // false if a peer neither answered nor has been declared dead
+
+	CopyCount              int `json:"copy_count"`
+	BucketCount            int `json:"bucket_count"`             // zero before the first write
+	UnderReplicatedBuckets int `json:"under_replicated_buckets"` // includes the unreachable ones
+	UnreachableBuckets     int `json:"unreachable_buckets"`
+	MovingBuckets          int `json:"moving_buckets"`
+
+	UsedBytes int64 `json:"used_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+
+	Peers []Peer `json:"peers"`
+	// AbsentPeers names the enrolled peers that did not answer. It is empty without a ring majority.
+	AbsentPeers []string `json:"absent_peers"`
+}
+
+// Peer describes one peer that answered.
+type Peer struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	// Machine is equal for peers that may not hold copies of the same block.
+	Machine       string  `json:"machine"`
+	BucketCount   int     `json:"bucket_count"`
+	UsedBytes     int64   `json:"used_bytes"`
+	FreeBytes     int64   `json:"free_bytes"`
+	UptimeSeconds float64 `json:"uptime_seconds"`
+	IsDraining    bool    `json:"is_draining"`
+}
+
+// Severity tells how urgent a Problem is.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical" // reads or writes fail now
+	Warning  Severity = "warning"
+)
+
+// Problem is something that is wrong, with the operator's next step.
+type Problem struct {
+	Severity    Severity `json:"severity"`
+	Description string   `json:"description"`
+	Action      string   `json:"action"`
+}

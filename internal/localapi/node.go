@@ -1,0 +1,43 @@
+package localapi
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Node is the peer as a whole.
+type Node interface {
+	GetStatus(ctx context.Context) (*health.Report, error)
+	Drain(ctx context.Context) error
+	GetStoredBytes() int64
+}
+
+func init() {
+	addMethod(localapipb.GetStatusMethod, (*Server).handleGetStatus)
+	addMethod(localapipb.DrainMethod, (*Server).handleDrain)
+	addMethod(localapipb.GetStoreUsageMethod, (*Server).handleGetStoreUsage)
+}
+
+func (s *Server) handleGetStatus(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.StatusResponse, error) {
+	report, err := s.Node.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(report)
+	return &localapipb.StatusResponse{ReportJson: encoded}, err
+}
+
+func (s *Server) handleDrain(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.Empty, error) {
+	if err := requireAdministrator(caller); err != nil {
+		return nil, err
+	}
+	return &localapipb.Empty{}, s.Node.Drain(ctx)
+}
+
+func (s *Server) handleGetStoreUsage(context.Context, *rpc.Caller, *localapipb.Empty) (*localapipb.StoreUsage, error) {
+	return &localapipb.StoreUsage{StoredBytes: s.Node.GetStoredBytes()}, nil
+}

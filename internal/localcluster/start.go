@@ -1,0 +1,206 @@
+package localcluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/node"
+)
+
+const (
+	// startTimeout limits the start of one node, and the ring's election.
+	startTimeout = 2 * time.Minute
+
+	pollInterval     = 20 * time.Millisecond
+	maxLogTailLength = 2 << 10
+)
+
+var readinessClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Up starts every node that is not running, and returns once the cluster accepts writes.
+// After a failure the nodes that did start keep running.
+func (c *Cluster) Up(ctx context.Context) error {
+	peers := c.GetPeers()
+	// One peer forms the overlay that the others join. Peers with mounts start last, because they create the buckets,
+	// which should be spread over all peers.
+	slices.Reverse(peers)
+	for _, stage := range [][]*Node{c.GetRingMembers(), peers[:1], peers[1:]} {
+		if err := c.Start(ctx, stage...); err != nil {
+			return err
+		}
+	}
+	return c.WaitForRing(ctx)
+}
+
+// WaitForRing returns once a ring majority answers.
+func (c *Cluster) WaitForRing(ctx context.Context) error {
+	return c.administerRing(ctx, func(ctx context.Context, administrator *node.Administrator) error {
+		for {
+			_, _, err := administrator.Ring.Read(ctx, nil)
+			if err == nil || !waitForNextPoll(ctx) {
+				return err
+			}
+		}
+	})
+}
+
+// SetRetention changes how long replaced versions stay readable.
+func (c *Cluster) SetRetention(ctx context.Context, retention time.Duration) error {
+	return c.administerRing(ctx, func(ctx context.Context, administrator *node.Administrator) error {
+		return administrator.SetRetention(ctx, retention)
+	})
+}
+
+func (c *Cluster) administerRing(ctx context.Context, action func(context.Context, *node.Administrator) error) error {
+	administrator, err := node.NewAdministrator(c.Nodes[0].config)
+	if err != nil {
+		return err
+	}
+	defer administrator.Close()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return action(ctx, administrator)
+}
+
+// Start starts those of nodes that are not running, and returns once all of them are ready. It needs no ring majority.
+func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(maxRingSize, 2*runtime.GOMAXPROCS(0)))
+	for _, described := range nodes {
+		group.Go(func() error { return c.startNode(ctx, described) })
+	}
+	err := group.Wait()
+	return errors.Join(err, c.saveManifest())
+}
+
+func (c *Cluster) startNode(ctx context.Context, described *Node) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	var child *os.Process
+	exited := make(chan error, 1)
+	defer func() {
+		if err != nil && child != nil {
+			_ = child.Signal(syscall.SIGTERM) // it may have exited
+		}
+	}()
+	for phase := "not started"; ; {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return ctx.Err()
+		} else if ctx.Err() != nil {
+			return errkind.Unavailable.Errorf("%s did not become ready (%s); its log is %s", described.Name, phase, described.LogPath)
+		}
+		// A process that was just killed still holds its lock, so the lock is checked on every poll.
+		pid, err := described.FindPID()
+		switch {
+		case err != nil:
+			return err
+		case pid != 0:
+			if getProcessState(pid) == statePaused {
+				return errkind.Unavailable.Errorf("%s is paused: resume it with `kill -CONT %d`", described.Name, pid)
+			}
+			var isReady bool
+			if phase, isReady = checkReadiness(ctx, described); isReady {
+				return nil
+			}
+		case child == nil:
+			if child, err = c.spawnProcess(described, exited); err != nil {
+				return fmt.Errorf("start %s: %w", described.Name, err)
+			}
+		case len(exited) > 0:
+			return fmt.Errorf("%s ended during its start (%w); %s ends with:\n%s", described.Name, <-exited, described.LogPath, described.ReadLogTail())
+		}
+		waitForNextPoll(ctx)
+	}
+}
+
+// spawnProcess starts a node in its own session, and sends to exited once it has ended.
+func (c *Cluster) spawnProcess(described *Node, exited chan<- error) (*os.Process, error) {
+	log, err := os.OpenFile(described.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(c.Executable, described.Role, "run", "--config", described.ConfigPath)
+	command.Dir, command.Stdout, command.Stderr = "/", log, log
+	command.Env = slices.Concat(os.Environ(), []string{"NOTIFY_SOCKET="}, c.Environment)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if c.StopWithParent {
+		command.SysProcAttr.Pdeathsig = syscall.SIGTERM
+	}
+	started := make(chan error)
+	go func() {
+		// Pdeathsig is sent when the starting thread ends, so the thread stays reserved while the child runs.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			_ = command.Wait() // ProcessState describes success too
+			exited <- errors.New(command.ProcessState.String())
+		}
+	}()
+	err = <-started
+	return command.Process, err
+}
+
+func checkReadiness(ctx context.Context, described *Node) (phase string, isReady bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+described.MetricsAddress+node.ReadyPath, nil)
+	if err != nil {
+		return err.Error(), false
+	}
+	response, err := readinessClient.Do(request)
+	if err != nil {
+		return err.Error(), false
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxLogTailLength))
+	return strings.TrimSpace(string(body)), response.StatusCode == http.StatusOK
+}
+
+// Process states, as letters of /proc/PID/status.
+const (
+	stateAbsent = 0
+	statePaused = 'T'
+	stateZombie = 'Z'
+)
+
+func getProcessState(pid int) byte {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if _, state, _ := bytes.Cut(status, []byte("\nState:\t")); len(state) > 0 {
+		return state[0]
+	}
+	return stateAbsent
+}
+
+// ReadLogTail returns the last lines of the node's log, or the reason why it cannot be read.
+func (n *Node) ReadLogTail() string {
+	log, err := os.ReadFile(n.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	lineStart := bytes.LastIndexByte(log[:max(len(log)-maxLogTailLength, 0)], '\n') + 1
+	return strings.TrimSpace(string(log[lineStart:]))
+}
+
+// waitForNextPoll reports false if ctx ended first.
+func waitForNextPoll(ctx context.Context) bool {
+	select {
+	case <-time.After(pollInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/ring"
+)
+
+func newRingConfig(config *Config, name string, members []enrollment.RingMember) ring.Config {
+	ringConfig := ring.Config{Name: name, Directory: config.getRingDirectory(), RuntimeDirectory: config.Ring.RuntimeDirectory,
+		Retention: time.Duration(config.Ring.InitialRetention)}
+	for _, member := range members {
+		ringConfig.InitialMembers = append(ringConfig.InitialMembers, ring.Member(member))
+	}
+	return ringConfig
+}
+
+func (p *process) startMember() error {
+	authority, err := pki.LoadAuthority(p.config.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	if directory := p.config.Ring.RuntimeDirectory; directory != "" {
+		if err := makePrivateDirectory(directory); err != nil {
+			return err
+		}
+	}
+	// A member with an empty directory needs only the others' addresses.
+	var seeds []enrollment.RingMember
+	for _, address := range p.addresses.getRingAddresses() {
+		seeds = append(seeds, enrollment.RingMember{Address: address})
+	}
+	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
+	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics = p.endpoint, p.logger, p.metrics
+	p.setPhase("loading the ring's state")
+	server, err := ring.Start(ringConfig)
+	if err != nil {
+		return err
+	}
+	p.addCleanup(server.Close)
+	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring,
+		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster}).Run)
+	return nil
+}
+
+func (p *process) getRingMembers(ctx context.Context) (members []enrollment.RingMember, err error) {
+	status, err := p.ring.GetStatus(ctx)
+	for _, member := range status.Members {
+		members = append(members, enrollment.RingMember{Name: member.Name, Address: member.Address})
+	}
+	return members, err
+}

@@ -1,0 +1,156 @@
+// Package node assembles a ring member or a peer from its configuration file, and runs it as a process.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// ShutdownTimeout limits a graceful stop. Exceeding it loses nothing, because a node tolerates a crash.
+	ShutdownTimeout = 15 * time.Second
+
+	// A killed process releases its lock slightly before its sockets.
+	addressInUseTimeout       = 2 * time.Second
+	addressInUseRetryInterval = 20 * time.Millisecond
+)
+
+// process holds what ring members and peers have in common.
+type process struct {
+	config      *Config
+	credentials *pki.Credentials
+	logger      *slog.Logger
+	metrics     *prometheus.Registry
+	phase       atomic.Pointer[string]
+
+	endpoint  *rpc.Endpoint
+	identity  *enrollment.Identity
+	addresses *addressBook
+	ring      *ringclient.Client
+
+	cleanups []func() error
+}
+
+// Run starts the node, serves until ctx ends, and then stops it gracefully. It writes JSON log records to logOutput.
+func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
+	credentials, err := loadCredentials(config)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel})).With("node", credentials.Name)
+	slog.SetDefault(logger)
+	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry()}
+
+	p.setPhase("starting")
+	if err = p.start(ctx); err == nil {
+		p.setPhase(phaseReady)
+		<-ctx.Done()
+	} else if ctx.Err() != nil {
+		err = nil
+	}
+	p.setPhase("stopping")
+	return errors.Join(err, p.stop())
+}
+
+func loadCredentials(config *Config) (*pki.Credentials, error) {
+	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("load the node's credentials: %w", err)
+	}
+	if credentials.Role != config.GetRole() {
+		return nil, errkind.Invalid.Errorf("the configuration is for role %s, but the certificate in %s has role %s",
+			config.GetRole(), config.CredentialsDirectory, credentials.Role)
+	}
+	return credentials, nil
+}
+
+func (p *process) start(ctx context.Context) (err error) {
+	for _, directory := range []string{p.config.CredentialsDirectory, p.config.DataDirectory} {
+		lock, err := lockDirectory(directory)
+		if err != nil {
+			return err
+		}
+		p.addCleanup(lock.Close)
+	}
+	if err := p.startMonitoring(ctx); err != nil {
+		return err
+	}
+	p.endpoint, err = retryWhileAddressInUse(ctx, func() (*rpc.Endpoint, error) {
+		return rpc.Listen(rpc.Config{ListenAddress: p.config.getListenAddress(), AdvertisedAddress: p.config.Address,
+			Credentials: p.credentials, Logger: p.logger, Metrics: p.metrics})
+	})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(p.endpoint.Close)
+	p.identity = &enrollment.Identity{Credentials: p.credentials, Directory: p.config.CredentialsDirectory,
+		CloseConnections: p.endpoint.CloseConnections, Logger: p.logger}
+	p.addresses = loadAddressBook(p.config, p.logger)
+	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(),
+		OnMembersChanged: p.addresses.setRingAddresses, Logger: p.logger, Metrics: p.metrics})
+	p.addCleanup(func() error { p.ring.Close(); return nil })
+
+	if p.config.Ring != nil {
+		return p.startMember()
+	}
+	return (&peer{process: p}).start(ctx)
+}
+
+// addCleanup adds a step to the node's stop. Steps run in the reverse order of their addition.
+func (p *process) addCleanup(cleanup func() error) { p.cleanups = append(p.cleanups, cleanup) }
+
+// startTask runs task in the background, and adds a cleanup that cancels it and waits for it.
+func (p *process) startTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		task(ctx)
+	}()
+	p.addCleanup(func() error {
+		cancel()
+		<-done
+		return nil
+	})
+}
+
+func (p *process) stop() error {
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for _, cleanup := range slices.Backward(p.cleanups) {
+			err = errors.Join(err, cleanup())
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(ShutdownTimeout):
+		return fmt.Errorf("the node did not stop within %s", ShutdownTimeout)
+	}
+}
+
+func retryWhileAddressInUse[Listener any](ctx context.Context, listen func() (Listener, error)) (Listener, error) {
+	for deadline := time.Now().Add(addressInUseTimeout); ; time.Sleep(addressInUseRetryInterval) {
+		listener, err := listen()
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || ctx.Err() != nil {
+			return listener, err
+		}
+	}
+}

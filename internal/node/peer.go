@@ -1,0 +1,164 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/fsck"
+	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/localapi"
+	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pinnedmount"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// DefaultMemoryCache is the default of PeerConfig.MemoryCache. Blocks get two thirds of it, decoded versions the rest.
+const DefaultMemoryCache ByteSize = 768 << 20
+
+// peer is the process on a workstation.
+type peer struct {
+	*process
+
+	agent     *enrollment.Agent
+	overlay   *overlay.Node
+	store     *blockstore.Store
+	blocks    *replication.Service
+	namespace *namespace.Namespace
+}
+
+// start never waits for a ring majority.
+func (p *peer) start(ctx context.Context) error {
+	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
+	p.createOverlayNode()
+	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
+		return err
+	}
+	p.namespace = namespace.New(namespace.Config{
+		Tree:      tree.New(tree.Config{Ring: p.ring, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
+		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
+	})
+	collector := gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
+		Store: p.store, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
+	apiConfig := localapi.Config{
+		Namespace:   p.namespace,
+		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
+		Activity:    activity.NewRecorder(p.overlay),
+		Collector:   collector,
+		Checker:     fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store}),
+		Node:        p,
+		Logger:      p.logger,
+	}
+
+	// Every handler for other peers is registered by now.
+	if err := p.joinOverlay(ctx); err != nil {
+		return err
+	}
+	p.setPhase("publishing the stored buckets")
+	if err := p.blocks.Start(ctx); err != nil {
+		return err
+	}
+	collector.Start()
+	p.addCleanup(collector.Close)
+	p.addCleanup(func() error { p.namespace.Close(); return nil })
+	return p.serveWorkstation(apiConfig)
+}
+
+func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
+	p.setPhase("opening the block store")
+	settings, directory := p.config.Peer, p.config.DataDirectory
+	p.store, err = blockstore.Open(blockstore.Config{Directory: filepath.Join(directory, "blocks"), Capacity: int64(settings.Capacity),
+		Logger: p.logger, Metrics: p.metrics})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(p.store.Close)
+	cache, err := blockcache.Open(blockcache.Config{Directory: filepath.Join(directory, "cache"), MemoryBytes: memoryCacheBytes,
+		DiskBytes: int64(settings.DiskCache), Logger: p.logger, Metrics: p.metrics})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(cache.Close)
+	p.blocks, err = replication.New(replication.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Cache: cache,
+		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
+		PreloadHints: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(p.blocks.Close)
+	return nil
+}
+
+// serveWorkstation opens the socket and the mounts.
+func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
+	p.setPhase("mounting")
+	settings := p.config.Peer
+	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.getCapacity,
+		Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
+	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
+		return err
+	}
+	p.addCleanup(apiConfig.PinnedMounts.Close)
+
+	if err := os.MkdirAll(filepath.Dir(settings.Socket), 0o755); err != nil {
+		return err
+	}
+	// Handlers precede the socket, because a client that waits through a restart connects at once.
+	var methods rpc.Mux
+	api := localapi.Register(&methods, apiConfig)
+	socket, err := rpc.ServeLocal(settings.Socket, &methods)
+	if err != nil {
+		return err
+	}
+	p.addCleanup(api.Close)
+	p.addCleanup(socket.Close)
+	if settings.Mount == "" {
+		return nil
+	}
+
+	// The mount point of a killed peer exists but cannot be examined.
+	if err := os.MkdirAll(settings.Mount, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
+	mounted, err := mount.Mount(mountConfig)
+	if err != nil {
+		return err
+	}
+	p.addCleanup(mounted.Close)
+	return nil
+}
+
+func (p *peer) getRetention(ctx context.Context) (time.Duration, error) {
+	if p.ring.GetRetention() == 0 {
+		if _, _, err := p.ring.Read(ctx, nil); err != nil {
+			return 0, err
+		}
+	}
+	return p.ring.GetRetention(), nil
+}
+
+func (p *peer) getCapacity(ctx context.Context) (totalBytes, freeBytes int64, err error) {
+	status, err := p.getClusterStatus(ctx)
+	return (status.UsedBytes + status.FreeBytes) / replication.CopyCount, status.FreeBytes / replication.CopyCount, err
+}
+
+// Drain implements localapi.Node.
+func (p *peer) Drain(ctx context.Context) error { return p.blocks.Drain(ctx) }
+
+// GetStoredBytes implements localapi.Node.
+func (p *peer) GetStoredBytes() int64 { return p.store.GetUsage().LiveBytes }

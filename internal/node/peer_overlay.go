@@ -1,0 +1,73 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+const (
+	leaveTimeout            = 3 * time.Second
+	maxNeighborSaveInterval = time.Minute
+)
+
+func (p *peer) createOverlayNode() {
+	p.agent = enrollment.NewAgent(p.identity, p.endpoint, p.addresses.getRingAddresses)
+	p.overlay = overlay.New(overlay.Config{
+		Self: overlay.Contact{ID: overlay.HashID(p.credentials.GetPublicKey()), Name: p.credentials.Name, Address: p.config.Address,
+			Zone: p.config.Peer.Zone, Machine: cmp.Or(p.config.Peer.Machine, getMachineID())},
+		Transport:    p.endpoint,
+		Seeds:        func() []string { return mergeAddresses(p.agent.GetSeedAddresses(), p.addresses.getPeerAddresses()) },
+		MayBootstrap: p.agent.RequestBootstrap,
+		Logger:       p.logger, Metrics: p.metrics,
+	})
+	p.addCleanup(p.overlay.Close)
+}
+
+// getMachineID includes the host name, because machines cloned from one disk image share /etc/machine-id.
+func getMachineID() string {
+	machineID, _ := os.ReadFile("/etc/machine-id")
+	hostName, _ := os.Hostname()
+	digest := sha256.Sum256(append(machineID, hostName...))
+	return hex.EncodeToString(digest[:6])
+}
+
+func (p *peer) joinOverlay(ctx context.Context) error {
+	p.setPhase("joining the overlay")
+	_ = p.agent.CheckIn(ctx, false) // after a failure, which the agent logs, the saved addresses are the seeds
+	if err := p.overlay.Join(ctx); err != nil {
+		return err
+	}
+	p.addCleanup(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+		defer cancel()
+		if err := p.overlay.Leave(ctx); err != nil {
+			p.logger.Info("some neighbors did not acknowledge the leave", "error", err)
+		}
+		return nil
+	})
+	p.startTask(p.agent.Run)
+	p.startTask(p.saveNeighbors)
+	return nil
+}
+
+func (p *peer) saveNeighbors(ctx context.Context) {
+	for interval := 250 * time.Millisecond; ; interval = min(2*interval, maxNeighborSaveInterval) {
+		var addresses []string
+		for _, neighbor := range p.overlay.GetNeighbors() {
+			addresses = append(addresses, neighbor.Address)
+		}
+		p.addresses.updatePeerAddresses(addresses)
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

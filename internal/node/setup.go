@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// CreateFounder writes the files of a node that authority certifies directly. A ring member becomes one of the
+// founders of a ring of config.RingMembers. It overwrites no other node's files.
+func CreateFounder(configPath string, config *Config, name string, authority *pki.Authority) error {
+	return createNode(configPath, config, name, authority, ring.Initialize)
+}
+
+func createNode(configPath string, config *Config, name string, authority *pki.Authority, foundRing func(ring.Config) error) error {
+	resolved, err := config.resolvePaths(configPath)
+	if err != nil {
+		return err
+	}
+	credentials, err := authority.IssueCredentials(name, config.GetRole(), time.Now().Add(pki.CertificateLifetime))
+	if err != nil {
+		return err
+	}
+	for _, path := range []string{configPath, resolved.CredentialsDirectory} {
+		if _, err := os.Lstat(path); err == nil {
+			return errkind.Exists.Errorf("%s exists, so this machine already has such a node", path)
+		}
+	}
+	// The step that most often lacks permission comes first, and is undone if the ring cannot be founded.
+	if err := config.Save(configPath); err != nil {
+		return err
+	}
+	if config.Ring != nil {
+		if err := changeStoppedMember(resolved, name, resolved.RingMembers, foundRing); err != nil {
+			return errors.Join(err, os.Remove(configPath))
+		}
+	} else {
+		authority = nil
+	}
+	return saveCredentials(resolved.CredentialsDirectory, credentials, authority)
+}
+
+// changeStoppedMember runs change on the data directory of a ring member, which it keeps from starting meanwhile.
+func changeStoppedMember(config *Config, name string, members []enrollment.RingMember, change func(ring.Config) error) error {
+	lock, err := lockDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	ringConfig := newRingConfig(config, name, members)
+	ringConfig.RuntimeDirectory = "" // only the service's user may create it
+	return change(ringConfig)
+}
+
+// saveCredentials also saves authority, unless that is nil.
+func saveCredentials(directory string, credentials *pki.Credentials, authority *pki.Authority) error {
+	if err := makePrivateDirectory(directory); err != nil {
+		return err
+	}
+	if authority != nil {
+		if err := authority.Save(directory); err != nil {
+			return err
+		}
+	}
+	return credentials.Save(directory)
+}
+
+// GetTokenRole returns the role of the nodes that token enrolls.
+func GetTokenRole(token *pki.Token) rpc.Role {
+	if token.Credentials.Role == rpc.RoleRingToken {
+		return rpc.RoleRing
+	}
+	return rpc.RolePeer
+}
+
+// Join enrolls a node with token and writes its credentials. Unless configPath exists, it writes config there, with the
+// cluster's ring members and settings. It may be repeated, after a failure or to replace an expired certificate.
+func Join(ctx context.Context, configPath string, config *Config, name string, token *pki.Token) error {
+	resolved, err := LoadConfig(configPath)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		resolved, err = config.resolvePaths(configPath)
+	}
+	if err := errors.Join(err, pki.ValidateName(name)); err != nil {
+		return err
+	}
+	if role := GetTokenRole(token); role != resolved.GetRole() {
+		return errkind.Invalid.Errorf("%s configures role %s, but the token enrolls role %s", configPath, resolved.GetRole(), role)
+	}
+	directory := resolved.CredentialsDirectory
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if existing, err := pki.LoadCredentials(directory); err == nil {
+		if !existing.GetAuthorityKey().Equal(token.Credentials.GetAuthorityKey()) {
+			return errkind.Exists.Errorf("%s holds the credentials of another cluster than the token's", directory)
+		} else if existing.Name != name {
+			return errkind.Exists.Errorf("%s holds the credentials of node %q, not of %q", directory, existing.Name, name)
+		}
+	}
+
+	// The key is saved before the ring records it, so that a repeated attempt is not refused as a second use of the name.
+	key, err := pki.LoadNodeKey(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = pki.GenerateKey()
+		err = pki.SaveNodeKey(directory, key)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := enrollment.Enroll(ctx, token, name, key)
+	if err != nil {
+		return err
+	}
+	if err := saveCredentials(directory, result.Credentials, result.Authority); err != nil || !isNew {
+		return err
+	}
+	config.RingMembers, config.Cluster = result.RingMembers, result.Settings
+	return config.Save(configPath)
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	censusTimeout   = 10 * time.Second
+	nodeListTimeout = 2 * time.Second
+)
+
+// GetStatus implements localapi.Node.
+func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
+	report := &health.Report{Node: p.credentials.Name, CertificateExpiry: p.credentials.GetExpiry()}
+	var enrolledNodes []enrollment.Node
+	var ringQuery sync.WaitGroup
+	ringQuery.Go(func() {
+		if report.Ring = describeRing(ctx, p.ring); report.Ring.Leader != "" {
+			ctx, cancel := context.WithTimeout(ctx, nodeListTimeout)
+			defer cancel()
+			enrolledNodes, _ = enrollment.ListNodes(ctx, p.ring, false) // the report is useful without the absent peers
+		}
+	})
+	status, err := p.getClusterStatus(ctx)
+	ringQuery.Wait()
+	if err != nil {
+		return nil, err
+	}
+	report.Storage = p.describeStorage(status, enrolledNodes)
+	report.Problems = report.FindProblems()
+	return report, nil
+}
+
+func (p *peer) getClusterStatus(ctx context.Context) (replication.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	return p.blocks.GetClusterStatus(ctx)
+}
+
+func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes []enrollment.Node) health.Storage {
+	storage := health.Storage{
+		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
+		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
+		MovingBuckets: status.MovingBucketCount, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{},
+	}
+	hasAnswered := map[string]bool{}
+	for _, answer := range status.Peers {
+		contact := answer.Contact
+		if p.config.Cluster.AllowSameMachine {
+			contact.Machine = contact.Name
+		}
+		hasAnswered[contact.Name] = true
+		storage.Peers = append(storage.Peers, health.Peer{Name: contact.Name, Address: contact.Address, Zone: contact.Zone, Machine: contact.Machine,
+			BucketCount: answer.BucketCount, UsedBytes: answer.UsedBytes, FreeBytes: answer.FreeBytes,
+			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining})
+	}
+	for _, enrolled := range enrolledNodes {
+		if enrolled.Role == rpc.RolePeer && !hasAnswered[enrolled.Name] {
+			storage.AbsentPeers = append(storage.AbsentPeers, enrolled.Name)
+		}
+	}
+	return storage
+}
+
+func describeRing(ctx context.Context, client *ringclient.Client) health.Ring {
+	status, _ := client.GetStatus(ctx) // the error only says that every member is unreachable, as their states do
+	described := health.Ring{Leader: status.Leader, CommitIndex: uint64(status.CommitIndex), RetentionSeconds: status.Retention.Seconds(), PointerCount: status.PointerCount}
+	for _, member := range status.Members {
+		described.Members = append(described.Members, health.RingMember{Name: member.Name, Address: member.Address, State: member.State,
+			IsVoter: member.IsVoter, IsReachable: member.State != ringpb.StateUnreachable, CommitIndex: uint64(member.CommitIndex),
+			DiskBytes: int64(member.DiskBytes), Problem: member.Problem})
+	}
+	return described
+}

@@ -1,0 +1,213 @@
+// Package testcluster runs a cluster of real processes for one test. Nodes are named ring1, ring2, ... and peer1,
+// peer2, ... Every method fails the test on an error, so it must be called from the test's goroutine; the embedded
+// localcluster.Cluster has the variants that return errors.
+package testcluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"os"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/localcluster"
+	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/node"
+)
+
+// Timeout is long enough for any one step of a test on a loaded machine.
+const Timeout = 2 * time.Minute
+
+const maxCrashReportLength = 8 << 10
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
+// Options describe a test's cluster. The zero value gives 3 ring members, 4 peers and no mount.
+type Options struct {
+	Ring, Peers, Mounts int
+	Retention           time.Duration
+	// Configure may change each node's configuration before its first start.
+	Configure func(name string, config *node.Config)
+	// Environment holds additional NAME=VALUE variables for the nodes.
+	Environment []string
+}
+
+// Cluster is a running cluster that is removed when its test ends.
+type Cluster struct {
+	*localcluster.Cluster
+	Program Program
+	// Mounts are the mount points of peer1, peer2, ...
+	Mounts []string
+
+	t         testing.TB
+	configure func(name string, config *node.Config)
+}
+
+// Start returns a cluster that accepts writes. It skips the test if mounts are requested and FUSE is unavailable.
+// A node that panics or reports a data race fails the test.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if options.Mounts > 0 {
+		if err := mount.CheckAvailable(); err != nil {
+			t.Skipf("the test needs a mount: %v", err)
+		}
+	}
+	program := InstallProgram(t)
+	local, err := localcluster.Create(MakeDirectory(t), localcluster.Layout{RingSize: cmp.Or(options.Ring, 3),
+		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention, Configure: options.Configure})
+	require.NoError(t, err)
+	local.Executable, local.Environment, local.StopWithParent = string(program), options.Environment, true
+	c := &Cluster{Cluster: local, Program: program, Mounts: local.GetMounts(), t: t, configure: options.Configure}
+	t.Cleanup(func() {
+		assert.NoError(t, local.Kill(context.Background(), local.Nodes...))
+		assert.NoError(t, local.Down(context.Background()))
+		c.checkLogs()
+	})
+	require.NoError(t, local.Up(t.Context()))
+	return c
+}
+
+func (c *Cluster) checkLogs() {
+	hasFailed := c.t.Failed()
+	for _, described := range c.Nodes {
+		log, _ := os.ReadFile(described.LogPath) // a node that never started has no log
+		if match := crashPattern.FindIndex(log); match != nil {
+			c.t.Errorf("%s crashed:\n%s", described.Name, bytes.TrimSpace(log[match[0]:min(len(log), match[0]+maxCrashReportLength)]))
+		} else if hasFailed {
+			c.t.Logf("the log of %s ends with:\n%s", described.Name, described.ReadLogTail())
+		}
+	}
+}
+
+// GetNode returns the node with the given name.
+func (c *Cluster) GetNode(name string) *localcluster.Node {
+	c.t.Helper()
+	described, err := c.Cluster.GetNode(name)
+	require.NoError(c.t, err)
+	return described
+}
+
+func (c *Cluster) getNodes(names []string) (nodes []*localcluster.Node) {
+	c.t.Helper()
+	for _, name := range names {
+		nodes = append(nodes, c.GetNode(name))
+	}
+	return nodes
+}
+
+// Connect returns a client of the named peer, which is closed when the test ends.
+func (c *Cluster) Connect(peerName string, options ...client.Option) *client.Client {
+	c.t.Helper()
+	connected, err := client.Dial(c.t.Context(), c.GetNode(peerName).Socket, options...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { assert.NoError(c.t, connected.Close()) })
+	return connected
+}
+
+// Run runs a pumalo command on the socket of the named peer.
+func (c *Cluster) Run(peerName string, arguments ...string) Result {
+	c.t.Helper()
+	return c.Program.Run(c.t, append([]string{"--socket", c.GetNode(peerName).Socket}, arguments...)...)
+}
+
+// Kill ends nodes with SIGKILL and waits for their end.
+func (c *Cluster) Kill(names ...string) {
+	c.t.Helper()
+	require.NoError(c.t, c.Cluster.Kill(c.t.Context(), c.getNodes(names)...))
+}
+
+// Stop ends nodes gracefully.
+func (c *Cluster) Stop(names ...string) {
+	c.t.Helper()
+	require.NoError(c.t, c.Cluster.Stop(c.t.Context(), c.getNodes(names)...))
+}
+
+// Restart starts nodes, after stopping those that are running, and waits until they are ready.
+func (c *Cluster) Restart(names ...string) {
+	c.t.Helper()
+	c.Stop(names...)
+	require.NoError(c.t, c.Start(c.t.Context(), c.getNodes(names)...))
+}
+
+// Pause sends SIGSTOP to nodes.
+func (c *Cluster) Pause(names ...string) {
+	c.t.Helper()
+	c.sendSignal(names, syscall.SIGSTOP)
+}
+
+// Resume sends SIGCONT to nodes.
+func (c *Cluster) Resume(names ...string) {
+	c.t.Helper()
+	c.sendSignal(names, syscall.SIGCONT)
+}
+
+func (c *Cluster) sendSignal(names []string, signal syscall.Signal) {
+	c.t.Helper()
+	for _, described := range c.getNodes(names) {
+		require.NoError(c.t, described.SendSignal(signal))
+	}
+}
+
+// Wipe kills nodes and deletes their data directories. Their credentials stay.
+func (c *Cluster) Wipe(names ...string) {
+	c.t.Helper()
+	c.Kill(names...)
+	for _, described := range c.getNodes(names) {
+		require.NoError(c.t, os.RemoveAll(described.DataDirectory))
+	}
+}
+
+// AddPeer creates and starts a peer with an empty store and cache.
+func (c *Cluster) AddPeer() *localcluster.Node {
+	c.t.Helper()
+	added, err := c.Cluster.AddPeer(c.configure)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Start(c.t.Context(), added))
+	return added
+}
+
+// EditConfig changes a node's configuration file for its next start. Addresses and paths must stay unchanged.
+func (c *Cluster) EditConfig(name string, edit func(*node.Config)) {
+	c.t.Helper()
+	require.NoError(c.t, node.EditConfig(c.GetNode(name).ConfigPath, edit))
+}
+
+// GetMetrics returns a node's counters and gauges by name, each summed over its labels.
+func (c *Cluster) GetMetrics(name string) map[string]float64 {
+	c.t.Helper()
+	response, err := http.Get("http://" + c.GetNode(name).MetricsAddress + "/metrics")
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	require.NoError(c.t, err)
+	sums := map[string]float64{}
+	for metricName, family := range families {
+		for _, metric := range family.GetMetric() {
+			sums[metricName] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sums
+}
+
+// WaitUntil polls check until it returns nil, and fails the test with its last error after Timeout.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(100 * time.Millisecond) {
+		if err := check(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the condition did not hold within %s: %v", Timeout, err)
+		}
+	}
+}
