@@ -27,7 +27,7 @@ In a local cluster, pass --config DIR/ring1/node.toml.`,
 	}
 	command.AddCommand(newRunCommand(env, rpc.RoleRing), newRingStatusCommand(env), newRingRemoveCommand(env), newRingRetentionCommand(env),
 		newRingTokenCommand(env), newRingNodesCommand(env), newRingRevokeCommand(env),
-		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustDiskCommand(env))
+		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustCommand(env))
 	return command
 }
 

@@ -111,14 +111,14 @@ recovery: start them.`,
 	return command
 }
 
-func newRingTrustDiskCommand(env *environment) *cobra.Command {
+func newRingTrustCommand(env *environment) *cobra.Command {
 	return env.administer(requireDataLossConsent(&cobra.Command{
-		Use:   "trust-disk NAME",
+		Use:   "trust NAME",
 		Short: "Let a member vote although it cannot prove that its disk is current",
 		Long: `After a reboot a member votes only once enough others confirm that its disk was not rolled back. If too few of them
 can be started, this command replaces their confirmation. It loses nothing if the disk is the one that the member
 last wrote; if it was restored from a copy or a virtual machine snapshot, acknowledged commits can be lost.`,
-		Example: "  pumalo ring trust-disk ring-a --accept-data-loss",
+		Example: "  pumalo ring trust ring-a --accept-data-loss",
 		Args:    requireArguments(1, 1),
 	}), func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
 		return administrator.Ring.TrustDisk(ctx, arguments[0])
