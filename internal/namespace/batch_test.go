@@ -1,0 +1,94 @@
+package namespace_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+// raceToCreate has every peer create every name in directory, and requires that exactly one succeeds for each.
+func raceToCreate(t *testing.T, peers []*namespace.Namespace, directory string, writerCount, namesPerWriter int) {
+	identity := resolveNode(t, peers[0], directory).Identity
+	successCounts := make([]atomic.Int32, writerCount*namesPerWriter)
+	var writers sync.WaitGroup
+	for _, peer := range peers {
+		for writerIndex := range writerCount {
+			writers.Go(func() {
+				for index := writerIndex; index < len(successCounts); index += writerCount {
+					if _, err := peer.Create(t.Context(), superuser, namespace.Entry{Directory: identity, Name: fmt.Sprint(index)}, newFile); err == nil {
+						successCounts[index].Add(1)
+					} else {
+						assert.ErrorIs(t, err, errkind.Exists)
+					}
+				}
+			})
+		}
+	}
+	writers.Wait()
+	for index := range successCounts {
+		require.EqualValues(t, 1, successCounts[index].Load(), "name %d", index)
+	}
+	require.EqualValues(t, len(successCounts), resolveNode(t, peers[0], directory).Root.Content.Size)
+}
+
+func TestConcurrentCreatesShareDirectoryVersions(t *testing.T) {
+	runOnCluster(t, 8, func(t *testing.T, cluster *namespacetest.Cluster) {
+		createNode(t, cluster.Namespaces[0], "frames", newDirectory)
+		raceToCreate(t, cluster.Namespaces, "frames", 20, 20)
+		require.Less(t, resolveNode(t, cluster.Namespaces[0], "frames").Root.Sequence, uint64(100))
+	})
+}
+
+func TestOperationsApplyOnceWhenBatcherRepliesAreLost(t *testing.T) {
+	runOnCluster(t, 8, func(t *testing.T, cluster *namespacetest.Cluster) {
+		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
+		batcher, err := cluster.Peers[0].Overlay.FindRoot(t.Context(), overlay.HashID(directory.Identity[:]))
+		require.NoError(t, err)
+		var origins []*namespace.Namespace
+		for index, peer := range cluster.Peers {
+			if peer.Name != batcher.Name && len(origins) < 3 {
+				origins = append(origins, cluster.Namespaces[index])
+				time.AfterFunc(100*time.Millisecond, func() { cluster.Network.SetReachable(batcher.Address, peer.Name, false) })
+			}
+		}
+		raceToCreate(t, origins, "frames", 4, 40)
+		forwardedCount := uint64(0)
+		for _, peer := range cluster.Peers {
+			forwardedCount += peer.Endpoint.GetTrafficByMethod()["namespace.ApplyOperation"].SentMessages
+		}
+		require.NotZero(t, forwardedCount)
+	})
+}
+
+func TestConcurrentRenamesFormNoCycle(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		for round := range 20 {
+			names := []string{fmt.Sprint("a", round), fmt.Sprint("b", round)}
+			var targets []namespace.Entry
+			for _, name := range names {
+				targets = append(targets, namespace.Entry{Directory: createNode(t, cluster.Namespaces[2], name, newDirectory).Identity, Name: "child"})
+			}
+			var successCount atomic.Int32
+			var renames sync.WaitGroup
+			for index, name := range names {
+				renames.Go(func() {
+					if _, err := cluster.Namespaces[index].Rename(t.Context(), superuser, newRootEntry(name), targets[1-index], namespace.RenameReplace); err == nil {
+						successCount.Add(1)
+					}
+				})
+			}
+			renames.Wait()
+			require.EqualValues(t, 1, successCount.Load())
+		}
+	})
+}

@@ -1,0 +1,56 @@
+// Package namespacetest runs a ring and peers with namespaces on an in-memory network and in-memory disks, inside or
+// outside testing/synctest.
+package namespacetest
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
+	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/simnet"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const versionCacheBytes = 16 << 20
+
+// Options describe a cluster.
+type Options struct {
+	PeerCount int
+	Retention time.Duration // zero: the ring's default
+}
+
+// Cluster is stopped when its test ends.
+type Cluster struct {
+	Network *simnet.Network
+	Ring    *ringtest.Cluster
+	Peers   []*replicationtest.Peer
+	// Namespaces has the namespace of each peer, for its first run.
+	Namespaces []*namespace.Namespace
+}
+
+// Start starts three ring members and the peers.
+func Start(t testing.TB, options Options) *Cluster {
+	cluster := &Cluster{Network: simnet.New(1)}
+	cluster.Ring = ringtest.Start(t, ringtest.Options{Network: cluster.Network, Retention: options.Retention})
+	cluster.Peers = replicationtest.Start(t, replicationtest.Options{Network: cluster.Network, PeerCount: options.PeerCount}).Peers
+	getRetention := func(context.Context) (time.Duration, error) {
+		return cmp.Or(options.Retention, ring.DefaultRetention), nil
+	}
+	for _, peer := range cluster.Peers {
+		client := cluster.Ring.NewClient(peer.Endpoint)
+		started := namespace.New(namespace.Config{
+			Tree:      tree.New(tree.Config{Ring: client, Blocks: peer.Service, Versions: version.NewStore(peer.Service, versionCacheBytes)}),
+			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
+		})
+		t.Cleanup(started.Close)
+		cluster.Namespaces = append(cluster.Namespaces, started)
+	}
+	return cluster
+}
