@@ -14,12 +14,15 @@ type Node interface {
 	GetStatus(ctx context.Context) (*health.Report, error)
 	Drain(ctx context.Context) error
 	GetStoredBytes() int64
+	// CreateBuckets assigns a new cluster's buckets now, instead of at its first writes.
+	CreateBuckets(ctx context.Context) error
 }
 
 func init() {
 	addMethod(localapipb.GetStatusMethod, (*Server).handleGetStatus)
 	addMethod(localapipb.DrainMethod, (*Server).handleDrain)
 	addMethod(localapipb.GetStoreUsageMethod, (*Server).handleGetStoreUsage)
+	addMethod(localapipb.CreateBucketsMethod, (*Server).handleCreateBuckets)
 }
 
 func (s *Server) handleGetStatus(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.StatusResponse, error) {
@@ -36,6 +39,13 @@ func (s *Server) handleDrain(ctx context.Context, caller *rpc.Caller, _ *localap
 		return nil, err
 	}
 	return &localapipb.Empty{}, s.Node.Drain(ctx)
+}
+
+func (s *Server) handleCreateBuckets(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.Empty, error) {
+	if err := requireAdministrator(caller); err != nil {
+		return nil, err
+	}
+	return &localapipb.Empty{}, s.Node.CreateBuckets(ctx)
 }
 
 func (s *Server) handleGetStoreUsage(context.Context, *rpc.Caller, *localapipb.Empty) (*localapipb.StoreUsage, error) {

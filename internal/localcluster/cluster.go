@@ -58,6 +58,7 @@ type Cluster struct {
 	// StopWithParent makes the nodes that this process starts stop when it ends, however it ends.
 	StopWithParent bool `json:"-"`
 
+	isNew         bool // created by this process, and not yet brought up
 	manifestMutex sync.Mutex
 }
 

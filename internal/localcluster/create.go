@@ -107,6 +107,7 @@ func Create(directory string, layout Layout) (cluster *Cluster, err error) {
 	if cluster, err = readNodes(directory); err != nil {
 		return nil, err
 	}
+	cluster.isNew = true
 	return cluster, cluster.saveManifest()
 }
 

@@ -31,51 +31,6 @@ const (
 
 var readinessClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Up starts every node that is not running, and returns once the cluster accepts writes.
-// After a failure the nodes that did start keep running.
-func (c *Cluster) Up(ctx context.Context) error {
-	peers := c.GetPeers()
-	// One peer forms the overlay that the others join. Peers with mounts start last, because they create the buckets,
-	// which should be spread over all peers.
-	slices.Reverse(peers)
-	for _, stage := range [][]*Node{c.GetRingMembers(), peers[:1], peers[1:]} {
-		if err := c.Start(ctx, stage...); err != nil {
-			return err
-		}
-	}
-	return c.WaitForRing(ctx)
-}
-
-// WaitForRing returns once a ring majority answers.
-func (c *Cluster) WaitForRing(ctx context.Context) error {
-	return c.administerRing(ctx, func(ctx context.Context, administrator *node.Administrator) error {
-		for {
-			_, _, err := administrator.Ring.Read(ctx, nil)
-			if err == nil || !waitForNextPoll(ctx) {
-				return err
-			}
-		}
-	})
-}
-
-// SetRetention changes how long replaced versions stay readable.
-func (c *Cluster) SetRetention(ctx context.Context, retention time.Duration) error {
-	return c.administerRing(ctx, func(ctx context.Context, administrator *node.Administrator) error {
-		return administrator.SetRetention(ctx, retention)
-	})
-}
-
-func (c *Cluster) administerRing(ctx context.Context, action func(context.Context, *node.Administrator) error) error {
-	administrator, err := node.NewAdministrator(c.Nodes[0].config)
-	if err != nil {
-		return err
-	}
-	defer administrator.Close()
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	return action(ctx, administrator)
-}
-
 // Start starts those of nodes that are not running, and returns once all of them are ready. It needs no ring majority.
 func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment"
@@ -10,8 +13,7 @@ import (
 )
 
 func newRingConfig(config *Config, name string, members []enrollment.RingMember) ring.Config {
-	ringConfig := ring.Config{Name: name, Directory: config.getRingDirectory(), RuntimeDirectory: config.Ring.RuntimeDirectory,
-		Retention: time.Duration(config.Ring.InitialRetention)}
+	ringConfig := ring.Config{Name: name, Directory: config.getRingDirectory(), Retention: time.Duration(config.Ring.InitialRetention)}
 	for _, member := range members {
 		ringConfig.InitialMembers = append(ringConfig.InitialMembers, ring.Member(member))
 	}
@@ -23,11 +25,6 @@ func (p *process) startMember() error {
 	if err != nil {
 		return err
 	}
-	if directory := p.config.Ring.RuntimeDirectory; directory != "" {
-		if err := makePrivateDirectory(directory); err != nil {
-			return err
-		}
-	}
 	// A member with an empty directory needs only the others' addresses.
 	var seeds []enrollment.RingMember
 	for _, address := range p.addresses.getRingAddresses() {
@@ -35,6 +32,9 @@ func (p *process) startMember() error {
 	}
 	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
 	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics = p.endpoint, p.logger, p.metrics
+	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
+		return err
+	}
 	p.setPhase("loading the ring's state")
 	server, err := ring.Start(ringConfig)
 	if err != nil {
@@ -44,6 +44,19 @@ func (p *process) startMember() error {
 	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring,
 		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster}).Run)
 	return nil
+}
+
+// prepareRuntimeDirectory returns a subdirectory that is named after this boot. A mark from an earlier boot proves
+// nothing, and would survive if directory were not on tmpfs.
+func prepareRuntimeDirectory(directory string) (string, error) {
+	if directory == "" {
+		return "", nil
+	}
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Join(directory, strings.TrimSpace(string(bootID))), makePrivateDirectory(directory)
 }
 
 func (p *process) getRingMembers(ctx context.Context) (members []enrollment.RingMember, err error) {

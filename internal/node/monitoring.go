@@ -32,13 +32,12 @@ func (p *process) startMonitoring(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
-	routes.HandleFunc("GET "+ReadyPath, p.serveReadiness)
-	routes.Handle("GET /debug/pprof/", requireLoopback(pprof.Index))
-	routes.Handle("GET /debug/pprof/profile", requireLoopback(pprof.Profile))
-	routes.Handle("GET /debug/pprof/trace", requireLoopback(pprof.Trace))
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	p.routes.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	p.routes.HandleFunc("GET "+ReadyPath, p.serveReadiness)
+	p.routes.Handle("GET /debug/pprof/", requireLoopback(pprof.Index))
+	p.routes.Handle("GET /debug/pprof/profile", requireLoopback(pprof.Profile))
+	p.routes.Handle("GET /debug/pprof/trace", requireLoopback(pprof.Trace))
+	server := &http.Server{Handler: p.routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
 	go func() { _ = server.Serve(listener) }() // it returns only after Close
 	p.addCleanup(server.Close)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +37,7 @@ type process struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	metrics     *prometheus.Registry
+	routes      *http.ServeMux // of the metrics address
 	phase       atomic.Pointer[string]
 
 	endpoint  *rpc.Endpoint
@@ -54,7 +56,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	}
 	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel})).With("node", credentials.Name)
 	slog.SetDefault(logger)
-	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry()}
+	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {

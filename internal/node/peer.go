@@ -75,6 +75,7 @@ func (p *peer) start(ctx context.Context) error {
 	collector.Start()
 	p.addCleanup(collector.Close)
 	p.addCleanup(func() error { p.namespace.Close(); return nil })
+	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus))
 	return p.serveWorkstation(apiConfig)
 }
 
@@ -159,6 +160,9 @@ func (p *peer) getCapacity(ctx context.Context) (totalBytes, freeBytes int64, er
 
 // Drain implements localapi.Node.
 func (p *peer) Drain(ctx context.Context) error { return p.blocks.Drain(ctx) }
+
+// CreateBuckets implements localapi.Node.
+func (p *peer) CreateBuckets(ctx context.Context) error { return p.blocks.LoadHints(ctx) }
 
 // GetStoredBytes implements localapi.Node.
 func (p *peer) GetStoredBytes() int64 { return p.store.GetUsage().LiveBytes }

@@ -55,9 +55,7 @@ func changeStoppedMember(config *Config, name string, members []enrollment.RingM
 		return err
 	}
 	defer lock.Close()
-	ringConfig := newRingConfig(config, name, members)
-	ringConfig.RuntimeDirectory = "" // only the service's user may create it
-	return change(ringConfig)
+	return change(newRingConfig(config, name, members))
 }
 
 // saveCredentials also saves authority, unless that is nil.

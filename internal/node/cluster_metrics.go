@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pumalo/pumalo/internal/health"
+)
+
+// clusterMetricsLifetime limits how often a scrape, which is not authenticated, causes a multicast to every peer.
+const clusterMetricsLifetime = 10 * time.Second
+
+// newClusterMetricsHandler serves the figures of `pumalo status` as gauges.
+func newClusterMetricsHandler(getStatus func(context.Context) (*health.Report, error)) http.Handler {
+	var mutex sync.Mutex
+	var registry *prometheus.Registry
+	var err error
+	var refreshTime time.Time
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(refreshTime) > clusterMetricsLifetime {
+			var report *health.Report
+			if report, err = getStatus(context.WithoutCancel(request.Context())); err == nil {
+				registry = newClusterRegistry(report)
+			}
+			refreshTime = time.Now()
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(response, request)
+	})
+}
+
+func newClusterRegistry(report *health.Report) *prometheus.Registry {
+	const prefix = "pumalo_cluster_"
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	addGauge := func(name, help string, value float64) {
+		factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help}).Set(value)
+	}
+	addGauge("peers", "Peers that answer.", float64(report.PeerCount))
+	addGauge("under_replicated_buckets", "Buckets with fewer than three complete copies.", float64(report.UnderReplicatedBuckets))
+	addGauge("unreachable_buckets", "Buckets of which no holder answers.", float64(report.UnreachableBuckets))
+	addGauge("used_bytes", "Bytes of all copies of all blocks.", float64(report.UsedBytes))
+	addGauge("free_bytes", "Bytes that the peers still accept.", float64(report.FreeBytes))
+	problems := factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "problems", Help: "Problems that `pumalo status` lists."}, []string{"severity"})
+	for _, severity := range []health.Severity{health.Critical, health.Warning} {
+		problems.WithLabelValues(string(severity)).Set(0)
+	}
+	for _, problem := range report.Problems {
+		problems.WithLabelValues(string(problem.Severity)).Inc()
+	}
+	return registry
+}
