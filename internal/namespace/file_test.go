@@ -77,9 +77,9 @@ func TestConcurrentAppendsAllApply(t *testing.T) {
 func TestLockSerializesIncrements(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
 		ctx, node := t.Context(), createNode(t, cluster.Namespaces[0], "file", newFile)
-		var incrementers sync.WaitGroup
+		var workers sync.WaitGroup
 		for _, peer := range cluster.Namespaces {
-			incrementers.Go(func() {
+			workers.Go(func() {
 				file := peer.OpenFile(node)
 				defer file.Close()
 				for range 20 {
@@ -96,7 +96,7 @@ func TestLockSerializesIncrements(t *testing.T) {
 				}
 			})
 		}
-		incrementers.Wait()
+		workers.Wait()
 		require.Equal(t, "60", readPath(t, cluster.Namespaces[0], "file"))
 	})
 }
