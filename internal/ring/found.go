@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -167,6 +168,9 @@ func newMembership(founders []Member, predecessor *ringpb.Membership, logIndex u
 	founders = slices.SortedFunc(slices.Values(founders), func(first, second Member) int { return strings.Compare(first.Name, second.Name) })
 	hash := fnv.New64a()
 	_, _ = fmt.Fprint(hash, founders, predecessor.GetClusterId(), logIndex)
+	if len(founders) == 1 {
+		_, _ = fmt.Fprint(hash, rand.Uint64()) // so that a joiner's mark from an earlier ring with this founder does not apply
+	}
 	membership := &ringpb.Membership{ClusterId: hash.Sum64(), Version: 1, NextMemberId: uint64(len(founders)) + 1}
 	if predecessor != nil {
 		membership.Version = predecessor.Version + membershipVersionGap

@@ -88,6 +88,9 @@ func (r *replica) initialize() (err error) {
 	}
 	if r.isVerified {
 		r.lastMark = newMark(r.log)
+		if err := r.markFile.write(r.lastMark); err != nil {
+			return err
+		}
 	}
 	if err := r.config.FS.RemoveAll(r.server.directory.getPath(checkpointsDirectory)); err != nil {
 		return err

@@ -137,8 +137,8 @@ func TestDamagedMemberRecoversUnderALiveLeader(t *testing.T) {
 		},
 	}
 	for name, damage := range damages {
-		for suffix, isRebooted := range map[string]bool{"": false, " and rebooted": true} {
-			t.Run(name+suffix, func(t *testing.T) {
+		for suffix, isRebooted := range map[string]bool{"restarted": false, "rebooted": true} {
+			t.Run(name+", "+suffix, func(t *testing.T) {
 				runWithRing(t, fiveMembers, func(f *fixture) {
 					f.incrementCounter()
 					followers := f.listFollowers()

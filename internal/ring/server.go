@@ -139,18 +139,41 @@ func (s *Server) waitForReplica(current *replica) error {
 	return errNoState
 }
 
-// joinRing makes this node a member, unless it is one, and downloads the leader's state.
+// joinRing makes this node a member, unless it is one, and downloads the newest state.
 func (s *Server) joinRing() error {
 	client := ringclient.New(ringclient.Config{Transport: s.config.Transport, Addresses: s.seedAddresses})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(s.lifetime, joinTimeout)
 	defer cancel()
-	leaderAddress, err := client.AddMember(ctx, s.config.Name, s.config.Transport.Address())
+	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	s.setProblem("is downloading the state from %s", leaderAddress)
-	return s.downloadState(s.lifetime, leaderAddress)
+	sourceAddress := s.findSourceWithoutLeader(status)
+	if sourceAddress == "" {
+		if sourceAddress, err = client.AddMember(ctx, s.config.Name, s.config.Transport.Address()); err != nil {
+			return err
+		}
+	}
+	s.setProblem("is downloading the state from %s", sourceAddress)
+	return s.downloadState(s.lifetime, sourceAddress)
+}
+
+// findSourceWithoutLeader returns the address with the newest state if this node is a member of a ring that has no
+// leader. Restarted members may need its answer to their polls before they can elect one.
+func (s *Server) findSourceWithoutLeader(status ringclient.Status) string {
+	var source ringclient.MemberStatus
+	isMember := false
+	for _, member := range status.Members {
+		isMember = isMember || member.Name == s.config.Name && member.Address == s.config.Transport.Address()
+		if member.Term > 0 && member.CommitIndex >= source.CommitIndex {
+			source = member
+		}
+	}
+	if !isMember || status.Leader != "" {
+		return ""
+	}
+	return source.Address
 }
 
 func (s *Server) downloadState(ctx context.Context, address string) error {

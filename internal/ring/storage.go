@@ -28,7 +28,7 @@ func newStateConfig(config Config, directory *dataDirectory, name string) state.
 
 // openStorage sets a damaged log or state aside. Without a log it continues with an empty one that is marked as
 // damaged; without a state it fails with errNoState.
-func openStorage(config Config, directory *dataDirectory, onCorruption func(error)) (*storage, error) {
+func openStorage(config Config, directory *dataDirectory, onFailure func(error)) (*storage, error) {
 	if err := directory.installReceivedState(); err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func openStorage(config Config, directory *dataDirectory, onCorruption func(erro
 	if err != nil {
 		return nil, err
 	}
-	store, err := openState(config, directory, log, onCorruption)
+	store, err := openState(config, directory, log, onFailure)
 	if isDamage(err) {
 		if err = quarantine(config, directory, stateDirectory, err); err == nil {
 			err = errNoState
@@ -63,9 +63,9 @@ func openStorage(config Config, directory *dataDirectory, onCorruption func(erro
 	return s, nil
 }
 
-func openState(config Config, directory *dataDirectory, log *raftlog.Log, onCorruption func(error)) (*state.Store, error) {
+func openState(config Config, directory *dataDirectory, log *raftlog.Log, onFailure func(error)) (*state.Store, error) {
 	stateConfig := newStateConfig(config, directory, stateDirectory)
-	stateConfig.OnCorruption = onCorruption
+	stateConfig.OnFailure = onFailure
 	store, err := state.Open(stateConfig)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -157,9 +158,9 @@ func (l *Log) writeBuffer() error {
 // GetSizeAfter returns the approximate bytes of memory of the segments that hold entries after index.
 func (l *Log) GetSizeAfter(index uint64) int64 {
 	var size int64
-	for i := len(l.segments) - 1; i >= 0; i-- {
-		size += l.segments[i].getMemorySize()
-		if l.segments[i].previous.Index <= index {
+	for _, counted := range slices.Backward(l.segments) {
+		size += counted.getMemorySize()
+		if counted.previous.Index <= index {
 			break
 		}
 	}
@@ -168,9 +169,9 @@ func (l *Log) GetSizeAfter(index uint64) int64 {
 
 // FindTruncationIndex returns the index through which the log must be truncated to take about maxSize bytes.
 func (l *Log) FindTruncationIndex(maxSize int64) uint64 {
-	for i := len(l.segments) - 1; i >= 0; i-- {
-		if maxSize -= l.segments[i].getMemorySize(); maxSize < 0 {
-			return l.segments[i].previous.Index
+	for _, kept := range slices.Backward(l.segments) {
+		if maxSize -= kept.getMemorySize(); maxSize < 0 {
+			return kept.previous.Index
 		}
 	}
 	return 0

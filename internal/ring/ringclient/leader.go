@@ -1,7 +1,6 @@
 package ringclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -16,6 +15,8 @@ const (
 
 	maxRetryDelay = 100 * time.Millisecond
 )
+
+var errClientClosed = errkind.Unavailable.Errorf("the ring client is closed")
 
 // leader is one member during one term as the leader.
 type leader struct {
@@ -43,7 +44,7 @@ func (c *Client) waitForLeader(ctx context.Context) (*leader, error) {
 		case <-ctx.Done():
 			return nil, newContextError(ctx.Err(), errors.New("no member answers as the leader"))
 		case <-c.lifetime.Done():
-			return nil, errkind.Unavailable.Errorf("the ring client is closed")
+			return nil, errClientClosed
 		}
 	}
 	return found, nil
@@ -52,7 +53,10 @@ func (c *Client) waitForLeader(ctx context.Context) (*leader, error) {
 // newContextError reports that a call ended without effect because its context did. contextErr is nil if the client
 // was closed.
 func newContextError(contextErr, lastErr error) error {
-	return cmp.Or(errkind.Of(contextErr), errkind.Unavailable).Errorf("the ring did not answer: %w", errors.Join(lastErr, contextErr))
+	if contextErr == nil {
+		return errClientClosed
+	}
+	return errkind.Of(contextErr).Errorf("the ring did not answer: %w (%w)", contextErr, lastErr)
 }
 
 func isRetryable(err error) bool {

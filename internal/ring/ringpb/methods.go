@@ -36,11 +36,11 @@ var (
 
 	MethodGetStatus       = &rpc.Method{ID: 140, Name: "ring.GetStatus", Callers: anyNode}
 	MethodAddMember       = &rpc.Method{ID: 141, Name: "ring.AddMember", Callers: rpc.RoleRing}
-	MethodRemoveMember    = &rpc.Method{ID: 142, Name: "ring.RemoveMember", Callers: anyNode}
-	MethodTrustDisk       = &rpc.Method{ID: 143, Name: "ring.TrustDisk", Callers: anyNode}
-	MethodOpenCheckpoint  = &rpc.Method{ID: 144, Name: "ring.OpenCheckpoint", Callers: anyNode}
-	MethodReadCheckpoint  = &rpc.Method{ID: 145, Name: "ring.ReadCheckpoint", Callers: anyNode, Bulk: true}
-	MethodCloseCheckpoint = &rpc.Method{ID: 146, Name: "ring.CloseCheckpoint", Callers: anyNode}
+	MethodRemoveMember    = &rpc.Method{ID: 142, Name: "ring.RemoveMember", Callers: rpc.RoleRing}
+	MethodTrustDisk       = &rpc.Method{ID: 143, Name: "ring.TrustDisk", Callers: rpc.RoleRing}
+	MethodOpenCheckpoint  = &rpc.Method{ID: 144, Name: "ring.OpenCheckpoint", Callers: rpc.RoleRing}
+	MethodReadCheckpoint  = &rpc.Method{ID: 145, Name: "ring.ReadCheckpoint", Callers: rpc.RoleRing, Bulk: true}
+	MethodCloseCheckpoint = &rpc.Method{ID: 146, Name: "ring.CloseCheckpoint", Callers: rpc.RoleRing}
 )
 
 // The values of MemberStatus.State.

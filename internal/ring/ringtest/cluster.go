@@ -96,10 +96,11 @@ func (c *Cluster) GetAddresses() []string {
 	return addresses
 }
 
-// NewClient returns a client that is closed when the test ends. With a nil transport it gets an endpoint of its own.
+// NewClient returns a client that is closed when the test ends. With a nil transport it gets an endpoint of its own,
+// whose role also allows administration.
 func (c *Cluster) NewClient(transport rpc.Transport) *ringclient.Client {
 	if transport == nil {
-		endpoint := c.Network.NewEndpoint(fmt.Sprintf("ring-client%d", c.clientCount.Add(1)), rpc.RolePeer)
+		endpoint := c.Network.NewEndpoint(fmt.Sprintf("ring-client%d", c.clientCount.Add(1)), rpc.RoleRing)
 		c.t.Cleanup(func() { _ = endpoint.Close() })
 		transport = endpoint
 	}

@@ -33,6 +33,10 @@ func (databaseLogger) Fatalf(format string, arguments ...any) {
 
 func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 	logger := databaseLogger{config.Logger}
+	reportFailure := config.OnFailure
+	if reportFailure == nil {
+		reportFailure = func(err error) { logger.Errorf("%v", err) }
+	}
 	options := &pebble.Options{
 		FS: config.FS, Logger: logger, ErrorIfNotExists: mustExist,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -45,11 +49,13 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { logger.Errorf("%v", err) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				if config.OnCorruption != nil {
-					config.OnCorruption(errkind.Corrupt.Errorf("%s: %w", info.Path, info.Details))
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					reportFailure(err)
 				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				reportFailure(errkind.Corrupt.Errorf("%s: %w", info.Path, info.Details))
 			},
 		},
 	}

@@ -24,8 +24,8 @@ type Config struct {
 	Directory string
 	Logger    *slog.Logger
 
-	// OnCorruption is called, and must not block, when a read or a compaction finds damaged data.
-	OnCorruption func(error)
+	// OnFailure is told of a failed flush or compaction, and of damaged data (errkind.Corrupt). It must not block.
+	OnFailure func(error)
 }
 
 // pointerTable maps identities to current pointers, sharded by first byte so that it loads in parallel. Its keys and
