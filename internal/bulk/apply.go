@@ -22,6 +22,8 @@ type application struct {
 	change *tree.Change
 	result Result
 	top    tree.Node // the directory at the batch's path
+	// keptIdentities are the existing files that now hold an entry. Only their owner gives them its modification time.
+	keptIdentities map[id.Identity]bool
 	// directoryEdits set attributes after the last entry, because adding an entry changes the directory's
 	// modification time and needs write permission.
 	directoryEdits []func()
@@ -150,10 +152,12 @@ func (a *application) putFile(parent tree.Node, entry *Entry, current tree.Node)
 		return err
 	}
 	if a.isUnchanged(parent, template, current) {
+		a.keptIdentities[current.Identity] = true
 		a.result.UnchangedCount++
 		return nil
 	}
 	if a.canSaveInPlace(template, current) {
+		a.keptIdentities[current.Identity] = true
 		root := a.change.Modify(current)
 		root.Content = template.Content
 		a.setFileAttributes(root, parent, template)
@@ -190,7 +194,7 @@ func (a *application) putLink(ctx context.Context, parent tree.Node, entry *Entr
 		a.result.UnchangedCount++
 		return nil
 	}
-	if !source.Exists() || source.Root.Kind != entry.Template.Kind || !source.Root.ModifyTime.Equal(entry.Template.ModifyTime) {
+	if !entry.matchesFile(source) && !a.keptIdentities[source.Identity] {
 		return errkind.Stale.Errorf("it is a hard link to %q, which is missing or different at the destination", entry.LinkPath)
 	}
 	if err := checkBase(entry, current); err != nil {

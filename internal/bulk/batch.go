@@ -47,6 +47,8 @@ type Entry struct {
 	// Template has the kind, content and attributes to Put. If it is an earlier version, and so has an Identity, its
 	// attributes also apply to an existing directory.
 	Template *version.Root
+	// Size is that of a regular file, which is known before Template has its content.
+	Size int64
 	// LinkPath, if not empty, makes the entry a hard link to the file at that path below the batch's path.
 	LinkPath string
 	// IsIncomplete marks a directory to which a later batch adds entries. That batch sets its mode and times.
@@ -141,7 +143,7 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		if err := change.Preload(ctx, identities); err != nil {
 			return err
 		}
-		attempt = &application{Batch: b, change: change, result: Result{Refusals: map[int]error{}}}
+		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, result: Result{Refusals: map[int]error{}}}
 		return attempt.applyEntries(ctx, target)
 	})
 	if err != nil {

@@ -20,9 +20,8 @@ type Policy struct {
 }
 
 // Compare validates entries that come from outside the peer, before their content is sent. It sets each Base from
-// snapshot, and the Action of each entry that is refused or transferred already to Skip. fileSizes has the size of
-// each entry that is a regular file.
-func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, fileSizes []int64, policy Policy) (Result, error) {
+// snapshot, and the Action of each entry that is refused or transferred already to Skip.
+func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Policy) (Result, error) {
 	parentIndexes, levels, err := b.indexEntries()
 	if err != nil {
 		return Result{}, err
@@ -33,7 +32,7 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, fileSizes 
 	}
 	result, existing := Result{Refusals: map[int]error{}}, make([]tree.Node, len(b.Entries))
 	existing[0] = target.node
-	if err := b.compareEntry(&b.Entries[0], 0, target.directory, target.node, policy); err != nil {
+	if err := b.compareEntry(&b.Entries[0], target.directory, target.node, policy); err != nil {
 		return Result{}, fmt.Errorf("%q: %w", b.getPath(0), err)
 	}
 	for _, level := range levels[1:] {
@@ -48,7 +47,7 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, fileSizes 
 			}
 			err := namespace.CheckName(parent.Identity, entry.Name)
 			if err == nil {
-				err = b.compareEntry(entry, fileSizes[index], parent, existing[index], policy)
+				err = b.compareEntry(entry, parent, existing[index], policy)
 			}
 			switch {
 			case err != nil && !b.SkipsRefusals:
@@ -111,7 +110,7 @@ func (b *Batch) loadLevel(ctx context.Context, snapshot *tree.Snapshot, level, p
 	return err
 }
 
-func (b *Batch) compareEntry(entry *Entry, fileSize int64, parent, existing tree.Node, policy Policy) error {
+func (b *Batch) compareEntry(entry *Entry, parent, existing tree.Node, policy Policy) error {
 	if err := checkTemplate(entry.Template); err != nil {
 		return err
 	}
@@ -125,17 +124,20 @@ func (b *Batch) compareEntry(entry *Entry, fileSize int64, parent, existing tree
 	if err := checkKinds(existing, entry.Template); err != nil || existing.IsDirectory() {
 		return err
 	}
-	current, template := existing.Root, entry.Template
-	hasSameContent := current.Content.Equal(template.Content)
-	if template.Kind == version.KindFile {
-		hasSameContent = current.Content.Size == fileSize && current.ModifyTime.Equal(template.ModifyTime)
-	}
-	if policy.SkipsMatches && hasSameContent && current.Kind == template.Kind && current.Device == template.Device {
+	if policy.SkipsMatches && entry.matchesFile(existing) {
 		entry.Action = Skip
 	} else if !policy.Overwrites {
 		return errkind.Exists.Errorf("the destination exists, and differs in type, size or modification time")
 	}
 	return nil
+}
+
+// matchesFile reports whether node is a copy of the entry. A regular file is judged by its size and modification time.
+func (e *Entry) matchesFile(node tree.Node) bool {
+	if node.Exists() && node.Root.Kind == version.KindFile && e.Template.Kind == version.KindFile {
+		return node.Root.Content.Size == e.Size && node.Root.ModifyTime.Equal(e.Template.ModifyTime)
+	}
+	return node.Exists() && node.Root.HasSameContent(e.Template)
 }
 
 // checkKinds refuses to replace a directory with a file, or a file with a directory.

@@ -79,6 +79,8 @@ type logWalker struct {
 	pending      tree.Node
 	removalIndex id.CommitIndex // for the next entry
 	hasEntries   bool
+	// hasDiverged is set once the path has led through another directory. Renames are followed no further then.
+	hasDiverged bool
 }
 
 // resolveBinding is trackedPath.resolveAt for an index that need not be retained as a whole.
@@ -86,19 +88,18 @@ func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (b
 	var current binding
 	err := w.enterDirectory(ctx, &current, w.path.start, index)
 	for position := 0; err == nil && position < len(w.cursors); position++ {
-		if current.parent = current.identity; current.parent.IsZero() {
-			break
-		}
-		component := w.path.components[position]
+		component, parent := w.path.components[position], current.identity
 		var found binding
-		if found, err = w.findBinding(ctx, &w.cursors[position], current.parent, component.name, index); err != nil {
+		if found, err = w.findBinding(ctx, &w.cursors[position], parent, component.name, index); err != nil {
 			break
 		}
-		if current.identity = found.identity; found.since.Index > current.since.Index {
+		if current.parent, current.identity = parent, found.identity; found.since.Index > current.since.Index {
 			current.since = found.since
 		}
-		if found.identity.IsZero() {
+		if found.identity.IsZero() && !w.hasDiverged {
 			err = w.enterDirectory(ctx, &current, component.directory, index)
+		} else if !component.directory.IsZero() && found.identity != component.directory {
+			w.hasDiverged = true
 		}
 	}
 	return current, err
@@ -107,7 +108,7 @@ func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (b
 // enterDirectory moves current to a directory that no name leads to, if the caller could search all of its
 // ancestors at index. The binding then lasts no longer than their versions do.
 func (w *logWalker) enterDirectory(ctx context.Context, current *binding, directory id.Identity, index id.CommitIndex) error {
-	for identity := directory; !identity.IsZero() && directory != id.RootIdentity && !w.Credentials.IsRoot(); {
+	for identity := directory; !identity.IsZero() && directory != id.RootIdentity; {
 		nodes, err := w.readVersions(ctx, identity, index, 0, 1)
 		if err != nil || len(nodes) == 0 {
 			return err
@@ -118,7 +119,7 @@ func (w *logWalker) enterDirectory(ctx context.Context, current *binding, direct
 		if !nodes[0].Exists() || (identity != directory && w.Credentials.CheckAccess(nodes[0].Root, namespace.AccessExecute) != nil) {
 			return nil
 		}
-		if identity == id.RootIdentity {
+		if identity == id.RootIdentity || w.Credentials.IsRoot() {
 			break
 		}
 		identity = nodes[0].Root.ParentDirectory
@@ -129,6 +130,9 @@ func (w *logWalker) enterDirectory(ctx context.Context, current *binding, direct
 
 // findBinding returns what name was in directory at index. A version that the caller cannot search has no names.
 func (w *logWalker) findBinding(ctx context.Context, cursor *nameCursor, directory id.Identity, name string, index id.CommitIndex) (binding, error) {
+	if directory.IsZero() {
+		return binding{}, nil
+	}
 	for ; len(*cursor) > 0; *cursor = (*cursor)[1:] {
 		if first := (*cursor)[0]; first.parent == directory && first.since.Index <= index {
 			return first, nil

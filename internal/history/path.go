@@ -58,13 +58,14 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 func (p trackedPath) resolveAt(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot) (tree.Node, error) {
 	node, err := loadReachableDirectory(ctx, credentials, snapshot, p.start)
 	for _, component := range p.components {
-		if err != nil || !node.IsDirectory() {
-			return tree.Node{}, err
+		directory := node
+		if node = (tree.Node{}); err == nil && directory.IsDirectory() {
+			if err = credentials.CheckAccess(directory.Root, namespace.AccessExecute); err != nil {
+				return node, fmt.Errorf("%q at @%d: %w", p.text, snapshot.GetIndex(), err)
+			}
+			node, err = snapshot.Lookup(ctx, directory, component.name)
 		}
-		if err = credentials.CheckAccess(node.Root, namespace.AccessExecute); err != nil {
-			return tree.Node{}, fmt.Errorf("%q at @%d: %w", p.text, snapshot.GetIndex(), err)
-		}
-		if node, err = snapshot.Lookup(ctx, node, component.name); err == nil && !node.Exists() {
+		if err == nil && !node.Exists() {
 			node, err = loadReachableDirectory(ctx, credentials, snapshot, component.directory)
 		}
 	}

@@ -90,6 +90,7 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	case source == nil:
 		entry.Action = bulk.Remove
 	case source.LinkCount > 1:
+		entry.Size = source.Content.Size
 		if entry.LinkPath = r.linkPaths[source.Identity]; entry.LinkPath == "" {
 			r.linkPaths[source.Identity] = pair.Path
 		}

@@ -56,25 +56,24 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	// The trailing slash follows a symlink to a directory.
 	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(caller),
 		Path: strings.TrimRight(string(request.Path), "/") + "/", Entries: make([]bulk.Entry, len(request.Entries)), SkipsRefusals: !request.IsAtomic}}
-	fileSizes := make([]int64, len(request.Entries))
 	for index, entry := range request.Entries {
-		batch.Entries[index], fileSizes[index] = decodeTransferEntry(entry), entry.Size
+		batch.Entries[index] = decodeTransferEntry(entry)
 	}
 	baseIndex, err := s.resolveWhenOrNow(ctx, request.BaseWhen)
 	if err != nil {
 		return nil, err
 	}
-	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), fileSizes, bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites})
+	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites})
 	if err != nil {
 		return nil, err
 	}
 	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(result)}, int64(0)
 	for index, entry := range batch.Entries {
 		if entry.Action == bulk.Put && entry.Template.Kind == version.KindFile && entry.LinkPath == "" {
-			batch.files[uint32(index)] = &stagedFile{size: fileSizes[index]}
+			batch.files[uint32(index)] = &stagedFile{size: entry.Size}
 			response.NeededIndexes = append(response.NeededIndexes, uint32(index))
-			if fileSizes[index] <= version.MaxInlineSize {
-				inlineBytes += max(fileSizes[index], 0)
+			if entry.Size <= version.MaxInlineSize {
+				inlineBytes += max(entry.Size, 0)
 			}
 		}
 	}

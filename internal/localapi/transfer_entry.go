@@ -45,7 +45,7 @@ func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 	for _, xattr := range entry.Xattrs {
 		root.Xattrs = append(root.Xattrs, version.Xattr{Name: string(xattr.Name), Value: xattr.Value})
 	}
-	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, LinkPath: string(entry.LinkPath), IsIncomplete: entry.IsIncomplete}
+	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath), IsIncomplete: entry.IsIncomplete}
 }
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {
