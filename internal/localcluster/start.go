@@ -91,7 +91,7 @@ func (c *Cluster) spawnProcess(described *Node, exited chan<- error) (*os.Proces
 	defer log.Close()
 	command := exec.Command(c.Executable, described.Role, "run", "--config", described.ConfigPath)
 	command.Dir, command.Stdout, command.Stderr = "/", log, log
-	command.Env = slices.Concat(os.Environ(), []string{"NOTIFY_SOCKET="}, c.Environment)
+	command.Env = slices.Concat(c.getRuntimeLimits(described), os.Environ(), []string{"NOTIFY_SOCKET="}, c.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.StopWithParent {
 		command.SysProcAttr.Pdeathsig = syscall.SIGTERM
@@ -109,6 +109,20 @@ func (c *Cluster) spawnProcess(described *Node, exited chan<- error) (*os.Proces
 	}()
 	err = <-started
 	return command.Process, err
+}
+
+// getRuntimeLimits gives each of many peers a share of the cores. With a thread and an allocator cache for every core,
+// 1,000 peers on 32 cores would take 25,000 of Linux's default 32,768 process IDs (journal/local-cluster.md).
+func (c *Cluster) getRuntimeLimits(described *Node) []string {
+	const oversubscription, minCoreCount = 16, 2
+	sharerCount := len(c.GetPeers())
+	if described.Mount != "" {
+		sharerCount = len(c.GetMounts())
+	}
+	if described.config.Peer == nil || sharerCount <= oversubscription {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(minCoreCount, oversubscription*runtime.GOMAXPROCS(0)/sharerCount))}
 }
 
 func checkReadiness(ctx context.Context, described *Node) (phase string, isReady bool) {
