@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const cacheDirectory = "cache"
+
+// peer is the components of a running peer that clients use.
+type peer struct {
+	*namespace.Namespace
+	name      string
+	processID int
+	ring      *ringclient.Client
+	history   *history.History
+	collector *gc.Collector
+}
+
+func (m *machine) getMemberConfig() ring.Config {
+	config := ring.Config{
+		Name: m.name, FS: m.disk, Directory: "ring", RuntimeFS: m.tmpfs, RuntimeDirectory: "run",
+		Retention: m.cluster.retention, Now: m.getWallTime, Logger: trace.newLogger(m.name),
+	}
+	for _, name := range m.cluster.listAddresses(rpc.RoleRing) {
+		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: name, Address: name})
+	}
+	return config
+}
+
+// runMember returns the error with which the member's process exits.
+func (m *machine) runMember() error {
+	config := m.getMemberConfig()
+	config.Transport = m.process.transport
+	_, err := ring.Start(config)
+	return err
+}
+
+// startPeer starts a peer's components and then its clients.
+func (m *machine) startPeer() error {
+	c, transport, logger := m.cluster, m.process.transport, trace.newLogger(m.name)
+	store, err := blockstore.Open(blockstore.Config{FS: m.disk, Directory: "store", Capacity: 256 << 20, ScrubInterval: time.Minute, Logger: logger})
+	if err != nil {
+		return err
+	}
+	m.store = store
+	cache, err := blockcache.Open(blockcache.Config{FS: m.disk, Directory: cacheDirectory, MemoryBytes: c.cacheBytes, DiskBytes: 4 * c.cacheBytes, Logger: logger})
+	if err != nil {
+		return err
+	}
+	node := overlay.New(overlay.Config{
+		Self: overlay.Contact{ID: overlay.HashID(fmt.Append(nil, m.name, trace.seed)), Name: m.name, Machine: m.name}, Transport: transport, Logger: logger,
+		Seeds: func() []string { return c.listAddresses(rpc.RolePeer) }, MayBootstrap: func(context.Context) bool { return true },
+	})
+	blocks, err := replication.New(replication.Config{
+		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", BucketBits: c.bucketBits, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	p := &peer{name: m.name, processID: transport.processID, ring: ringclient.New(ringclient.Config{Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), Logger: logger})}
+	getRetention := func(context.Context) (time.Duration, error) { return c.retention, nil }
+	p.collector = gc.New(gc.Config{
+		Ring: p.ring, GetRetention: getRetention, Transport: transport, Overlay: node, Blocks: blocks, Store: store, FS: m.disk, MarkPath: "mark", Logger: logger,
+	})
+	p.Namespace = namespace.New(namespace.Config{
+		Tree:      tree.New(tree.Config{Ring: p.ring, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
+		Transport: transport, Overlay: node, GetRetention: getRetention, Logger: logger,
+	})
+	p.history = history.New(history.Config{Namespace: p.Namespace})
+	if err := node.Join(context.Background()); err != nil {
+		return err
+	}
+	if err := blocks.Start(context.Background()); err != nil {
+		return err
+	}
+	p.collector.Start()
+	m.process.peer = p
+	c.startClients(p)
+	return nil
+}
+
+// runWithTimeout calls run as part of the peer's process, which must not be killed meanwhile.
+func (p *peer) runWithTimeout(run func(context.Context, *peer) error) error {
+	defer scheduler.enterProcess(scheduler.enterProcess(p.processID))
+	ctx, cancel := context.WithTimeout(context.Background(), namespace.DefaultTimeout)
+	defer cancel()
+	return run(ctx, p)
+}
