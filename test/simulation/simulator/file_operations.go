@@ -26,13 +26,16 @@ func (u *contentUpload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 	return hash, err
 }
 
-// uploadData appends data to base. The caller closes the upload, also after an error.
+// uploadData appends data to base. The caller closes the upload.
 func (p *peer) uploadData(ctx context.Context, base version.Content, data []byte) (*contentUpload, error) {
 	upload := &contentUpload{Upload: p.Tree.NewUpload()}
 	editor := p.Tree.Versions.NewFileEditor(base, upload)
 	err := editor.WriteAt(ctx, data, base.Size)
 	if err == nil {
 		upload.content, err = editor.Flush(ctx)
+	}
+	if err != nil {
+		upload.Close()
 	}
 	return upload, tree.ClassifyBlockError(err)
 }
@@ -89,10 +92,10 @@ func (w *workload) writeFile(ctx context.Context, p *peer) error {
 	}
 	operation := &registerOperation{expected: expected, replacement: w.newContentID()}
 	upload, err := p.uploadData(ctx, version.Content{}, generateContent(operation.replacement))
-	defer upload.Close()
 	if err != nil {
 		return err
 	}
+	defer upload.Close()
 	commit, err := w.prepareWrite(ctx, p, index, base, upload, operation)
 	if err != nil {
 		return err

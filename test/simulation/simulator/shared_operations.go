@@ -83,8 +83,8 @@ func (w *workload) appendRecord(ctx context.Context, p *peer) error {
 	return w.addElement(w.appends, func(content contentID) error {
 		base := location.Node.Root.Content
 		upload, err := p.uploadData(ctx, base, binary.BigEndian.AppendUint64(nil, uint64(content)))
-		defer upload.Close()
 		if err == nil {
+			defer upload.Close()
 			_, err = p.Save(ctx, credentials, namespace.SaveRequest{Replaces: location.Node, Content: upload.content, Upload: upload.Upload, IsAppend: true, AppendOffset: base.Size})
 		}
 		return err
