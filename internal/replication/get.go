@@ -27,18 +27,10 @@ const (
 // errFetchAbandoned is the result of a fetch whose owner gave up. Another waiter then takes over.
 var errFetchAbandoned = errkind.Unavailable.Errorf("the fetch was abandoned")
 
-type fetchPurpose byte
-
-const (
-	forReader fetchPurpose = iota // shared through the fetchTable, and cached
-	forScan
-	forRepair
-)
-
 // fetch is the loading of one block, which concurrent readers share. The reader that created it owns and runs it.
 type fetch struct {
 	hash       id.Hash
-	purpose    fetchPurpose
+	isScan     bool // it is neither shared nor cached
 	isFinished atomic.Bool
 	done       chan struct{}
 	data       []byte // valid once done is closed
@@ -47,8 +39,8 @@ type fetch struct {
 	fetchProgress
 }
 
-func newFetch(hash id.Hash, purpose fetchPurpose) *fetch {
-	return &fetch{hash: hash, purpose: purpose, done: make(chan struct{})}
+func newFetch(hash id.Hash, isScan bool) *fetch {
+	return &fetch{hash: hash, isScan: isScan, done: make(chan struct{})}
 }
 
 // fetchTable has the unfinished fetches.
@@ -67,7 +59,7 @@ func (t *fetchTable) joinFetch(hash id.Hash) (f *fetch, isOwner bool) {
 	if t.byHash == nil {
 		t.byHash = map[id.Hash]*fetch{}
 	}
-	f = newFetch(hash, forReader)
+	f = newFetch(hash, false)
 	t.byHash[hash] = f
 	return f, true
 }
@@ -77,7 +69,7 @@ func (t *fetchTable) finishFetch(f *fetch, data []byte, err error) {
 	if f.isFinished.Swap(true) {
 		return
 	}
-	if f.purpose == forReader {
+	if !f.isScan {
 		t.mu.Lock()
 		delete(t.byHash, f.hash)
 		t.mu.Unlock()
@@ -137,7 +129,7 @@ func (s *Service) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, erro
 // FetchUncached is GetMany for a scan: it adds nothing to the cache. A block for which Get would fail with
 // errkind.NotFound gives a nil element.
 func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
-	fetches := mapSlice(hashes, func(hash id.Hash) *fetch { return newFetch(hash, forScan) })
+	fetches := mapSlice(hashes, func(hash id.Hash) *fetch { return newFetch(hash, true) })
 	s.runFetches(ctx, fetches)
 	blocks := make([][]byte, len(hashes))
 	for index, f := range fetches {
@@ -158,17 +150,29 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 
 // Prefetch starts to load blocks into the memory cache. It never waits, and drops what exceeds its limit.
 func (s *Service) Prefetch(hashes []id.Hash) {
-	var owned []*fetch
-	for _, hash := range hashes {
+	_, owned := s.joinBackgroundFetches(hashes)
+	s.startBackgroundFetches(owned)
+}
+
+// joinBackgroundFetches returns the fetch of each hash, or nil for a block that is in memory or exceeds the limit.
+// The caller must pass owned to startBackgroundFetches.
+func (s *Service) joinBackgroundFetches(hashes []id.Hash) (fetches, owned []*fetch) {
+	fetches = make([]*fetch, len(hashes))
+	for index, hash := range hashes {
 		if _, isCached := s.config.Cache.GetFromMemory(hash); isCached || !s.prefetchBudget.TryAcquire(1) {
 			continue
 		}
-		if f, isOwner := s.fetches.joinFetch(hash); isOwner {
-			owned = append(owned, f)
+		var isOwner bool
+		if fetches[index], isOwner = s.fetches.joinFetch(hash); isOwner {
+			owned = append(owned, fetches[index])
 		} else {
 			s.prefetchBudget.Release(1)
 		}
 	}
+	return fetches, owned
+}
+
+func (s *Service) startBackgroundFetches(owned []*fetch) {
 	if len(owned) == 0 {
 		return
 	}
@@ -238,7 +242,9 @@ func (s *Service) waitForFetch(ctx context.Context, f *fetch) ([]byte, error) {
 func (s *Service) runFetches(ctx context.Context, fetches []*fetch) {
 	var local, remote []*fetch
 	for _, f := range fetches {
-		if s.isStored(f.hash) || f.purpose == forReader && s.config.Cache.Contains(f.hash) {
+		if data, isUploading := s.uploading.getBlock(f.hash); isUploading {
+			s.fetches.finishFetch(f, data, nil)
+		} else if s.isStored(f.hash) || !f.isScan && s.config.Cache.Contains(f.hash) {
 			local = append(local, f)
 		} else {
 			remote = append(remote, f)
@@ -263,7 +269,7 @@ func (s *Service) runFetches(ctx context.Context, fetches []*fetch) {
 func (s *Service) readFromDisk(f *fetch) {
 	if s.isStored(f.hash) {
 		if data, err := s.config.Store.Get(f.hash); err == nil {
-			if f.purpose == forReader {
+			if !f.isScan {
 				s.config.Cache.PutInMemory(f.hash, data)
 				s.metrics.storeReadBytes.Add(float64(len(data)))
 			}

@@ -160,3 +160,22 @@ func setIsolated(c *cluster, peer *testPeer, isIsolated bool) {
 		}
 	}
 }
+
+const slowPeerDelay = 200 * time.Millisecond
+
+// holderFaults begin or end a fault of a peer.
+var holderFaults = map[string]func(c *cluster, peer *testPeer, isActive bool){
+	"killed": func(_ *cluster, peer *testPeer, isActive bool) {
+		if isActive {
+			peer.Kill()
+		} else {
+			peer.Start()
+		}
+	},
+	"silent": setIsolated,
+	"slow": func(_ *cluster, peer *testPeer, isActive bool) {
+		if peer.Endpoint.SetDelay(0); isActive {
+			peer.Endpoint.SetDelay(slowPeerDelay)
+		}
+	},
+}

@@ -187,7 +187,9 @@ func (h *holdings) joinBuckets(buckets []bucket, state bucketState, partners []*
 		return false
 	}
 	for _, b := range buckets {
-		if !h.buckets[b].state.isMember() {
+		if current := h.buckets[b].state; current == stateLeaving {
+			h.setStateLocked(b, stateComplete)
+		} else if !current.isMember() {
 			h.setStateLocked(b, state)
 		}
 		for _, partner := range partners {

@@ -85,3 +85,11 @@ func (s *Service) decodePeer(contact *replicationpb.Contact) (*peer, error) {
 		ID: overlay.ID(contact.Id), Name: contact.Name, Address: contact.Address, Zone: contact.Zone, Machine: contact.Machine,
 	}), nil
 }
+
+// decodeOptionalPeer returns nil for an absent or malformed contact.
+func (s *Service) decodeOptionalPeer(contact *replicationpb.Contact) (decoded *peer) {
+	if contact != nil {
+		decoded, _ = s.decodePeer(contact)
+	}
+	return decoded
+}

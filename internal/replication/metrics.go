@@ -12,7 +12,7 @@ type metrics struct {
 
 	servedBytes, uploadedBytes                              prometheus.Counter
 	hedgedFetches, corruptFetches, searches, locatedBuckets prometheus.Counter
-	substituteWrites                                        prometheus.Counter
+	substituteWrites, declinedHotBlocks                     prometheus.Counter
 
 	pulledBytes, handedOverBytes, rebalancedBytes, releasedBlocks prometheus.Counter
 }
@@ -48,6 +48,7 @@ func newMetrics(s *Service) *metrics {
 		handedOverBytes:    newCounter("handed_over_bytes_total", "Bytes of partial buckets sent to members that lacked them."),
 		rebalancedBytes:    newCounter("rebalanced_bytes_total", "Bytes of the buckets that this peer gave to less loaded peers."),
 		releasedBlocks:     newCounter("released_blocks_total", "Copies deleted after three other peers verified theirs."),
+		declinedHotBlocks:  newCounter("declined_hot_blocks_total", "Requests for a hot block whose reader was sent to a relay."),
 		substituteWrites:   newCounter("substitute_writes_total", "Writes accepted for a bucket of which this peer is not a member."),
 	}
 }

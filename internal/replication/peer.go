@@ -94,6 +94,10 @@ type latencyEstimator struct {
 	mean, deviation atomic.Int64
 }
 
+func (e *latencyEstimator) initialize(upperBound time.Duration) {
+	e.deviation.Store(int64(upperBound / 4))
+}
+
 func (e *latencyEstimator) addSample(latency time.Duration) {
 	mean, deviation := e.mean.Load(), e.deviation.Load()
 	difference := int64(latency) - mean

@@ -44,7 +44,7 @@ func newRoundPlan(s *Service) *roundPlan {
 
 func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	staying := view.selectMembers(func(member memberView) bool { return member.state != stateLeaving })
-	hasDeficit, hasSurplus := p.countCopies(view.listMembers()) < CopyCount, len(staying) > CopyCount
+	hasDeficit, hasSurplus := p.countCopies(staying) < CopyCount, len(staying) > CopyCount
 	if hasDeficit != history.hasDeficit || hasSurplus != history.hasSurplus {
 		history.hasDeficit, history.hasSurplus, history.changeTime = hasDeficit, hasSurplus, p.now
 		history.nextLocateTime, history.locateInterval = 0, 0
@@ -56,7 +56,7 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		p.planPartial(view, age)
 		return
 	case state == stateLeaving:
-		p.planLeaving(view, staying)
+		p.planLeaving(view, hasDeficit && age >= 2*p.config.RepairGracePeriod)
 	case hasSurplus && p.shouldResign(view, age):
 		p.holdings.changeState(view.bucket, state, statePartial)
 	case state == stateJoining:
@@ -68,7 +68,7 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		p.planReconciliation(view, history)
 	}
 	if hasDeficit && p.shouldRecruit(view, age) {
-		p.addRecruitment(view, view.listMembers(), false)
+		p.addRecruitment(view, staying, false)
 	}
 }
 
@@ -90,10 +90,10 @@ func (p *roundPlan) planPartial(view *bucketView, age time.Duration) {
 	}
 }
 
-func (p *roundPlan) planLeaving(view *bucketView, staying []*peer) {
+func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
 	if p.countCopies(view.listSuccessors()) >= CopyCount {
 		p.holdings.changeState(view.bucket, stateLeaving, statePartial)
-	} else if p.countCopies(staying) < CopyCount {
+	} else if isIrreplaceable {
 		p.holdings.changeState(view.bucket, stateLeaving, stateComplete)
 	}
 }

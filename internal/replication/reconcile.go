@@ -116,7 +116,7 @@ func (s *Service) pullListed(ctx context.Context, source *peer, listing *replica
 
 // pullBlocks stores entries with their stamps. It skips those that source has deleted since it listed them.
 func (s *Service) pullBlocks(ctx context.Context, source *peer, entries []blockstore.Entry) error {
-	results, err := s.callFetch(ctx, source, &replicationpb.FetchRequest{Hashes: encodeHashes(listEntryHashes(entries)), Purpose: uint32(forRepair)})
+	results, err := s.callFetch(ctx, source, &replicationpb.FetchRequest{Hashes: encodeHashes(listEntryHashes(entries)), Mode: uint32(modeRepair)})
 	if err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func TestCorruptCopiesAreBypassedAndReplaced(t *testing.T) {
 		holders, reader := listHolders(c, hashes[0]), findNonHolder(c, hashes[0])
 		corruptBlock(t, holders[0], hashes[0])
 		corruptBlock(t, holders[1], hashes[0])
-		holders[2].Endpoint.SetDelay(100 * time.Millisecond) // the reader hedges to both corrupt copies
+		holders[2].Endpoint.SetDelay(400 * time.Millisecond) // the reader hedges to both corrupt copies
 		requireReadable(t, reader, hashes)
 		time.Sleep(30 * time.Second)
 		for _, holder := range holders {

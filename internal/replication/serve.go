@@ -8,26 +8,65 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-func (s *Service) handleFetch(_ context.Context, _ *rpc.Caller, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+// maxServingCount limits the requests of other peers that read this peer's disk or hold a response at once.
+const maxServingCount = 32
+
+func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
 	hashes, err := decodeHashes(request.Hashes)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]replicationpb.FetchResult, len(hashes))
-	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, 0, len(hashes))}
-	size := 0
-	for index := 0; index < len(hashes) && size < maxBatchBytes; index++ {
-		result := &results[index]
-		if result.Data, result.IsFound = s.readForPeer(hashes[index]); !result.IsFound {
-			result.IsBucketComplete = s.holdings.getState(s.layout.getBucket(hashes[index])).isComplete()
+	switch fetchMode(request.Mode) {
+	case modeDeclineHot:
+		reader := s.decodeOptionalPeer(request.Reader)
+		s.declineHotBlocks(hashes, reader, results)
+	case modeRelay:
+		for index, f := range s.fetchForRelay(ctx, hashes) {
+			results[index].IsDeferred = f != nil && !f.isFinished.Load()
 		}
-		size += len(result.Data)
-		response.Results = append(response.Results, result)
 	}
-	if fetchPurpose(request.Purpose) == forReader {
+
+	if s.servingSlots.Acquire(ctx, 1) != nil {
+		return nil, newContextError(ctx, "wait to serve blocks")
+	}
+	defer s.servingSlots.Release(1)
+	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, len(hashes))}
+	size := 0
+	for index, hash := range hashes {
+		result := &results[index]
+		switch response.Results[index] = result; {
+		case result.IsHot || result.IsDeferred:
+		case size >= maxBatchBytes:
+			result.IsDeferred = true
+		default:
+			result.Data, result.IsFound = s.readForPeer(hash)
+			result.IsBucketComplete = !result.IsFound && s.holdings.getState(s.layout.getBucket(hash)).isComplete()
+			size += len(result.Data)
+		}
+	}
+	if !waitForTokens(ctx, s.serveLimiter, size) {
+		return nil, newContextError(ctx, "wait for the serving rate limit")
+	}
+	if fetchMode(request.Mode) != modeRepair {
 		s.metrics.servedBytes.Add(float64(size))
 	}
 	return response, nil
+}
+
+func (s *Service) declineHotBlocks(hashes []id.Hash, reader *peer, results []replicationpb.FetchResult) {
+	now := s.getUptime()
+	for index, hash := range hashes {
+		entry, _ := s.config.Store.Stat(hash)
+		isHot, earlierReader := s.popularity.recordRequest(hash, int(entry.Size), reader, now)
+		if !isHot {
+			continue
+		}
+		s.metrics.declinedHotBlocks.Inc()
+		if results[index].IsHot = true; earlierReader != nil {
+			results[index].Relay = earlierReader.encode()
+		}
+	}
 }
 
 func (s *Service) readForPeer(hash id.Hash) ([]byte, bool) {

@@ -10,23 +10,16 @@
 package replication
 
 import (
-	"cmp"
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/overlay"
-	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 const (
@@ -40,34 +33,6 @@ const (
 )
 
 var errClosed = errkind.Unavailable.Errorf("the replication service is closed")
-
-// Config configures a Service. Zero sizes and durations select the defaults.
-type Config struct {
-	Transport rpc.Transport
-	Overlay   *overlay.Node
-	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
-	Cache     *blockcache.Cache
-
-	FS        vfs.FS // nil: the operating system's
-	Directory string // for the bucket states
-
-	// BucketBits is the length of the hash prefix that selects a bucket. It must be equal on all peers.
-	BucketBits int
-	// AllowSameMachine lets peers with equal Contact.Machine count as distinct copies, for a local cluster.
-	AllowSameMachine bool
-	// PreloadHints calls LoadHints once the overlay has stopped growing, instead of at the first reads and writes.
-	// Set it on a peer with a mount.
-	PreloadHints bool
-
-	// RepairGracePeriod is how long a bucket with two complete members waits for the third to return before another is
-	// recruited. The default is one minute. A bucket with one complete member does not wait.
-	RepairGracePeriod time.Duration
-	// RepairBytesPerSecond limits what this peer copies for repair, handover and rebalancing. The default is 50 MiB/s.
-	RepairBytesPerSecond int64
-
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
-}
 
 // Service is one peer's part in replication. It is safe for concurrent use.
 type Service struct {
@@ -98,21 +63,19 @@ type Service struct {
 	fetches        fetchTable
 	fetchLatencies [fetchClassCount]latencyEstimator
 	prefetchBudget *semaphore.Weighted // blocks
+	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
+
+	popularity   popularityTable
+	servingSlots *semaphore.Weighted
+	serveLimiter *rate.Limiter
 }
 
 // New returns a service that answers requests on config.Transport. Call Start once the overlay is joined.
 func New(config Config) (*Service, error) {
-	config.FS = cmp.Or(config.FS, vfs.Default)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.BucketBits = cmp.Or(config.BucketBits, DefaultBucketBits)
-	if config.BucketBits < 1 || config.BucketBits > MaxBucketBits {
-		return nil, errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", config.BucketBits, MaxBucketBits)
-	}
-	config.RepairGracePeriod = cmp.Or(config.RepairGracePeriod, time.Minute)
-	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, 50<<20)
-	if config.RepairGracePeriod < 0 || config.RepairBytesPerSecond < 0 {
-		return nil, errkind.Invalid.Errorf("repair grace period %s and repair rate %d must not be negative", config.RepairGracePeriod, config.RepairBytesPerSecond)
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
 	layout := newBucketLayout(config.BucketBits)
 	s := &Service{
@@ -123,7 +86,13 @@ func New(config Config) (*Service, error) {
 		placementLock:  semaphore.NewWeighted(1),
 		uploadBudget:   semaphore.NewWeighted(maxUploadingBytes),
 		prefetchBudget: semaphore.NewWeighted(maxPrefetchCount),
+		hedgeSlots:     semaphore.NewWeighted(maxSpeculativeHedges),
+		servingSlots:   semaphore.NewWeighted(maxServingCount),
+		serveLimiter:   rate.NewLimiter(rate.Limit(config.ServeBytesPerSecond), maxBatchBytes),
 		searchLimiter:  rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+	}
+	for class := range s.fetchLatencies {
+		s.fetchLatencies[class].initialize(initialFetchHedgeDelay)
 	}
 	s.self = s.getPeer(config.Overlay.Self())
 	if err := s.loadHoldings(); err != nil {

@@ -300,7 +300,8 @@ func (x *StoreResponse) GetIsSubstitute() bool {
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Purpose       uint32                 `protobuf:"varint,2,opt,name=purpose,proto3" json:"purpose,omitempty"` // a fetchPurpose
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a fetchMode
+	Reader        *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,14 +343,20 @@ func (x *FetchRequest) GetHashes() []byte {
 	return nil
 }
 
-func (x *FetchRequest) GetPurpose() uint32 {
+func (x *FetchRequest) GetMode() uint32 {
 	if x != nil {
-		return x.Purpose
+		return x.Mode
 	}
 	return 0
 }
 
-// FetchResponse answers a prefix of the hashes, of at least one.
+func (x *FetchRequest) GetReader() *Contact {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
+}
+
 type FetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*FetchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -399,6 +406,9 @@ type FetchResult struct {
 	IsFound          bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
 	Data             []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	IsBucketComplete bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"` // set only if the block is not found
+	IsDeferred       bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                     // request it again: the response is full, or the relay is still fetching it
+	IsHot            bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	Relay            *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"` // a recent reader of a hot block
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -452,6 +462,27 @@ func (x *FetchResult) GetIsBucketComplete() bool {
 		return x.IsBucketComplete
 	}
 	return false
+}
+
+func (x *FetchResult) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
+func (x *FetchResult) GetIsHot() bool {
+	if x != nil {
+		return x.IsHot
+	}
+	return false
+}
+
+func (x *FetchResult) GetRelay() *Contact {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
 }
 
 type ConfirmRequest struct {
@@ -1248,16 +1279,21 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\"4\n" +
 	"\rStoreResponse\x12#\n" +
-	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\"@\n" +
+	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\"o\n" +
 	"\fFetchRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x18\n" +
-	"\apurpose\x18\x02 \x01(\rR\apurpose\"J\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
+	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\"J\n" +
 	"\rFetchResponse\x129\n" +
-	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"j\n" +
+	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"\xd5\x01\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
-	"\x12is_bucket_complete\x18\x03 \x01(\bR\x10isBucketComplete\"|\n" +
+	"\x12is_bucket_complete\x18\x03 \x01(\bR\x10isBucketComplete\x12\x1f\n" +
+	"\vis_deferred\x18\x04 \x01(\bR\n" +
+	"isDeferred\x12\x15\n" +
+	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x121\n" +
+	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\"|\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -1359,17 +1395,19 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
-	7,  // 1: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
-	1,  // 2: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 3: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	11, // 4: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	11, // 5: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 6: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	1,  // 1: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
+	7,  // 2: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
+	1,  // 3: pumalo.replication.FetchResult.relay:type_name -> pumalo.replication.Contact
+	1,  // 4: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 5: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	11, // 6: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	11, // 7: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 8: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }

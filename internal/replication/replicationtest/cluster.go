@@ -69,6 +69,7 @@ type Peer struct {
 
 	cluster *Cluster
 	index   int
+	address string
 }
 
 // Start starts the peers and, if there are at least three, creates the buckets.
@@ -102,7 +103,7 @@ func (c *Cluster) AddPeer() *Peer {
 // ListRunning returns the peers that are not stopped.
 func (c *Cluster) ListRunning() []*Peer {
 	addresses := c.listRunningAddresses()
-	return slices.DeleteFunc(slices.Clone(c.Peers), func(peer *Peer) bool { return !slices.Contains(addresses, peer.Name) })
+	return slices.DeleteFunc(slices.Clone(c.Peers), func(peer *Peer) bool { return !slices.Contains(addresses, peer.address) })
 }
 
 func (c *Cluster) listRunningAddresses() []string {
@@ -137,8 +138,9 @@ func (p *Peer) Start() {
 	p.Service, err = replication.New(config.Replication)
 	require.NoError(c.t, err)
 
+	p.address = config.Overlay.Self.Address
 	c.mu.Lock()
-	c.runningAddresses = append(c.runningAddresses, p.Name)
+	c.runningAddresses = append(c.runningAddresses, p.address)
 	c.mu.Unlock()
 	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
 	defer cancel()
@@ -150,7 +152,7 @@ func (p *Peer) Start() {
 func (p *Peer) Kill() {
 	c := p.cluster
 	c.mu.Lock()
-	c.runningAddresses = slices.DeleteFunc(c.runningAddresses, func(address string) bool { return address == p.Name })
+	c.runningAddresses = slices.DeleteFunc(c.runningAddresses, func(address string) bool { return address == p.address })
 	c.mu.Unlock()
 	require.NoError(c.t, p.Endpoint.Close())
 	p.FS = p.FS.CrashClone(vfs.CrashCloneCfg{})

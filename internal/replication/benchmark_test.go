@@ -1,0 +1,138 @@
+package replication_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+var benchmarkPeerCount = flag.Int("benchmark-peers", 16, "number of peers in the benchmarks")
+
+const largeBlockSize = 256 << 10
+
+// startTLSCluster starts peers in this process, with TLS on loopback and files in the temporary directory. The first
+// two have loaded their hints.
+func startTLSCluster(b *testing.B) *cluster {
+	authority, directory := pki.NewAuthority(), b.TempDir()
+	c := replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
+		name := config.Overlay.Self.Name
+		credentials, err := authority.IssueCredentials(name, rpc.RolePeer, time.Now().Add(time.Hour))
+		require.NoError(b, err)
+		endpoint, err := rpc.Listen(rpc.Config{ListenAddress: "127.0.0.1:0", Credentials: credentials})
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, endpoint.Close()) })
+		config.Overlay.Self.Address, config.Overlay.Transport, config.Replication.Transport = endpoint.Address(), endpoint, endpoint
+		config.Store = blockstore.Config{Directory: filepath.Join(directory, name+"-store")}
+		config.Cache = blockcache.Config{Directory: filepath.Join(directory, name+"-cache"), DiskBytes: 512 << 20}
+	}})
+	for _, peer := range c.Peers[:2] {
+		require.NoError(b, peer.Service.LoadHints(b.Context()))
+	}
+	return c
+}
+
+var (
+	blockTemplate = newRandomBlock(largeBlockSize)
+	blockSequence atomic.Uint64
+)
+
+// uploadDistinctBlocks is uploadBlocks without the cost of random bytes.
+func uploadDistinctBlocks(b *testing.B, writer *testPeer, count, size int) []id.Hash {
+	upload := writer.Service.NewUpload(1)
+	defer upload.Close()
+	hashes := make([]id.Hash, count)
+	for index := range hashes {
+		data := slices.Clone(blockTemplate[:size])
+		binary.BigEndian.PutUint64(data, blockSequence.Add(1))
+		hashes[index], _ = upload.Put(b.Context(), data) // Wait repeats any error
+	}
+	if err := upload.Wait(b.Context()); err != nil {
+		b.Error(err)
+	}
+	return hashes
+}
+
+// measureRun times run, and reports the CPU time of all peers.
+func measureRun(b *testing.B, c *cluster, run func()) {
+	getCPUTime := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	startCPUTime := getCPUTime()
+	b.ReportAllocs()
+	b.ResetTimer()
+	run()
+	b.StopTimer()
+	b.ReportMetric(float64(getCPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(sumMetric(b, "hedged_fetches_total", c.Peers...), "hedges")
+	b.ReportMetric(sumMetric(b, "substitute_writes_total", c.Peers...), "substitutions")
+}
+
+func BenchmarkSmallSave(b *testing.B) {
+	c := startTLSCluster(b)
+	measureRun(b, c, func() {
+		for range b.N {
+			uploadDistinctBlocks(b, c.Peers[0], 1, 4096)
+		}
+	})
+}
+
+func BenchmarkParallelSmallSaves(b *testing.B) {
+	c := startTLSCluster(b)
+	b.SetParallelism(8)
+	measureRun(b, c, func() {
+		b.RunParallel(func(iterations *testing.PB) {
+			for iterations.Next() {
+				uploadDistinctBlocks(b, c.Peers[0], 1, 4096)
+			}
+		})
+	})
+}
+
+func BenchmarkSequentialWrite(b *testing.B) {
+	c := startTLSCluster(b)
+	b.SetBytes(largeBlockSize)
+	measureRun(b, c, func() { uploadDistinctBlocks(b, c.Peers[0], b.N, largeBlockSize) })
+}
+
+func BenchmarkColdRead(b *testing.B) {
+	for _, workload := range []struct {
+		name                                 string
+		blockSize, batchSize, readAheadCount int
+	}{
+		{"small", 4096, 1, 0},
+		{"small-batched", 4096, 256, 0},
+		{"large", largeBlockSize, 1, 0},
+		{"sequential", largeBlockSize, 4, 64},
+	} {
+		b.Run(workload.name, func(b *testing.B) {
+			c := startTLSCluster(b)
+			hashes, reader := uploadDistinctBlocks(b, c.Peers[0], b.N, workload.blockSize), c.Peers[1].Service
+			b.SetBytes(int64(workload.blockSize))
+			measureRun(b, c, func() {
+				for first := 0; first < len(hashes); first += workload.batchSize {
+					end := min(first+workload.batchSize, len(hashes))
+					reader.Prefetch(hashes[end:min(end+workload.readAheadCount, len(hashes))])
+					if _, err := reader.GetMany(b.Context(), hashes[first:end]); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Config configures a Service. Zero sizes and durations select the defaults.
+type Config struct {
+	Transport rpc.Transport
+	Overlay   *overlay.Node
+	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
+	Cache     *blockcache.Cache
+
+	FS        vfs.FS // nil: the operating system's
+	Directory string // for the bucket states
+
+	// BucketBits is the length of the hash prefix that selects a bucket. It must be equal on all peers.
+	BucketBits int
+	// AllowSameMachine lets peers with equal Contact.Machine count as distinct copies, for a local cluster.
+	AllowSameMachine bool
+	// PreloadHints calls LoadHints once the overlay has stopped growing, instead of at the first reads and writes.
+	// Set it on a peer with a mount.
+	PreloadHints bool
+
+	// RepairGracePeriod is how long a bucket with two complete members waits for the third to return before another is
+	// recruited. The default is one minute. A bucket with one complete member does not wait.
+	RepairGracePeriod time.Duration
+	// RepairBytesPerSecond limits what this peer copies for repair, handover and rebalancing. The default is 50 MiB/s.
+	RepairBytesPerSecond int64
+
+	// ServeBytesPerSecond limits the blocks that this peer sends to others. The default of 1 GiB/s costs about one core.
+	ServeBytesPerSecond int64
+	// HotBlockPolicy applies to this peer's reads. The default is RelayAlongRoute.
+	HotBlockPolicy HotBlockPolicy
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() {
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.BucketBits = cmp.Or(c.BucketBits, DefaultBucketBits)
+	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, time.Minute)
+	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, 50<<20)
+	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
+	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayAlongRoute)
+}
+
+func (c *Config) validate() error {
+	switch policies := []HotBlockPolicy{RelayAlongRoute, RelayByReaders, NeverRelay}; {
+	case c.BucketBits < 1 || c.BucketBits > MaxBucketBits:
+		return errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", c.BucketBits, MaxBucketBits)
+	case c.RepairGracePeriod < 0 || c.RepairBytesPerSecond < 0 || c.ServeBytesPerSecond < 0:
+		return errkind.Invalid.Errorf("repair grace period %s, repair rate %d and serving rate %d must not be negative",
+			c.RepairGracePeriod, c.RepairBytesPerSecond, c.ServeBytesPerSecond)
+	case !slices.Contains(policies, c.HotBlockPolicy):
+		return errkind.Invalid.Errorf("hot block policy is %q, expected one of %q", c.HotBlockPolicy, policies)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package replication_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+func TestConcurrentReadersShareOneFetchAndSurviveItsOwner(t *testing.T) {
+	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
+		const size = 1000
+		hash := uploadBlocks(t, c.Peers[0], 1, size)[0]
+		reader := findNonHolder(c, hash)
+		ownerCtx, cancel := context.WithTimeout(t.Context(), oneWayDelay/2)
+		defer cancel()
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				time.Sleep(oneWayDelay / 4)
+				data, err := reader.Service.Get(t.Context(), hash)
+				assert.NoError(t, err)
+				assert.Equal(t, hash, id.HashBlock(data))
+			})
+		}
+		_, err := reader.Service.Get(ownerCtx, hash)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		readers.Wait()
+		require.EqualValues(t, 2*size, sumMetric(t, "served_bytes_total", c.Peers...), "one request of the owner, and one for all others")
+	})
+}
+
+// TestReadTailWithAFailedHolder checks T6 for the block layer.
+func TestReadTailWithAFailedHolder(t *testing.T) {
+	for name, setFault := range holderFaults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+				time.Sleep(time.Minute)
+				require.NoError(t, c.Peers[0].Service.LoadHints(t.Context()))
+				hashes := uploadBlocks(t, c.Peers[0], 6000, 100)
+				measureLoad(t, c.Peers[1], hashes[:300], 1)
+				healthy := measureLoad(t, c.Peers[1], hashes[300:400], 1)
+				setFault(c, c.Peers[7], true)
+				var slowest time.Duration
+				for load := range slices.Chunk(hashes[400:], 100) {
+					slowest = max(slowest, measureLoad(t, c.Peers[1], load, 1))
+				}
+				t.Logf("100 sequential reads took at most %s, and %s without the fault", slowest, healthy)
+				require.Less(t, slowest, 2*healthy)
+			})
+		})
+	}
+}
+
+func TestMulticastFindsAnUnpublishedCopy(t *testing.T) {
+	runCluster(t, options{PeerCount: 20}, func(t *testing.T, c *cluster) {
+		data := newRandomBlock(100)
+		hash := id.HashBlock(data)
+		_, err := c.Peers[1].Service.Get(t.Context(), hash)
+		require.ErrorIs(t, err, errkind.NotFound)
+		c.AddPeer().Cache.Put(hash, data)
+		requireReadable(t, c.Peers[1], []id.Hash{hash})
+		holders, err := c.Peers[1].Service.FindHolders(t.Context(), []id.Hash{hash, uploadBlocks(t, c.Peers[0], 1, 100)[0]})
+		require.NoError(t, err)
+		require.Empty(t, holders[0], "a cached copy is no replica")
+		require.Len(t, holders[1], 3)
+	})
+}
+
+func TestBlockWithUnreachableHoldersIsUnavailableRatherThanNotFound(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		hash := uploadBlocks(t, c.Peers[0], 1, 100)[0]
+		c.Peers[0].Kill() // empties its cache
+		c.Peers[0].Start()
+		holders := listHolders(c, hash)
+		for _, holder := range holders {
+			holder.Kill()
+		}
+		reader := c.ListRunning()[0]
+		for _, absence := range []time.Duration{0, 20 * time.Minute} {
+			time.Sleep(absence)
+			_, err := reader.Service.Get(t.Context(), hash)
+			require.ErrorIs(t, err, errkind.Unavailable)
+		}
+		require.Positive(t, getStatus(t, c).UnreachableBucketCount)
+		holders[0].Start()
+		requireReadable(t, reader, []id.Hash{hash})
+	})
+}
+
+func TestBlockThatIsCorruptedInTransitIsRejected(t *testing.T) {
+	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
+		for _, peer := range c.Peers[2:4] {
+			rpc.Handle(peer.Endpoint, replication.FetchMethod, func(context.Context, *rpc.Caller, *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+				return &replicationpb.FetchResponse{Results: []*replicationpb.FetchResult{{IsFound: true, Data: []byte("corrupt")}}}, nil
+			})
+		}
+		reader := c.AddPeer()
+		for hash := range slices.Chunk(hashes, 1) {
+			requireReadable(t, reader, hash)
+		}
+		require.Positive(t, sumMetric(t, "corrupt_fetches_total", reader))
+	})
+}
+
+func TestPrefetchAndWarmFillTheCacheAndAScanDoesNot(t *testing.T) {
+	runCluster(t, options{PeerCount: 3}, func(t *testing.T, c *cluster) {
+		hashes, reader := uploadBlocks(t, c.Peers[0], 60, 128<<10), c.AddPeer()
+		reader.Service.Prefetch(hashes[:20])
+		require.NoError(t, reader.Service.Warm(t.Context(), hashes[20:30]))
+		blocks, err := reader.Service.FetchUncached(t.Context(), append([]id.Hash{{1}}, hashes[30:]...))
+		require.NoError(t, err)
+		require.Nil(t, blocks[0])
+		for index, data := range blocks[1:] {
+			require.Equal(t, hashes[30+index], id.HashBlock(data))
+		}
+		time.Sleep(100 * time.Millisecond)
+		for index, hash := range hashes {
+			require.Equal(t, index < 30, reader.Cache.Contains(hash), "block %d", index)
+		}
+	})
+}
+
+func TestServingIsRateLimited(t *testing.T) {
+	runCluster(t, options{PeerCount: 3, Configure: func(_ int, config *peerConfig) { config.Replication.ServeBytesPerSecond = 1 << 20 }}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 132, 256<<10)
+		duration := measureLoad(t, c.AddPeer(), hashes, 12)
+		require.Greater(t, duration, 9*time.Second)
+		require.Less(t, duration, 25*time.Second)
+	})
+}

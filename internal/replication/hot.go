@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+// HotBlockPolicy selects where a reader goes when a holder reports that a block is hot. journal/hot-blocks.md has
+// the measurements.
+type HotBlockPolicy string
+
+const (
+	// RelayAlongRoute, the default, asks the next hop toward the block's hash. Each hop caches the block and merges
+	// concurrent requests.
+	RelayAlongRoute HotBlockPolicy = "route"
+
+	// RelayByReaders asks a recent reader that the holder names. It involves no peer that does not read the block,
+	// but opens a connection for nearly every block. Use it if idle workstations must not relay.
+	RelayByReaders HotBlockPolicy = "readers"
+
+	// NeverRelay reads every block from its holders. It saves a round trip for each hot block, but the holders'
+	// links then limit a crowd of readers. Use it if the holders' links are much faster than the readers'.
+	NeverRelay HotBlockPolicy = "off"
+)
+
+const (
+	// A block is hot at a holder that has sent it both hotRequestCount times and for hotBytes within hotWindow. The
+	// second condition reflects that sending a small block costs little more than declining it.
+	hotRequestCount = 8
+	hotBytes        = 256 << 10
+	hotWindow       = 5 * time.Second
+
+	popularitySlotCount = 4096
+
+	// With RelayByReaders, the last maxRecentReaders readers of a block form a tree with this fanout.
+	readerFanout     = 4
+	maxRecentReaders = 256
+
+	// relayBatchDelay is how long a relay that has some of the requested blocks waits for the others. It must not wait
+	// for all, because two relays may each need a block from the other's batch.
+	relayBatchDelay = 2 * time.Millisecond
+)
+
+// popularityTable counts recent requests in fixed memory. A block takes over the slot of another.
+type popularityTable struct {
+	mu    sync.Mutex
+	slots []popularity // allocated on first use
+}
+
+type popularity struct {
+	fingerprint   uint64
+	windowEndTime time.Duration
+	requestCount  int
+	readers       []*peer
+}
+
+// recordRequest reports whether the block is hot. If reader is not nil, it also returns an earlier reader.
+func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peer, now time.Duration) (isHot bool, earlierReader *peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.slots == nil {
+		t.slots = make([]popularity, popularitySlotCount)
+	}
+	fingerprint := getFingerprint(hash)
+	slot := &t.slots[fingerprint%popularitySlotCount]
+	if slot.fingerprint != fingerprint || now >= slot.windowEndTime || len(slot.readers) == maxRecentReaders {
+		*slot = popularity{fingerprint: fingerprint, windowEndTime: now + hotWindow}
+	}
+	isHot = slot.requestCount >= hotRequestCount && slot.requestCount*size >= hotBytes
+	if slot.requestCount++; reader != nil {
+		if count := len(slot.readers); count >= hotRequestCount {
+			earlierReader = slot.readers[(count-hotRequestCount)/readerFanout]
+		}
+		slot.readers = append(slot.readers, reader)
+	}
+	return isHot, earlierReader
+}
+
+// divertFetch makes f try one relay next, and afterwards insist at the holders. namedReader may be nil.
+func (s *Service) divertFetch(f *fetch, namedReader *peer) {
+	relay := namedReader
+	if s.config.HotBlockPolicy == RelayAlongRoute {
+		hop, _ := s.config.Overlay.GetNextHop(overlay.ID(f.hash[:]))
+		relay = s.getPeer(hop)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isHot && relay != nil && relay != s.self && !relay.readBackoff.isActive(s.getUptime()) {
+		f.relay = relay
+	}
+	f.isHot = true
+}
+
+// fetchForRelay starts to fetch those of hashes that are not in memory, and waits until at least one block is ready.
+// It returns the fetch of each hash, or nil where none was started.
+func (s *Service) fetchForRelay(ctx context.Context, hashes []id.Hash) []*fetch {
+	fetches, owned := s.joinBackgroundFetches(hashes)
+	for _, f := range owned {
+		s.divertFetch(f, nil)
+	}
+	s.startBackgroundFetches(owned)
+	isReady := func(f *fetch) bool { return f == nil || f.isFinished.Load() }
+	for {
+		batchCtx, cancel := context.WithTimeout(ctx, relayBatchDelay)
+		for _, f := range fetches {
+			if f != nil {
+				select {
+				case <-f.done:
+				case <-batchCtx.Done():
+				}
+			}
+		}
+		cancel()
+		if ctx.Err() != nil || len(fetches) == 0 || slices.ContainsFunc(fetches, isReady) {
+			return fetches
+		}
+	}
+}
