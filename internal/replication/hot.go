@@ -2,8 +2,6 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -87,7 +85,8 @@ func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peer, no
 func (s *Service) divertFetch(f *fetch, namedReader *peer) {
 	relay := namedReader
 	if s.config.HotBlockPolicy == RelayAlongRoute {
-		relay = s.chooseRelay(f.hash)
+		hop, _ := s.config.Overlay.GetNextHop(overlay.ID(f.hash[:]))
+		relay = s.getPeer(hop)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -95,24 +94,6 @@ func (s *Service) divertFetch(f *fetch, namedReader *peer) {
 		f.relay = relay
 	}
 	f.isHot = true
-}
-
-const relayFanout = 4
-
-// chooseRelay returns the overlay neighbour that is about relayFanout times nearer to hash than this peer, or nil if
-// none is nearer. The overlay's own next hop would gather 16 requests at each level, and more at a root.
-func (s *Service) chooseRelay(hash id.Hash) (relay *peer) {
-	getDistance := func(nodeID overlay.ID) float64 {
-		return float64(binary.BigEndian.Uint64(nodeID[:]) ^ binary.BigEndian.Uint64(hash[:]))
-	}
-	ownDistance, leastError := getDistance(s.self.ID), math.Inf(1)
-	for _, neighbor := range s.config.Overlay.GetNeighbors() {
-		distance := getDistance(neighbor.ID)
-		if stepError := math.Abs(distance - ownDistance/relayFanout); distance < ownDistance && stepError < leastError {
-			relay, leastError = s.getPeer(neighbor), stepError
-		}
-	}
-	return relay
 }
 
 // fetchForRelay starts to fetch those of hashes that are not in memory, and waits until at least one block is ready.
