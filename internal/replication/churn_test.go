@@ -96,16 +96,8 @@ func TestChurnReplacesEveryPeer(t *testing.T) {
 		deficitStartTimes := map[id.Hash]time.Time{}
 		var lostBytes int64
 		var longestDeficit time.Duration
-		for nextFailureTime := time.Now(); len(victims) > 0 || len(deficitStartTimes) > 0; time.Sleep(stepInterval) {
-			if len(victims) > 0 && !time.Now().Before(nextFailureTime) {
-				lostBytes += c.Peers[victims[0]].Store.GetUsage().LiveBytes
-				c.Peers[victims[0]].Kill()
-				c.AddPeer()
-				victims, nextFailureTime = victims[1:], nextFailureTime.Add(failureInterval)
-			}
-			clients := selectRandom(c.ListRunning()[:8], 2)
-			hashes = append(hashes, uploadBlocks(t, clients[0], 2, 1000)...)
-			requireReadable(t, clients[1], append(selectRandom(hashes, 10), hashes[len(hashes)-1]))
+		// It runs just before and just after each failure, so that it sees where each deficit begins.
+		trackDeficits := func() {
 			copyCounts := countCopies(c)
 			for _, hash := range hashes {
 				if copyCounts[hash] == 0 {
@@ -121,6 +113,19 @@ func TestChurnReplacesEveryPeer(t *testing.T) {
 				}
 			}
 			require.Less(t, longestDeficit, 2*time.Minute)
+		}
+		for nextFailureTime := time.Now(); len(victims) > 0 || len(deficitStartTimes) > 0; time.Sleep(stepInterval) {
+			trackDeficits()
+			if len(victims) > 0 && !time.Now().Before(nextFailureTime) {
+				lostBytes += c.Peers[victims[0]].Store.GetUsage().LiveBytes
+				c.Peers[victims[0]].Kill()
+				trackDeficits()
+				c.AddPeer()
+				victims, nextFailureTime = victims[1:], nextFailureTime.Add(failureInterval)
+			}
+			clients := selectRandom(c.ListRunning()[:8], 2)
+			hashes = append(hashes, uploadBlocks(t, clients[0], 2, 1000)...)
+			requireReadable(t, clients[1], append(selectRandom(hashes, 10), hashes[len(hashes)-1]))
 		}
 		requireReadable(t, c.AddPeer(), hashes)
 		trafficRatio := (getCopiedBytes() - initialCopiedBytes) / float64(lostBytes)

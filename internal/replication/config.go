@@ -42,7 +42,7 @@ type Config struct {
 
 	// ServeBytesPerSecond limits the blocks that this peer sends to others. The default of 1 GiB/s costs about one core.
 	ServeBytesPerSecond int64
-	// HotBlockPolicy applies to this peer's reads. The default is RelayAlongRoute.
+	// HotBlockPolicy applies to this peer's reads. The default is RelayByReaders.
 	HotBlockPolicy HotBlockPolicy
 
 	Logger  *slog.Logger
@@ -56,7 +56,7 @@ func (c *Config) applyDefaults() {
 	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, time.Minute)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, 50<<20)
 	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
-	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayAlongRoute)
+	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayByReaders)
 }
 
 func (c *Config) validate() error {

@@ -19,7 +19,7 @@ const (
 	initialFetchHedgeDelay = 25 * time.Millisecond
 
 	// relayHedgeDelay is added for the hops behind a relay. Each such hedge returns load to a hot holder.
-	relayHedgeDelay = 200 * time.Millisecond
+	relayHedgeDelay = 50 * time.Millisecond
 
 	// maxSpeculativeHedges limits the concurrent hedges against peers that are not known to be slow. When all
 	// requests are late, the cause is load, which more requests would only raise.

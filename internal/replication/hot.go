@@ -15,13 +15,14 @@ import (
 type HotBlockPolicy string
 
 const (
-	// RelayAlongRoute, the default, asks the next hop toward the block's hash. Each hop caches the block and merges
-	// concurrent requests.
-	RelayAlongRoute HotBlockPolicy = "route"
-
-	// RelayByReaders asks a recent reader that the holder names. It involves no peer that does not read the block,
-	// but opens a connection for nearly every block. Use it if idle workstations must not relay.
+	// RelayByReaders, the default, asks a recent reader that the holder names. That reader answers from its cache, or
+	// as soon as its own request completes.
 	RelayByReaders HotBlockPolicy = "readers"
+
+	// RelayAlongRoute asks the next hop toward the block's hash. Each hop caches the block and merges concurrent
+	// requests. It uses only connections to overlay neighbours, but the hops near a root send five times the mean. Use
+	// it if connections between arbitrary workstations are expensive.
+	RelayAlongRoute HotBlockPolicy = "route"
 
 	// NeverRelay reads every block from its holders. It saves a round trip for each hot block, but the holders'
 	// links then limit a crowd of readers. Use it if the holders' links are much faster than the readers'.
@@ -31,14 +32,14 @@ const (
 const (
 	// A block is hot at a holder that has sent it both hotRequestCount times and for hotBytes within hotWindow. The
 	// second condition reflects that sending a small block costs little more than declining it.
-	hotRequestCount = 8
+	hotRequestCount = 6
 	hotBytes        = 256 << 10
 	hotWindow       = 5 * time.Second
 
 	popularitySlotCount = 4096
 
 	// With RelayByReaders, the last maxRecentReaders readers of a block form a tree with this fanout.
-	readerFanout     = 4
+	readerFanout     = 2
 	maxRecentReaders = 256
 
 	// relayBatchDelay is how long a relay that has some of the requested blocks waits for the others. It must not wait

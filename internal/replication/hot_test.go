@@ -16,8 +16,19 @@ import (
 // gigabitBytesPerSecond makes the serving limit stand for a workstation's link.
 const gigabitBytesPerSecond = 112 << 20
 
+var hotBlockPolicies = []replication.HotBlockPolicy{replication.NeverRelay, replication.RelayByReaders, replication.RelayAlongRoute}
+
+var crowdWorkloads = []struct {
+	name                             string
+	blockCount, blockSize, batchSize int
+}{
+	{"one-block", 1, 256 << 10, 1},
+	{"small-files", 300, 8 << 10, 300},
+	{"texture", 64, 256 << 10, 16},
+}
+
 // measureLoad returns how long reader takes to read hashes, batchSize at a time.
-func measureLoad(t *testing.T, reader *testPeer, hashes []id.Hash, batchSize int) time.Duration {
+func measureLoad(t testing.TB, reader *testPeer, hashes []id.Hash, batchSize int) time.Duration {
 	startTime := time.Now()
 	for batch := range slices.Chunk(hashes, batchSize) {
 		batchStartTime := time.Now()
@@ -32,24 +43,16 @@ func measureLoad(t *testing.T, reader *testPeer, hashes []id.Hash, batchSize int
 
 // TestCrowdOfReaders checks T5: all peers read the same new blocks at once.
 func TestCrowdOfReaders(t *testing.T) {
-	workloads := []struct {
-		name                             string
-		blockCount, blockSize, batchSize int
-	}{
-		{"one-block", 1, 256 << 10, 1},
-		{"small-files", 300, 8 << 10, 300},
-		{"texture", 64, 256 << 10, 16},
-	}
-	for _, workload := range workloads[:selectScale(1, len(workloads))] {
-		for _, policy := range []replication.HotBlockPolicy{replication.NeverRelay, replication.RelayByReaders, replication.RelayAlongRoute} {
+	for _, workload := range crowdWorkloads[:selectScale(1, len(crowdWorkloads))] {
+		for _, policy := range hotBlockPolicies {
 			configure := func(index int, config *peerConfig) {
 				useScaledBucketBits(index, config)
 				config.Replication.HotBlockPolicy, config.Replication.ServeBytesPerSecond = policy, gigabitBytesPerSecond
 				config.Cache.MemoryBytes, config.Cache.DiskBytes = 32<<20, 1<<20
 			}
 			t.Run(workload.name+"/"+string(policy), func(t *testing.T) {
-				runCluster(t, options{PeerCount: selectScale(150, 500), Configure: configure}, func(t *testing.T, c *cluster) {
-					time.Sleep(time.Duration(selectScale(10, 60)) * time.Second)
+				runCluster(t, options{PeerCount: selectScale(80, 500), Configure: configure}, func(t *testing.T, c *cluster) {
+					time.Sleep(20 * time.Second)
 					alone := measureLoad(t, c.Peers[1], uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize), workload.batchSize)
 					hashes := uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize)
 					durations, sentBytes := make([]time.Duration, len(c.Peers)), make([]float64, len(c.Peers))
@@ -69,7 +72,10 @@ func TestCrowdOfReaders(t *testing.T) {
 					t.Logf("%s: busiest peer %.1fx the mean; %.2fx the needed bytes; %d requests a reader; p99 %s, alone %s", t.Name(), busiestShare,
 						meanBytes/float64(workload.blockCount*workload.blockSize), messageCount/2/uint64(len(c.Peers)), durations[len(durations)*99/100], alone)
 					if workload.blockCount == 1 {
-						require.Equal(t, policy == replication.NeverRelay, busiestShare > float64(len(c.Peers))/4)
+						holderShare := sumMetric(t, "served_bytes_total", listHolders(c, hashes[0])...) / meanBytes / float64(len(c.Peers))
+						require.Equal(t, policy == replication.NeverRelay, holderShare > 0.9, "the holders sent %.2f of all bytes", holderShare)
+					} else if policy == replication.RelayByReaders {
+						require.Less(t, busiestShare, 3.0)
 					}
 				})
 			})
