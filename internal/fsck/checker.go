@@ -105,7 +105,7 @@ func (c *Checker) Check(ctx context.Context, options Options) (*fsckpb.Report, e
 		return nil, err
 	}
 	for _, problem := range run.report.Problems {
-		if len(problem.Identity) > 0 {
+		if len(problem.Path) == 0 && len(problem.Identity) > 0 {
 			problem.Path = []byte(run.paths[id.Identity(problem.Identity)])
 		}
 	}
@@ -129,7 +129,7 @@ func (c *check) addProblem(kind string, target subject, format string, arguments
 	if c.problemCounts[kind]++; c.problemCounts[kind] > maxProblemsPerKind {
 		return
 	}
-	problem := &fsckpb.Problem{Kind: kind, Detail: fmt.Sprintf(format, arguments...)}
+	problem := &fsckpb.Problem{Kind: kind, Path: []byte(target.path), Detail: fmt.Sprintf(format, arguments...)}
 	if !target.identity.IsZero() {
 		problem.Identity = target.identity[:]
 		c.paths[target.identity] = cmp.Or(target.path, c.paths[target.identity])

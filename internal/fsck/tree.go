@@ -68,6 +68,9 @@ func (c *check) loadRoot(ctx context.Context, identity id.Identity) (*version.Ro
 		return nil, err
 	}
 	root, err := c.versions.LoadRoot(ctx, pointers[0].Version)
+	if errkind.Of(err) == errkind.NotFound { // also for a block that is not a root
+		return nil, errkind.Corrupt.Errorf("%w", err)
+	}
 	if err == nil && root.Identity != identity {
 		return nil, errkind.Corrupt.Errorf("version %s belongs to identity %s, expected %s", pointers[0].Version, root.Identity, identity)
 	}

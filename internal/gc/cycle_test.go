@@ -1,0 +1,207 @@
+package gc_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
+)
+
+func TestAutomaticCyclesDeleteOnlyExpiredVersions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, collector := range f.collectors {
+			collector.Start()
+		}
+		identity := id.NewIdentity()
+		inSnapshot, open, replaced, current := f.saveFile(identity, 1), f.saveFile(identity, 2), f.saveFile(identity, 3), f.saveFile(identity, 4)
+		f.writeRecord(pointer.RecordWrite{Key: "snapshot", PinnedIndex: inSnapshot.Pointer.Index})
+		file := f.Namespaces[1].OpenFile(open.Node)
+		time.Sleep(testRetention - time.Second)
+		f.requireStored(replaced.hashes)
+
+		time.Sleep(testRetention / 2)
+		f.requireDeleted(replaced.hashes)
+		f.requireStored(slices.Concat(inSnapshot.hashes, open.hashes))
+
+		file.Close()
+		f.writeRecord(pointer.RecordWrite{Key: "snapshot", Action: pointer.DeleteRecord})
+		time.Sleep(testRetention / 2)
+		f.requireDeleted(slices.Concat(inSnapshot.hashes, open.hashes))
+		f.requireStored(current.hashes)
+		report, err := f.collectors[2].GetLastReport(t.Context())
+		require.NoError(t, err)
+		require.InDelta(t, 8, report.Epoch, 1, "four cycles per retention period")
+	})
+}
+
+func TestRepeatedCyclesAdvanceEpochOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.Equal(t, f.collectGarbage().Epoch, f.collectGarbage().Epoch)
+	})
+}
+
+// The copy is in a partition that the scan has passed, and its source stops being retained before the scan reaches it.
+func TestRestoreFromSnapshotThatIsDeletedDuringMark(t *testing.T) {
+	for name, isHoldLost := range map[string]bool{"hold lasts": false, "hold lapses": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				const firstPartition, lastPartition = 0, 3
+				source := f.saveFile(id.Identity{0xff}, 1)
+				f.writeRecord(pointer.RecordWrite{Key: "snapshot", PinnedIndex: source.Pointer.Index})
+				f.saveFile(source.Identity, 2)
+				f.expireHistory()
+
+				var restored savedFile
+				isRestored := make(chan struct{})
+				f.interceptScan = func(_, partition int, scan func()) {
+					if partition == lastPartition {
+						<-isRestored
+					}
+					if scan(); partition == firstPartition {
+						defer close(isRestored)
+						restored = f.commitContent(id.Identity{1}, source.Root.Content, nil, source.Pointer.Index)
+						f.writeRecord(pointer.RecordWrite{Key: "snapshot", Action: pointer.DeleteRecord})
+						if isHoldLost {
+							f.writeRecord(pointer.RecordWrite{Key: pointer.RetentionHoldKey, Action: pointer.DeleteRecord})
+						}
+					}
+				}
+				_, err := f.collectors[0].Collect(t.Context(), gc.Options{})
+				require.Len(t, restored.hashes, len(source.hashes))
+				f.requireStored(restored.hashes)
+				require.Equal(t, isHoldLost, err != nil, "error: %v", err)
+			})
+		})
+	}
+}
+
+func TestPartitionOfDisconnectedMarkerIsRetried(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		garbage, current := f.saveGarbageAndCurrent()
+		f.interceptFirstRemoteScan(func(peerIndex int) {
+			for _, other := range f.Peers {
+				f.Network.SetReachable(f.Peers[peerIndex].Name, other.Name, other == f.Peers[peerIndex])
+			}
+		})
+		report := f.collectGarbage()
+		require.Positive(t, report.RetriedPartitionCount)
+		require.Positive(t, report.DeletedCopyCount)
+		f.requireStored(current.hashes)
+
+		f.Network.Heal()
+		time.Sleep(3 * time.Minute)
+		f.collectGarbage()
+		f.requireDeleted(garbage.hashes)
+		f.requireStored(current.hashes)
+	})
+}
+
+func TestPeerThatMissesMarksDoesNotSweep(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var hashes []id.Hash
+		for partition := range byte(4) {
+			hashes = append(hashes, f.saveFile(id.Identity{partition<<6 + 1}, partition).hashes...)
+		}
+		f.expireHistory()
+		// Only the coordinator reaches the last peer, so that peer would receive a sweep request.
+		victim := f.Peers[len(f.Peers)-1]
+		f.interceptScan = func(peerIndex, _ int, scan func()) {
+			f.Network.SetReachable(f.Peers[peerIndex].Name, victim.Name, peerIndex == 0 || f.Peers[peerIndex] == victim)
+			scan()
+		}
+		report := f.collectGarbage()
+		require.Zero(t, report.DeletedCopyCount)
+		require.EqualValues(t, 1, report.SkippedPeerCount)
+		f.requireStored(hashes)
+	})
+}
+
+func TestAnotherPeerTakesOverFromDisconnectedCoordinator(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		garbage, current := f.saveGarbageAndCurrent()
+		var isDisconnected atomic.Bool
+		f.interceptScan = func(_, _ int, scan func()) {
+			if !isDisconnected.Swap(true) {
+				for _, member := range f.Ring.Members {
+					f.Network.SetReachable(f.Peers[1].Name, member.Name, false)
+				}
+			}
+			scan()
+		}
+		_, err := f.collectors[1].Collect(t.Context(), gc.Options{})
+		require.ErrorIs(t, err, errkind.Unavailable)
+		f.requireStored(garbage.hashes)
+
+		f.collectGarbage()
+		f.requireDeleted(garbage.hashes)
+		f.requireStored(current.hashes)
+	})
+}
+
+func TestMissingRootBlockPreventsSweepUnlessIgnored(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		garbage, current := f.saveGarbageAndCurrent()
+		lost := id.Version{1}
+		_, err := f.tree.Ring.Commit(t.Context(), &pointer.Transaction{Swaps: []pointer.Swap{{Identity: id.NewIdentity(), New: lost}}, Epoch: f.tree.Ring.GetEpoch()})
+		require.NoError(t, err)
+		_, err = f.collectors[1].Collect(t.Context(), gc.Options{})
+		require.ErrorIs(t, err, errkind.Unavailable)
+		f.requireStored(garbage.hashes)
+		report, err := f.collectors[2].GetLastReport(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, report.Error, lost.String())
+
+		report, err = f.collectors[1].Collect(t.Context(), gc.Options{IgnoreMissingBlocks: true})
+		require.NoError(t, err)
+		require.Positive(t, report.IgnoredBlockCount)
+		f.requireDeleted(garbage.hashes)
+		f.requireStored(current.hashes)
+	})
+}
+
+func TestUploadSurvivesSeveralEpochsButNotIndefinitely(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		slow, abandoned := f.tree.NewUpload(), f.tree.NewUpload()
+		defer abandoned.Close()
+		content := f.buildContent(slow, 1)
+		abandonedHash, err := abandoned.Put(t.Context(), []byte("abandoned"))
+		require.NoError(t, err)
+		runCycles := func(cycleCount int) {
+			for range cycleCount {
+				time.Sleep(testRetention / 3)
+				f.collectGarbage()
+			}
+		}
+		runCycles(5)
+		saved := f.commitContent(id.NewIdentity(), content, slow, 0)
+		slow.Close()
+
+		runCycles(14)
+		f.requireStored(saved.hashes)
+		f.requireDeleted([]id.Hash{abandonedHash})
+	})
+}
+
+func TestHolderThatMissedSweepDoesNotRestoreGarbage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		garbage, current := f.saveGarbageAndCurrent()
+		absent := f.Peers[1+slices.IndexFunc(f.Peers[1:], func(peer *replicationtest.Peer) bool {
+			_, isStored := peer.Store.Stat(garbage.hashes[0])
+			return isStored
+		})]
+		absent.Kill()
+		f.collectGarbage()
+		absent.Start()
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, 1, f.countCopies(garbage.hashes[0]))
+		f.requireStored(current.hashes)
+	})
+}
