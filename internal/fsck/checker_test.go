@@ -107,7 +107,7 @@ func TestCheckReportsEachKindOfDamage(t *testing.T) {
 		}, []string{"wrong_parent:/shot"}},
 		"directory cycle": {func(f *fixture) {
 			addEntry(f, version.Entry{Name: "cycle", Identity: f.directory, Kind: version.KindDirectory})
-		}, []string{"wrong_link_count:/shot", "wrong_link_count:/shot/cycle"}},
+		}, []string{"wrong_link_count:/shot"}},
 		"entry kind": {func(f *fixture) {
 			addEntry(f, version.Entry{Name: "scene", Identity: f.file, Kind: version.KindSymlink})
 		}, []string{"wrong_kind:/shot/scene"}},

@@ -67,9 +67,9 @@ type Collector struct {
 	cycles       *prometheus.CounterVec
 	deletedBytes prometheus.Counter
 
-	lifetime  context.Context
-	stop      context.CancelFunc
-	scheduler sync.WaitGroup
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
 }
 
 // New returns a Collector that takes part in cycles. Call it before repair starts, which needs the last mark.
@@ -98,11 +98,11 @@ func New(config Config) *Collector {
 }
 
 // Start begins to schedule cycles. The peer must have joined the overlay.
-func (c *Collector) Start() { c.scheduler.Go(c.runScheduler) }
+func (c *Collector) Start() { c.background.Go((&scheduler{Collector: c}).runCycles) }
 
 // Close stops the scheduler, and abandons a cycle that it is coordinating.
 func (c *Collector) Close() error {
 	c.stop()
-	c.scheduler.Wait()
+	c.background.Wait()
 	return nil
 }

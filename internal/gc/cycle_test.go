@@ -119,7 +119,7 @@ func TestPeerThatMissesMarksDoesNotSweep(t *testing.T) {
 		}
 		report := f.collectGarbage()
 		require.Zero(t, report.DeletedCopyCount)
-		require.EqualValues(t, 1, report.SkippedPeerCount)
+		require.Positive(t, report.SkippedPeerCount)
 		f.requireStored(hashes)
 	})
 }

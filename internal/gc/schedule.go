@@ -24,29 +24,37 @@ const (
 // The overlay root of schedulerKey starts the cycles. Two roots are harmless, because a cycle needs the retention hold.
 var schedulerKey = overlay.HashID([]byte("gc.Scheduler"))
 
-func (c *Collector) runScheduler() {
-	for delay := minCycleInterval; retention.Sleep(c.lifetime, delay) == nil; {
+// scheduler starts the automatic cycles. It compares commit times, so no peer's wall clock affects the schedule.
+type scheduler struct {
+	*Collector
+	// The ring's time was at least commitTime at observationTime. The last commit of an idle ring is seconds old.
+	commitTime, observationTime time.Time
+}
+
+func (s *scheduler) runCycles() {
+	for delay := minCycleInterval; retention.Sleep(s.lifetime, delay) == nil; {
 		delay = rootCheckInterval
-		if _, isRoot := c.config.Overlay.GetNextHop(schedulerKey); !isRoot {
+		if _, isRoot := s.config.Overlay.GetNextHop(schedulerKey); !isRoot {
 			continue
 		}
-		remaining, err := c.getTimeUntilDue(c.lifetime)
+		remaining, err := s.getTimeUntilDue(s.lifetime)
 		if err == nil && remaining <= 0 {
-			err = retention.RunWithHold(c.lifetime, c.config.Ring, c.runCycleIfDue)
+			err = retention.RunWithHold(s.lifetime, s.config.Ring, s.runCycleIfDue)
 		}
 		if err == nil {
 			delay = min(max(remaining, minCycleInterval), maxScheduleDelay)
-		} else if c.lifetime.Err() == nil {
-			c.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
+		} else if s.lifetime.Err() == nil {
+			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
 	}
 }
 
 // runCycleIfDue checks the schedule again, because another cycle may have run before hold was acquired.
-func (c *Collector) runCycleIfDue(ctx context.Context, hold *retention.Hold) error {
-	remaining, err := c.getTimeUntilDue(ctx)
+func (s *scheduler) runCycleIfDue(ctx context.Context, hold *retention.Hold) error {
+	s.commitTime, s.observationTime = hold.Start.Time, time.Now()
+	remaining, err := s.getTimeUntilDue(ctx)
 	if err == nil && remaining <= 0 {
-		_, err = c.runCycle(ctx, hold, Options{})
+		_, err = s.runCycle(ctx, hold, Options{})
 	}
 	return err
 }
@@ -57,15 +65,14 @@ func (c *Collector) getCycleInterval(ctx context.Context) (time.Duration, error)
 	return max(period/cyclesPerRetention, minCycleInterval), err
 }
 
-// getTimeUntilDue compares commit times, so no peer's clock affects the schedule.
-func (c *Collector) getTimeUntilDue(ctx context.Context) (time.Duration, error) {
+func (s *scheduler) getTimeUntilDue(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	last, err := c.GetLastReport(ctx)
+	last, err := s.GetLastReport(ctx)
 	if err != nil || last == nil {
 		return 0, err
 	}
-	interval, err := c.getCycleInterval(ctx)
+	interval, err := s.getCycleInterval(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -75,6 +82,9 @@ func (c *Collector) getTimeUntilDue(ctx context.Context) (time.Duration, error) 
 	// Cycles take at most half of the time.
 	duration := time.Duration(last.DurationNanoseconds)
 	dueTime := time.Unix(0, last.StartUnixNano).Add(duration + max(interval, duration))
-	now, err := c.config.Ring.GetLastKnown(ctx)
-	return dueTime.Sub(now.Time), err
+	newest, err := s.config.Ring.GetLastKnown(ctx)
+	if s.observationTime.IsZero() || newest.Time.Sub(s.commitTime) > time.Since(s.observationTime) {
+		s.commitTime, s.observationTime = newest.Time, time.Now()
+	}
+	return dueTime.Sub(s.commitTime) - time.Since(s.observationTime), err
 }
