@@ -35,7 +35,7 @@ func newGCCommand(env *environment) *cobra.Command {
 		Short: "Delete the blocks of versions that are past retention",
 		Long: `Gc runs a garbage collection cycle now. Cycles also run automatically, four times per retention period.
 
-A block is deleted once no retained version contains it, and at the earliest a quarter of the retention period after
+A block is deleted once no retained version contains it, and at the earliest an eighth of the retention period after
 it was stored. If a retained version is unreadable, nothing is deleted. The command waits for a cycle or check in
 progress, and --timeout does not limit it. Only root and the user that runs the peer may run it.`,
 		Example: "  pumalo gc\n  pumalo gc --last --json",

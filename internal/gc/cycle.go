@@ -126,7 +126,7 @@ func (c *cycle) markAndSweep(ctx context.Context) error {
 	return nil
 }
 
-// advanceEpoch returns an epoch that the ring has reached. It advances the epoch at most once per cycle interval, so
+// advanceEpoch returns an epoch that the ring has reached. An epoch lasts at least half a cycle interval, so
 // that repeated cycles do not expire the uploads in progress.
 func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
@@ -137,7 +137,7 @@ func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 		return 0, err
 	}
 	epoch := c.config.Ring.GetEpoch()
-	if records[0].Revision != 0 && c.hold.Start.Time.Sub(records[0].Time) < interval {
+	if records[0].Revision != 0 && c.hold.Start.Time.Sub(records[0].Time) < interval/2 {
 		return epoch, nil
 	}
 	if err := c.putRecord(ctx, epochKey, nil); err != nil {

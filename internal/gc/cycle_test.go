@@ -181,6 +181,7 @@ func TestUploadSurvivesSeveralEpochsButNotIndefinitely(t *testing.T) {
 			}
 		}
 		runCycles(5)
+		f.requireStored([]id.Hash{abandonedHash})
 		saved := f.commitContent(id.NewIdentity(), content, slow, 0)
 		slow.Close()
 

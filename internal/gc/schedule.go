@@ -59,7 +59,7 @@ func (s *scheduler) runCycleIfDue(ctx context.Context, hold *retention.Hold) err
 	return err
 }
 
-// getCycleInterval returns the pause between automatic cycles, which is also the minimum duration of an epoch.
+// getCycleInterval returns the pause between automatic cycles.
 func (c *Collector) getCycleInterval(ctx context.Context) (time.Duration, error) {
 	period, err := c.config.GetRetention(ctx)
 	return max(period/cyclesPerRetention, minCycleInterval), err
