@@ -159,5 +159,18 @@ func (m Mount) Rename(oldPath, newPath string) error {
 // MakeDirectories implements FileSystem.
 func (m Mount) MakeDirectories(path string) error { return os.MkdirAll(m.Join(path), fs.ModePerm) }
 
-// RemoveAll implements FileSystem.
-func (m Mount) RemoveAll(path string) error { return os.RemoveAll(m.Join(path)) }
+// RemoveAll implements FileSystem. Pumalo refuses to unlink a scene file that has changed since this process read
+// it, so such a file is opened again first.
+func (m Mount) RemoveAll(path string) error {
+	for reopenedPath := ""; ; {
+		err := os.RemoveAll(m.Join(path))
+		failure, _ := errors.AsType[*fs.PathError](err)
+		if !errors.Is(err, unix.ESTALE) || failure == nil || failure.Path == reopenedPath {
+			return err
+		}
+		reopenedPath = failure.Path
+		if file, err := os.Open(reopenedPath); err == nil {
+			file.Close()
+		}
+	}
+}
