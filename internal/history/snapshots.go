@@ -118,29 +118,37 @@ func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (
 // ListSnapshots returns the snapshots whose names start with prefix, in name order. Without a ring majority it
 // returns the last known ones.
 func (h *History) ListSnapshots(ctx context.Context, prefix string) ([]Snapshot, error) {
+	snapshots, _, err := h.readSnapshots(ctx, prefix)
+	return snapshots, err
+}
+
+func (h *History) readSnapshots(ctx context.Context, prefix string) (snapshots []Snapshot, hasMajority bool, err error) {
 	var records []pointer.Record
-	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) (err error) {
+	hasMajority, err = tryWithMajority(ctx, func(ctx context.Context) (err error) {
 		records, err = h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix+prefix, false)
 		return err
 	})
 	if !hasMajority {
 		records, err = h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix+prefix, true)
 	}
-	snapshots := make([]Snapshot, len(records))
+	snapshots = make([]Snapshot, len(records))
 	for index := 0; index < len(records) && err == nil; index++ {
 		snapshots[index], err = decodeSnapshot(records[index])
 	}
-	return snapshots, err
+	return snapshots, hasMajority, err
 }
 
 func (h *History) resolveSnapshot(ctx context.Context, name string) (id.CommitIndex, error) {
 	if snapshotNamePattern.MatchString(name) {
-		snapshots, err := h.ListSnapshots(ctx, name)
+		snapshots, hasMajority, err := h.readSnapshots(ctx, name)
 		if err != nil {
 			return 0, err
 		}
 		if len(snapshots) > 0 && snapshots[0].Name == name {
 			return snapshots[0].Index, nil
+		}
+		if !hasMajority {
+			return 0, errkind.Unavailable.Errorf("no reachable ring member knows this snapshot, and no majority confirms that it does not exist")
 		}
 	}
 	return 0, errkind.NotFound.Errorf("no snapshot has this name, and it is not a time such as 14:30, 2027-01-08 14:30, yesterday, 90m, @1234 or last-known")
