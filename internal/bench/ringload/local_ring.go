@@ -1,0 +1,88 @@
+package ringload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/localcluster"
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// LocalRing is the System of a local cluster's ring members.
+type LocalRing struct {
+	cluster *localcluster.Cluster
+	clients []*node.Administrator
+}
+
+// NewLocalRing returns the System of cluster, whose ring is running.
+func NewLocalRing(cluster *localcluster.Cluster) *LocalRing { return &LocalRing{cluster: cluster} }
+
+// Close closes the clients.
+func (l *LocalRing) Close() (err error) {
+	for _, client := range l.clients {
+		err = errors.Join(err, client.Close())
+	}
+	return err
+}
+
+func (l *LocalRing) getMember(memberIndex int) *localcluster.Node {
+	return l.cluster.GetRingMembers()[memberIndex]
+}
+
+// Connect implements System.
+func (l *LocalRing) Connect() (Client, error) {
+	config, err := node.LoadConfig(l.getMember(0).ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := node.NewAdministrator(config)
+	if err != nil {
+		return nil, err
+	}
+	l.clients = append(l.clients, client)
+	return client.Ring, nil
+}
+
+// WaitUntilHealthy implements System. It needs an earlier Connect.
+func (l *LocalRing) WaitUntilHealthy(ctx context.Context) (leaderIndex int, err error) {
+	var targetIndex id.CommitIndex
+	for {
+		status, _ := l.clients[0].Ring.GetStatus(ctx) // without an answer it has no leader
+		if targetIndex == 0 {
+			targetIndex = status.CommitIndex
+		}
+		leaderIndex = slices.IndexFunc(l.cluster.GetRingMembers(), func(member *localcluster.Node) bool { return member.Name == status.Leader })
+		if leaderIndex >= 0 && !slices.ContainsFunc(status.Members, func(member ringclient.MemberStatus) bool {
+			return member.CommitIndex < targetIndex || member.State != ringpb.StateLeader && member.State != ringpb.StateFollower
+		}) {
+			return leaderIndex, nil
+		}
+		if err := newSleepAction(50 * time.Millisecond)(ctx); err != nil {
+			return 0, fmt.Errorf("wait for the members %+v: %w", status.Members, err)
+		}
+	}
+}
+
+// GetPID implements System.
+func (l *LocalRing) GetPID(memberIndex int) int { return l.getMember(memberIndex).PID }
+
+// GetDataDirectory implements System.
+func (l *LocalRing) GetDataDirectory(memberIndex int) string {
+	return l.getMember(memberIndex).DataDirectory
+}
+
+// KillMember implements System.
+func (l *LocalRing) KillMember(ctx context.Context, memberIndex int) error {
+	return l.cluster.Kill(ctx, l.getMember(memberIndex))
+}
+
+// StartMember implements System.
+func (l *LocalRing) StartMember(ctx context.Context, memberIndex int) error {
+	return l.cluster.Start(ctx, l.getMember(memberIndex))
+}
