@@ -105,6 +105,8 @@ func classifyError(ctx context.Context, command *cobra.Command, err error) (exit
 		exitCode, hint = exitInterrupted, ""
 	case errors.Is(err, client.ErrNoPeer):
 		hint = "Start the peer, or name its socket with --socket or PUMALO_SOCKET. A local cluster lists its sockets in DIR/cluster.json."
+	case kind == errkind.Unavailable && isCurrentRead(command):
+		hint += " Reading with `--at last-known` needs no ring majority."
 	case kind == errkind.Internal && errors.Is(err, fs.ErrNotExist):
 		exitCode = exitNotFound
 	case !isListed:

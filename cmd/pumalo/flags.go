@@ -48,11 +48,19 @@ func (f *whenFlag) String() string { return string(*f) }
 
 func (*whenFlag) Type() string { return "WHEN" }
 
+const atFlagUsage = "read the tree as it was at that time, commit index or snapshot"
+
 // addAtFlag gives a reading command an --at flag. The returned function gives its value after parsing.
 func addAtFlag(command *cobra.Command) func() client.ReadOption {
 	var when whenFlag
-	command.Flags().Var(&when, "at", "read the tree as it was at that time, commit index or snapshot")
+	command.Flags().Var(&when, "at", atFlagUsage)
 	return func() client.ReadOption { return client.At(string(when)) }
+}
+
+// isCurrentRead reports whether command has the flag of addAtFlag, and was run without it.
+func isCurrentRead(command *cobra.Command) bool {
+	at := command.Flag("at")
+	return at != nil && at.Usage == atFlagUsage && !at.Changed && !command.Flags().Changed("version")
 }
 
 // processUmask is read before any goroutine can create a file, because reading it means changing it.

@@ -7,10 +7,12 @@ import (
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+
+	"github.com/pumalo/pumalo/internal/mount"
 )
 
 const (
-	mountType = "fuse.pumalo"
+	mountType = mount.FileSystemType
 	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
 	maxSymlinkCount = 40
 )

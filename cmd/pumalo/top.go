@@ -43,7 +43,8 @@ func newTopCommand(env *environment) *cobra.Command {
 		Use:   "top",
 		Short: "Show the busiest paths and workstations",
 		Long: `Top counts the file system calls of every workstation for one interval, and shows the busiest paths and
-workstations. On a terminal it repeats until Ctrl-C. Calls that a kernel answers from its cache are not counted.
+workstations. On a terminal it repeats until Ctrl-C. A mount counts the lookup or creation of a name toward its
+directory. Calls that a kernel answers from its cache are not counted.
 
 It shows every user's paths, so only root and the user that runs the peer may run it.`,
 		Example: "  pumalo top\n  pumalo top --interval 10s --limit 50 --json",

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/pinnedmount"
 )
 
 // stopTimeout is how long a process gets after SIGTERM, and again after SIGKILL.
@@ -39,6 +40,9 @@ func (c *Cluster) Stop(ctx context.Context, nodes ...*Node) error {
 		}
 		if err == nil && described.Mount != "" {
 			err = mount.DetachIfDead(described.Mount)
+		}
+		if err == nil && described.Socket != "" {
+			err = pinnedmount.DetachAll(described.Socket)
 		}
 		return err
 	})

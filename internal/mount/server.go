@@ -33,6 +33,9 @@ const (
 	mountHelper           = "fusermount3"
 )
 
+// FileSystemType is the type of a mount in the kernel's mount table.
+const FileSystemType = "fuse.pumalo"
+
 // Config describes a mount.
 type Config struct {
 	Directory string

@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -86,6 +87,9 @@ func (n *Namespace) ListRefusedSaves(ctx context.Context, credentials *Credentia
 	if err != nil {
 		return nil, tree.ClassifyBlockError(err)
 	}
+	// The kernel repeats a call that failed with ESTALE, and applications retry, so one save can be kept several times.
+	var distinct []RefusedSave
+	contents := make(map[RefusedSave][]version.Content)
 	for index, root := range roots {
 		getText := func(name string) string {
 			value, _ := findXattr(root, name)
@@ -94,6 +98,10 @@ func (n *Namespace) ListRefusedSaves(ctx context.Context, credentials *Credentia
 		save := &saves[index]
 		save.Path, save.Size, save.Author = getText(pathXattr), root.Content.Size, tree.Author{User: root.Author, Host: root.Host}
 		save.WinnerVersion, save.Winner = root.Replaced, tree.Author{User: getText(winnerUserXattr), Host: getText(winnerHostXattr)}
+		key := RefusedSave{Path: save.Path, Size: save.Size, Author: save.Author, WinnerVersion: save.WinnerVersion}
+		if !slices.ContainsFunc(contents[key], root.Content.Equal) {
+			distinct, contents[key] = append(distinct, *save), append(contents[key], root.Content)
+		}
 	}
-	return saves, nil
+	return distinct, nil
 }

@@ -130,7 +130,12 @@ func (m *Manager) Close() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isClosed = true
-	entries, err := listEntries(m.template.SocketPath)
+	return DetachAll(m.template.SocketPath)
+}
+
+// DetachAll removes the pinned mounts of the peer at socketPath, which may be dead.
+func DetachAll(socketPath string) error {
+	entries, err := listEntries(socketPath)
 	for _, mounted := range entries {
 		err = errors.Join(err, mounted.detach())
 	}

@@ -99,7 +99,7 @@ type tableEntry struct {
 }
 
 func listEntries(socketPath string) (entries []tableEntry, err error) {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.pumalo"))
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.FileSystemType))
 	// Any user can give a FUSE mount any source, but the kernel records who mounted it.
 	ownOption := fmt.Sprintf(",user_id=%d,", os.Geteuid())
 	for _, info := range mounts {
