@@ -15,7 +15,7 @@ import (
 type HotBlockPolicy string
 
 const (
-	// RelayByReaders, the default, asks a recent reader that the holder names. That reader answers from its cache, or
+	// RelayByReaders (the default) asks a recent reader that the holder names. That reader answers from its cache, or
 	// as soon as its own request completes.
 	RelayByReaders HotBlockPolicy = "readers"
 
