@@ -15,6 +15,7 @@ type holding struct {
 	// memberSince orders the members of a bucket, in Unix seconds. The newest is the first to resign as a surplus.
 	memberSince int64
 	partners    []*peer // other peers that are or may be members; the slice is immutable
+	isSettled   bool    // the last survey found exactly CopyCount members, all complete and staying
 
 	blockCount  int
 	byteCount   int64
@@ -121,13 +122,13 @@ func (h *holdings) addPartner(buckets []bucket, partner *peer) {
 	}
 }
 
-func (h *holdings) removePartners(b bucket, removed []*peer) {
-	if len(removed) == 0 {
-		return
-	}
+func (h *holdings) recordSurvey(b bucket, isSettled bool, formerPartners []*peer) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.buckets[b].partners = filterSlice(h.buckets[b].partners, func(partner *peer) bool { return !slices.Contains(removed, partner) })
+	held := &h.buckets[b]
+	if held.isSettled = isSettled; len(formerPartners) > 0 {
+		held.partners = filterSlice(held.partners, func(partner *peer) bool { return !slices.Contains(formerPartners, partner) })
+	}
 }
 
 // observeBlock is the block store's observer.

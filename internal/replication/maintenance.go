@@ -114,10 +114,6 @@ func (m *maintainer) runRecruitments(recruitments map[recruitmentKey]*recruitmen
 			continue
 		}
 		m.config.Logger.Info("recruited bucket members", "buckets", len(r.buckets), "bytes", r.requiredBytes)
-		if len(r.leaving) > 0 {
-			for _, b := range r.buckets {
-				m.holdings.changeState(b, stateComplete, stateLeaving)
-			}
-		}
+		m.changeReplacedState(*r, stateComplete, stateLeaving) // a surplus member leaves without an assignment
 	}
 }

@@ -98,7 +98,7 @@ func (s *Service) sampleCandidates(ctx context.Context, neighborCount int, inclu
 type recruitment struct {
 	buckets       []bucket
 	members       []*peer // the reachable members that stay
-	leaving       []*peer // the reachable members that are being replaced
+	replacesSelf  bool    // this peer is a member, and leaves
 	requiredBytes int64
 	isNew         bool
 }
@@ -134,7 +134,7 @@ func (s *Service) recruitMembers(ctx context.Context, r recruitment, candidates 
 func (s *Service) chooseCandidate(r recruitment, candidates []*candidate) *candidate {
 	eligible := filterSlice(candidates, func(c *candidate) bool {
 		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.requiredBytes &&
-			s.isIndependent(c.peer, r.members) && !slices.Contains(r.leaving, c.peer)
+			s.isIndependent(c.peer, r.members) && (!r.replacesSelf || c.peer != s.self)
 	})
 	if len(eligible) == 0 {
 		return nil
@@ -155,9 +155,13 @@ func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *cand
 	ctx, cancel := context.WithTimeout(ctx, assignTimeout)
 	defer cancel()
 	request := &replicationpb.AssignRequest{
-		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets), Members: mapSlice(slices.Concat(r.members, r.leaving), (*peer).encode),
+		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets), Members: mapSlice(r.members, (*peer).encode),
 		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew,
 	}
+	if r.replacesSelf {
+		request.Members = append(request.Members, s.self.encode())
+	}
+	s.changeReplacedState(r, stateComplete, stateLeaving) // first, or chosen would resign as a surplus
 	response := &replicationpb.AssignResponse{}
 	var err error
 	if chosen.peer == s.self {
@@ -166,13 +170,23 @@ func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *cand
 		err = s.callPeer(ctx, chosen.peer, assignMethod, request, response)
 	}
 	if err != nil {
-		chosen.load = nil
-		return false
+		response = &replicationpb.AssignResponse{}
 	}
-	if chosen.load = response.Load; response.IsAccepted && chosen.peer != s.self {
+	if chosen.load = response.Load; !response.IsAccepted {
+		s.changeReplacedState(r, stateLeaving, stateComplete)
+	} else if chosen.peer != s.self {
 		s.holdings.addPartner(r.buckets, chosen.peer)
 	}
 	return response.IsAccepted
+}
+
+// changeReplacedState changes this peer's state of the buckets, if r replaces it.
+func (s *Service) changeReplacedState(r recruitment, from, to bucketState) {
+	if r.replacesSelf {
+		for _, b := range r.buckets {
+			s.holdings.changeState(b, from, to)
+		}
+	}
 }
 
 func (s *Service) handleAssign(ctx context.Context, _ *rpc.Caller, request *replicationpb.AssignRequest) (*replicationpb.AssignResponse, error) {

@@ -18,8 +18,8 @@ const (
 )
 
 type recruitmentKey struct {
-	members       memberSetKey
-	isReplacement bool
+	members      memberSetKey
+	replacesSelf bool
 }
 
 // roundPlan decides what this peer does about each of its buckets. It changes local states at once, and collects the
@@ -57,7 +57,7 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		return
 	case state == stateLeaving:
 		p.planLeaving(view, hasDeficit && age >= 2*p.config.RepairGracePeriod)
-	case hasSurplus && p.shouldResign(view, age):
+	case hasSurplus && age > 0 && p.shouldResign(view, age):
 		p.holdings.changeState(view.bucket, state, statePartial)
 	case state == stateJoining:
 		p.planJoining(view, age)
@@ -158,13 +158,11 @@ func (p *roundPlan) shouldRecruit(view *bucketView, age time.Duration) bool {
 	return len(complete) > 0 && complete[0] == p.self && age >= delay
 }
 
-func (p *roundPlan) addRecruitment(view *bucketView, members []*peer, isReplacement bool) {
-	key := recruitmentKey{getMemberSetKey(members), isReplacement}
+func (p *roundPlan) addRecruitment(view *bucketView, members []*peer, replacesSelf bool) {
+	key := recruitmentKey{getMemberSetKey(members), replacesSelf}
 	r := p.recruitments[key]
 	if r == nil {
-		if r = (&recruitment{members: members}); isReplacement {
-			r.leaving = []*peer{p.self}
-		}
+		r = &recruitment{members: members, replacesSelf: replacesSelf}
 		p.recruitments[key] = r
 	}
 	r.addBucket(view.bucket, view.byteCount)

@@ -150,9 +150,6 @@ func (s *Service) donateBuckets(ctx context.Context, recipient candidate) (hasDo
 			return false
 		}
 		s.metrics.rebalancedBytes.Add(float64(group.requiredBytes))
-		for _, b := range group.buckets {
-			s.holdings.changeState(b, stateComplete, stateLeaving)
-		}
 		return true
 	}
 	return false
@@ -165,12 +162,12 @@ func (s *Service) groupSettledBuckets() []*recruitment {
 	defer s.holdings.mu.Unlock()
 	for index := range s.holdings.buckets {
 		held := &s.holdings.buckets[index]
-		if held.state != stateComplete || len(held.partners) != CopyCount-1 {
+		if held.state != stateComplete || !held.isSettled || len(held.partners) != CopyCount-1 {
 			continue
 		}
 		key := getMemberSetKey(held.partners)
 		if groups[key] == nil {
-			groups[key] = &recruitment{members: held.partners, leaving: []*peer{s.self}}
+			groups[key] = &recruitment{members: held.partners, replacesSelf: true}
 		}
 		groups[key].addBucket(bucket(index), held.byteCount)
 	}

@@ -91,7 +91,7 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 		if s.countCopies(view.listMembers()) >= CopyCount {
 			removed = append(removed, view.unreachable...) // a member that returns introduces itself
 		}
-		s.holdings.removePartners(view.bucket, removed)
+		s.holdings.recordSurvey(view.bucket, len(view.members) == CopyCount && len(view.listSuccessors()) == CopyCount, removed)
 	}
 	return views
 }
