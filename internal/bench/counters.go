@@ -11,14 +11,17 @@ import (
 )
 
 const (
-	sentBytesCounter = "peer_sent_bytes"
-	scrapeTimeout    = 10 * time.Second
+	servedBytesCounter = "bytes_served"
+	scrapeTimeout      = 10 * time.Second
 )
 
 // counterNames maps a peer's metric to its name in a report.
 var counterNames = map[string]string{
-	"pumalo_rpc_sent_bytes_total":     sentBytesCounter,
-	"pumalo_rpc_received_bytes_total": "peer_received_bytes",
+	`pumalo_replication_served_bytes_total`:                      servedBytesCounter,
+	`pumalo_replication_read_bytes_total{source="peer"}`:         "bytes_read_from_peers",
+	`pumalo_replication_read_bytes_total{source="store"}`:        "bytes_read_from_own_store",
+	`pumalo_replication_read_bytes_total{source="disk_cache"}`:   "bytes_read_from_disk_cache",
+	`pumalo_replication_read_bytes_total{source="memory_cache"}`: "bytes_read_from_memory_cache",
 }
 
 // MeasureCounters runs traffic, once all machines are ready, and records the increase of the counters

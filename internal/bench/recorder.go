@@ -162,9 +162,9 @@ func (r *Recorder) BuildReport(workload string, options Options, mountCount int)
 			report.Values[name] += increase
 		}
 	}
-	if total := report.Values[sentBytesCounter]; total > 0 {
-		increases := r.Counters[sentBytesCounter]
-		report.Values[sentBytesCounter+"_max_over_mean"] = slices.Max(increases) * float64(len(increases)) / total
+	if total := report.Values[servedBytesCounter]; total > 0 {
+		increases := r.Counters[servedBytesCounter]
+		report.Values[servedBytesCounter+"_max_over_mean"] = slices.Max(increases) * float64(len(increases)) / total
 	}
 	if options.RequireAtomicSaves {
 		report.WrongAnswerCount += failures[RemoteOverlap]
