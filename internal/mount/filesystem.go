@@ -14,15 +14,9 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/tree"
 )
-
-// kernelCache changes what the kernel has cached for an inode.
-type kernelCache interface {
-	// InodeNotify drops the attributes, and the pages from offset on unless offset is negative.
-	InodeNotify(nodeID uint64, offset, length int64) fuse.Status
-	InodeNotifyStoreCache(nodeID uint64, offset int64, data []byte) fuse.Status
-}
 
 // fileSystem implements fuse.RawFileSystem.
 type fileSystem struct {
@@ -30,7 +24,7 @@ type fileSystem struct {
 	Config
 
 	tree     *tree.Tree
-	kernel   kernelCache
+	kernel   *fusechannel.Channel
 	inodes   inodeTable
 	threads  *otter.Cache[fuse.Caller, *thread]
 	bases    baseRegistry

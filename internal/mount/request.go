@@ -61,6 +61,7 @@ func (r *request) startWaiting() context.Context {
 		if r.isFinished {
 			r.cancelWaiting()
 		} else {
+			r.fs.kernel.EnsureReader()
 			r.pollTimer = time.AfterFunc(interruptPollInterval, r.pollInterrupt)
 		}
 	}

@@ -7,7 +7,6 @@
 package mount
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,14 +23,11 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
-const (
-	maxRequestBytes       = 1 << 20
-	maxBackgroundRequests = 256
-	mountHelper           = "fusermount3"
-)
+const maxBackgroundRequests = 256
 
 // FileSystemType is the type of a mount in the kernel's mount table.
 const FileSystemType = "fuse.pumalo"
@@ -66,7 +62,7 @@ type Config struct {
 // Server is a mounted file system.
 type Server struct {
 	directory string
-	stopped   chan struct{}
+	stopped   <-chan struct{}
 }
 
 // Mount mounts the tree at config.Directory, replacing the mount of a dead daemon there. A mount by root is open
@@ -81,30 +77,26 @@ func Mount(config Config) (*Server, error) {
 		return nil, err
 	}
 	fs := newFileSystem(config)
-	connection, err := fuse.NewServer(fs, config.Directory, newMountOptions(config))
-	if err != nil {
-		return nil, fmt.Errorf("mount %q: %w", config.Directory, err)
+	channel := fusechannel.New(fs, newMountOptions(config))
+	fs.kernel = channel
+	if err := channel.Mount(config.Directory); err != nil {
+		return nil, err
 	}
-	fs.kernel = connection
-	server := &Server{directory: config.Directory, stopped: make(chan struct{})}
-	go func() {
-		defer close(server.stopped)
-		if fs.isPinned() {
-			defer config.Namespace.PinIndex(config.PinnedIndex)()
-		}
-		connection.Serve()
-	}()
-	if err := connection.WaitMount(); err != nil {
-		return nil, errors.Join(fmt.Errorf("mount %q: %w", config.Directory, err), server.Close())
+	if fs.isPinned() {
+		unpin := config.Namespace.PinIndex(config.PinnedIndex)
+		go func() {
+			<-channel.Done()
+			unpin()
+		}()
 	}
-	return server, nil
+	return &Server{directory: config.Directory, stopped: channel.Done()}, nil
 }
 
-func newMountOptions(config Config) *fuse.MountOptions {
-	options := &fuse.MountOptions{
-		Name: "pumalo", FsName: config.SocketPath, DirectMount: true, AllowOther: os.Geteuid() == 0,
-		MaxWrite: maxRequestBytes, MaxBackground: maxBackgroundRequests,
-		ExplicitDataCacheControl: true, EnableSymlinkCaching: true, DisableSplice: true,
+func newMountOptions(config Config) fuse.MountOptions {
+	options := fuse.MountOptions{
+		Name: "pumalo", FsName: config.SocketPath, AllowOther: os.Geteuid() == 0,
+		MaxBackground:            maxBackgroundRequests,
+		ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH, // It would count as a stacking level under overlayfs.
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
@@ -132,18 +124,7 @@ func (s *Server) Close() error {
 func (s *Server) Wait() { <-s.stopped }
 
 // Detach unmounts directory even if it is in use or its daemon is dead.
-func Detach(directory string) error {
-	if os.Geteuid() == 0 {
-		if err := unix.Unmount(directory, unix.MNT_DETACH); err != nil {
-			return fmt.Errorf("unmount %q: %w", directory, err)
-		}
-		return nil
-	}
-	if output, err := exec.Command(mountHelper, "-u", "-z", "--", directory).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %q: %w: %s", directory, err, bytes.TrimSpace(output))
-	}
-	return nil
-}
+func Detach(directory string) error { return fusechannel.Detach(directory) }
 
 // CheckAvailable returns the reason for which this user cannot mount, or nil.
 func CheckAvailable() error {
@@ -152,8 +133,8 @@ func CheckAvailable() error {
 		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); load the fuse kernel module, or give the container that device", err)
 	}
 	device.Close()
-	if _, err := exec.LookPath(mountHelper); err != nil && os.Geteuid() != 0 {
-		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", mountHelper)
+	if _, err := exec.LookPath(fusechannel.MountHelper); err != nil && os.Geteuid() != 0 {
+		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", fusechannel.MountHelper)
 	}
 	return nil
 }

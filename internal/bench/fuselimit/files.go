@@ -6,7 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-const chunkSize = maxTransferSize
+const chunkSize = 1 << 20
 
 // content is a file's bytes. Every chunk but the last has chunkSize bytes.
 type content struct {

@@ -5,18 +5,18 @@ package fuselimit
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 )
 
 const (
 	directoryEntryTimeout = time.Second
 	fileAttributeTimeout  = 24 * time.Hour
-	maxTransferSize       = 1 << 20
 )
 
 // fileSystem is one tree, which any number of kernel connections share.
@@ -34,26 +34,22 @@ type fileSystem struct {
 func Mount(directories []string) (unmount func() error, err error) {
 	files := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
 	files.registerNodeLocked(&node{mode: syscall.S_IFDIR})
-	var servers []*fuse.Server
+	var mounted []string
 	unmount = func() (err error) {
-		for _, server := range servers {
-			err = errors.Join(err, server.Unmount())
+		for _, directory := range mounted {
+			err = errors.Join(err, fusechannel.Detach(directory))
 		}
 		return err
 	}
 	for _, directory := range directories {
-		server, err := fuse.NewServer(files, directory, &fuse.MountOptions{
-			Name: "fuse-limit", DirectMount: true, MaxWrite: maxTransferSize, MaxBackground: 64,
-			DisableSplice: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+		channel := fusechannel.New(files, fuse.MountOptions{
+			Name: "limit", FsName: "memory", MaxBackground: 256,
+			DisableReadDirPlus: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		})
-		if err == nil {
-			servers = append(servers, server)
-			go server.Serve()
-			err = server.WaitMount()
+		if err := channel.Mount(directory); err != nil {
+			return nil, errors.Join(err, unmount())
 		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("mount %s: %w", directory, err), unmount())
-		}
+		mounted = append(mounted, directory)
 	}
 	return unmount, nil
 }

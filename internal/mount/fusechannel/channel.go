@@ -1,0 +1,88 @@
+// Package fusechannel carries requests between the kernel and a fuse.RawFileSystem, in place of fuse.Server.
+//
+// Waking a thread on an idle core costs several times more than the rest of a FUSE round trip, and fuse.Server pays
+// that twice per request. A Channel spins briefly after each reply, so that only the caller has to be woken
+// (reader.go). journal/fuse-round-trip.md has the measurements.
+package fusechannel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// MaxTransferBytes is the largest READ or WRITE.
+const MaxTransferBytes = 1 << 20
+
+// Channel is the kernel connection of one mount.
+type Channel struct {
+	options  fuse.MountOptions
+	protocol *fuse.ProtocolServer
+
+	// device is /dev/fuse, non-blocking. It is closed, under deviceMutex, once every reader has ended.
+	device      int
+	deviceMutex sync.RWMutex
+	stopped     chan struct{}
+
+	readerMutex sync.Mutex // A new reader is added to both counts under it.
+	readerCount int
+	// availableCount is the number of readers that are outside a handler.
+	availableCount atomic.Int32
+	spinner        spinner
+	watchdog       watchdog
+}
+
+// New returns a Channel for fileSystem, whose Init and OnUnmount it never calls. Of the options that concern
+// mounting, not the protocol, it uses Name, FsName, AllowOther and Options.
+func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
+	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
+	c := &Channel{options: options, device: -1, stopped: make(chan struct{})}
+	c.watchdog.wakeUp = make(chan struct{}, 1)
+	c.protocol = fuse.NewProtocolServer(readReplier{fileSystem, c}, &options)
+	return c
+}
+
+// Mount mounts the file system at directory, and serves it until it is unmounted. It may be called once.
+func (c *Channel) Mount(directory string) (err error) {
+	if c.device, err = mountDevice(directory, &c.options); err != nil {
+		return fmt.Errorf("mount %q: %w", directory, err)
+	}
+	err = os.NewSyscallError("fcntl", unix.SetNonblock(c.device, true))
+	c.EnsureReader()
+	go c.runWatchdog()
+	if err := cmp.Or(err, disablePollRequests(directory)); err != nil {
+		return errors.Join(fmt.Errorf("mount %q: %w", directory, err), Detach(directory))
+	}
+	return nil
+}
+
+func (c *Channel) closeDevice() {
+	c.deviceMutex.Lock()
+	defer c.deviceMutex.Unlock()
+	_ = unix.Close(c.device) // The connection has already ended.
+	c.device = -1
+	close(c.stopped)
+}
+
+// Done is closed once the file system is unmounted, its last descriptor is closed and every handler has returned.
+func (c *Channel) Done() <-chan struct{} { return c.stopped }
+
+// disablePollRequests provokes a POLL request, which go-fuse answers with ENOSYS so that the kernel sends no other.
+// Go's runtime would otherwise make the first one while it holds a processor, which can deadlock a process that
+// uses its own mount.
+func disablePollRequests(directory string) error {
+	descriptor, err := unix.Open(filepath.Join(directory, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+	return os.NewSyscallError("close", unix.Close(descriptor))
+}

@@ -1,0 +1,166 @@
+package fusechannel
+
+import (
+	"errors"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
+// that waited in the kernel would be woken by every request. Another starts when a handler is about to block, when
+// requests queue up, or when the watchdog finds a handler that blocked without notice. A reader ends when it finds
+// the queue empty while another one is available.
+
+const (
+	// smallMessageBytes fits a request with two names, and a reply with a symlink's target.
+	smallMessageBytes = 4096 + 512
+	// maxInlineReadBytes is the largest READ that is not worth running beside the next request.
+	maxInlineReadBytes = 64 << 10
+	// backlogThreshold is how often the caller changes, without the queue being empty, before a reader is added.
+	backlogThreshold = 16
+	// deviceRetryInterval is the pause after an unexpected error from the device.
+	deviceRetryInterval = 100 * time.Millisecond
+)
+
+// Opcodes of include/uapi/linux/fuse.h, which go-fuse does not export.
+const (
+	opcodeRead        = 15
+	opcodeGetXAttr    = 22
+	opcodeListXAttr   = 23
+	opcodeReadDir     = 28
+	opcodeIoctl       = 39
+	opcodeReadDirPlus = 44
+)
+
+type largeBuffer [MaxTransferBytes + smallMessageBytes]byte
+
+// largeBuffers are held by a handler only if its message needs one, so that blocked handlers take little memory.
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+
+type reader struct {
+	*Channel
+	request, reply  [smallMessageBytes]byte
+	lastRequestTime time.Time
+	lastThreadID    uint32
+	backlogCount    int
+}
+
+var idleReaders = sync.Pool{New: func() any { return new(reader) }}
+
+// EnsureReader makes sure that the next request need not wait for a running handler. A handler calls it before it
+// blocks. One that does not delays other requests by up to twice watchdogInterval.
+func (c *Channel) EnsureReader() {
+	if c.availableCount.Load() != 0 { // It stays positive after the connection has ended.
+		return
+	}
+	c.readerMutex.Lock()
+	defer c.readerMutex.Unlock()
+	if c.availableCount.CompareAndSwap(0, 1) {
+		c.readerCount++
+		go c.runReader()
+	}
+}
+
+func (c *Channel) runReader() {
+	r := idleReaders.Get().(*reader)
+	r.Channel, r.backlogCount = c, 0
+	for r.serveRequest() {
+		c.availableCount.Add(1)
+	}
+	r.Channel = nil
+	idleReaders.Put(r)
+
+	c.readerMutex.Lock()
+	c.readerCount--
+	isLast := c.readerCount == 0
+	c.readerMutex.Unlock()
+	if isLast {
+		c.closeDevice()
+	}
+}
+
+// serveRequest receives and answers one request, or returns false if the reader must end.
+func (r *reader) serveRequest() bool {
+	buffer := largeBuffers.Get().(*largeBuffer)
+	request := buffer[:r.receiveRequest(buffer[:])]
+	if len(request) <= len(r.request) {
+		request = r.request[:copy(r.request[:], request)]
+		largeBuffers.Put(buffer)
+	} else {
+		defer largeBuffers.Put(buffer)
+	}
+	if len(request) == 0 {
+		return false
+	}
+	r.availableCount.Add(-1)
+	r.watchdog.recordRequest()
+	r.lastRequestTime = time.Now()
+
+	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && (*fuse.ReadIn)(unsafe.Pointer(header)).Size > maxInlineReadBytes {
+		r.EnsureReader()
+	}
+	switch header.Opcode {
+	case opcodeRead, opcodeReadDir, opcodeReadDirPlus, opcodeGetXAttr, opcodeListXAttr, opcodeIoctl:
+		reply := largeBuffers.Get().(*largeBuffer)
+		r.runHandler(header, request, reply[:])
+		largeBuffers.Put(reply)
+	default:
+		r.runHandler(header, request, r.reply[:])
+	}
+	return true
+}
+
+// isBacklogged counts a request of a thread. A lone caller can also keep the queue full, if it shares our core.
+func (r *reader) isBacklogged(threadID uint32) bool {
+	if threadID == 0 || threadID == r.lastThreadID {
+		return false
+	}
+	r.lastThreadID = threadID
+	r.backlogCount++
+	return r.backlogCount%backlogThreshold == 0
+}
+
+func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
+	switch length, status := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); {
+	case !status.Ok():
+		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
+	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
+		_, err := unix.Write(r.device, reply[:length])
+		r.logReplyError(header.Opcode, err)
+	}
+}
+
+// receiveRequest returns the length of the next request, or zero if the reader must end.
+func (r *reader) receiveRequest(buffer []byte) int {
+	for {
+		length, err := unix.Read(r.device, buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			r.backlogCount = 0
+			if r.availableCount.Load() == 1 {
+				length, err = r.spinner.read(r.device, buffer)
+			} else if time.Since(r.lastRequestTime) < maxSpinTime { // A reader whose handler blocked is not worth keeping.
+				length, err = readRepeatedly(r.device, buffer, surplusSpinTime)
+			}
+		}
+		switch {
+		case err == nil:
+			return length
+		case errors.Is(err, unix.ENODEV), errors.Is(err, unix.ECONNABORTED):
+			return 0
+		case errors.Is(err, unix.EAGAIN):
+			if count := r.availableCount.Load(); count == 1 {
+				_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.device), Events: unix.POLLIN}}, -1) // The next read reports any error.
+			} else if r.availableCount.CompareAndSwap(count, count-1) {
+				return 0
+			}
+		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT):
+			r.options.Logger.Printf("read /dev/fuse: %v", err)
+			time.Sleep(deviceRetryInterval)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package fusechannel
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// statusReplied is no errno. It marks a request whose reply has already been sent.
+const statusReplied = fuse.Status(1 << 20)
+
+// getBytes returns the memory of a protocol structure.
+func getBytes[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+// writeMessage sends header, whose length it sets, and parts in one system call.
+func (c *Channel) writeMessage(header fuse.OutHeader, parts ...[]byte) error {
+	parts = append([][]byte{getBytes(&header)}, parts...)
+	for _, part := range parts {
+		header.Length += uint32(len(part))
+	}
+	_, err := unix.Writev(c.device, parts)
+	return err
+}
+
+// logReplyError ignores the errors of a request that was aborted, as on unmount.
+func (c *Channel) logReplyError(opcode uint32, err error) {
+	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
+		c.options.Logger.Printf("reply to FUSE opcode %d: %v", opcode, err)
+	}
+}
+
+// readReplier sends a fuse.ReadResultVector from its own memory, which fuse.ProtocolServer would first copy.
+type readReplier struct {
+	fuse.RawFileSystem
+	channel *Channel
+}
+
+func (r readReplier) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	result, status := r.RawFileSystem.Read(interrupt, input, buffer)
+	vector, isVector := result.(interface {
+		Slices() ([][]byte, fuse.Status)
+	})
+	if !isVector || !status.Ok() {
+		return result, status
+	}
+	defer result.Done()
+	parts, status := vector.Slices()
+	if !status.Ok() {
+		return nil, status
+	}
+	r.channel.logReplyError(input.Opcode, r.channel.writeMessage(fuse.OutHeader{Unique: input.Unique}, parts...))
+	return nil, statusReplied
+}
+
+func (c *Channel) sendNotification(code int32, parts ...[]byte) fuse.Status {
+	c.deviceMutex.RLock()
+	defer c.deviceMutex.RUnlock()
+	return fuse.ToStatus(c.writeMessage(fuse.OutHeader{Status: -code}, parts...))
+}
+
+// InodeNotify drops the kernel's attributes of an inode, and its pages from offset on unless offset is negative.
+// A length of zero means all of them.
+func (c *Channel) InodeNotify(nodeID uint64, offset, length int64) fuse.Status {
+	if offset >= 0 {
+		c.EnsureReader() // A page stays locked until its READ or WRITE is answered.
+	}
+	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
+}
+
+// InodeNotifyStoreCache copies data, of at most MaxTransferBytes, into the kernel's pages of an inode.
+func (c *Channel) InodeNotifyStoreCache(nodeID uint64, offset int64, data []byte) fuse.Status {
+	return c.sendNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(len(data))}), data)
+}

@@ -1,0 +1,53 @@
+package fusechannel
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSpinTime covers a caller's wake-up and its next system call, on a virtual machine.
+	maxSpinTime = 100 * time.Microsecond
+	// surplusSpinTime keeps an additional reader through short gaps, because starting one costs a wake-up.
+	surplusSpinTime = 30 * time.Microsecond
+	// maxSpinCredit is how many spins in a row may fail before spinning stops.
+	maxSpinCredit = 16
+	// probeInterval is the number of waits after which a spinner without credit tries again.
+	probeInterval = 32
+)
+
+// spinner polls the device for as long as that mostly succeeds. It stops for callers that compute between their
+// calls, and on a machine so busy that the caller waits for the spinner's core.
+type spinner struct {
+	// credit is a heuristic, so concurrent readers may lose an update.
+	credit       atomic.Int32
+	skippedCount atomic.Uint32
+}
+
+// read returns EAGAIN if no request arrived in time, or if spinning is not worthwhile.
+func (s *spinner) read(device int, buffer []byte) (int, error) {
+	credit := s.credit.Load()
+	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 {
+		return 0, unix.EAGAIN
+	}
+	length, err := readRepeatedly(device, buffer, maxSpinTime)
+	if err == nil {
+		s.credit.Store(min(credit+1, maxSpinCredit))
+	} else {
+		s.credit.Store(max(credit-1, 0))
+	}
+	return length, err
+}
+
+// readRepeatedly reads a non-blocking device until it has data or timeout has passed.
+func readRepeatedly(device int, buffer []byte, timeout time.Duration) (int, error) {
+	for start := time.Now(); time.Since(start) < timeout; {
+		if length, err := unix.Read(device, buffer); !errors.Is(err, unix.EAGAIN) {
+			return length, err
+		}
+	}
+	return 0, unix.EAGAIN
+}
