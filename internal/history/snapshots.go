@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -22,7 +23,12 @@ const (
 	maxSnapshotCount = 1000
 )
 
-var snapshotNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._+:-]{0,62}$`)
+var snapshotNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._+:-]*$`)
+
+// hasSnapshotNameSyntax checks the length apart, because a counted repetition of these classes compiles to 2 MB.
+func hasSnapshotNameSyntax(name string) bool {
+	return utf8.RuneCountInString(name) <= 63 && snapshotNamePattern.MatchString(name)
+}
 
 // Snapshot is a named commit index, which is retained until the snapshot is deleted.
 type Snapshot struct {
@@ -51,7 +57,7 @@ func decodeSnapshot(record pointer.Record) (Snapshot, error) {
 
 func checkSnapshotName(name string) error {
 	switch {
-	case !snapshotNamePattern.MatchString(name):
+	case !hasSnapshotNameSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %q must start with a letter or digit, and have at most 63 letters, digits and . _ + : -", name)
 	case name == whenNow || name == whenLastKnown || isTimeSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %[1]q would be read as a time; add a prefix, as in review-%[1]s", name)
@@ -139,7 +145,7 @@ func (h *History) readSnapshots(ctx context.Context, prefix string) (snapshots [
 }
 
 func (h *History) resolveSnapshot(ctx context.Context, name string) (id.CommitIndex, error) {
-	if snapshotNamePattern.MatchString(name) {
+	if hasSnapshotNameSyntax(name) {
 		snapshots, hasMajority, err := h.readSnapshots(ctx, name)
 		if err != nil {
 			return 0, err
