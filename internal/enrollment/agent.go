@@ -16,7 +16,7 @@ const (
 	// maxBootstrapDelay spreads out the peers that start together while no ring member answers.
 	maxBootstrapDelay = 5 * time.Second
 
-	// checkInRetryInterval follows a check-in that reached no member.
+	// checkInRetryInterval follows a check-in that reached no member with current revocations.
 	checkInRetryInterval = 5 * time.Second
 )
 
@@ -31,7 +31,7 @@ type Agent struct {
 	mu struct {
 		sync.Mutex
 		seedAddresses []string
-		lastErr       error
+		hasFailed     bool // the last check-in reached no member
 	}
 }
 
@@ -41,26 +41,38 @@ func NewAgent(identity *Identity, transport rpc.Transport, getRingAddresses func
 		offlineBootstrapTime: time.Now().Add(rand.N(maxBootstrapDelay))}
 }
 
-// CheckIn fetches revocations and seeds, and a new certificate if one is due. It fails only if no member answers.
-func (a *Agent) CheckIn(ctx context.Context, isInOverlay bool) error {
-	_, err := a.exchange(ctx, &enrollmentpb.CheckInRequest{IsInOverlay: isInOverlay})
-	return err
+// FindSeeds checks in before the peer joins the overlay. If no member answers, it logs that and finds none.
+func (a *Agent) FindSeeds(ctx context.Context) {
+	a.checkIn(ctx, &enrollmentpb.CheckInRequest{}, a.listSortedAddresses(), func(response *enrollmentpb.CheckInResponse) bool {
+		return response.IsCurrent && len(response.SeedAddresses) > 0
+	})
 }
 
-// RequestBootstrap reports whether this peer, none of whose seeds answered, may form a new overlay.
-// It also refreshes the seeds.
+// RequestBootstrap reports whether this peer, none of whose seeds answered, may form a new overlay. All peers ask the
+// members in the same order, and the first that answers decides. It also refreshes the seeds.
 func (a *Agent) RequestBootstrap(ctx context.Context) bool {
-	mayBootstrap, err := a.exchange(ctx, &enrollmentpb.CheckInRequest{IsRequestingBootstrap: true})
-	return mayBootstrap || err != nil && time.Now().After(a.offlineBootstrapTime)
+	mayBootstrap := time.Now().After(a.offlineBootstrapTime)
+	a.checkIn(ctx, &enrollmentpb.CheckInRequest{IsRequestingBootstrap: true}, a.listSortedAddresses(), func(response *enrollmentpb.CheckInResponse) bool {
+		mayBootstrap = response.MayBootstrap
+		return true
+	})
+	return mayBootstrap
 }
 
-// Run checks in periodically, as a member of the overlay, until ctx ends.
+// Run checks in periodically, as a node of the overlay, until ctx ends. The first check-in goes to every member and each
+// later one to a random member, so that any member that survives an outage can name seeds.
 func (a *Agent) Run(ctx context.Context) {
-	for {
-		interval := checkInInterval
-		if a.CheckIn(ctx, true) != nil {
-			interval = checkInRetryInterval
+	for isFirst := true; ; isFirst = false {
+		addresses, interval := a.listSortedAddresses(), checkInRetryInterval
+		if !isFirst {
+			rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 		}
+		a.checkIn(ctx, &enrollmentpb.CheckInRequest{IsInOverlay: true}, addresses, func(response *enrollmentpb.CheckInResponse) bool {
+			if response.IsCurrent {
+				interval = checkInInterval
+			}
+			return response.IsCurrent && !isFirst
+		})
 		select {
 		case <-time.After(interval - rand.N(interval/4)):
 		case <-ctx.Done():
@@ -69,44 +81,46 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
-// GetSeedAddresses returns the addresses of the peers that the last successful check-in named.
+// GetSeedAddresses returns the addresses of the peers that a ring member named last.
 func (a *Agent) GetSeedAddresses() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.mu.seedAddresses
 }
 
-// exchange asks the members in the same order on every peer, so that all peers meet at one member, until one of
-// them has current revocations.
-func (a *Agent) exchange(ctx context.Context, request *enrollmentpb.CheckInRequest) (mayBootstrap bool, err error) {
+func (a *Agent) listSortedAddresses() []string {
+	return slices.Sorted(slices.Values(a.getRingAddresses()))
+}
+
+// checkIn sends request to addresses in turn, and applies each response, until isSufficient accepts one.
+func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInRequest, addresses []string, isSufficient func(*enrollmentpb.CheckInResponse) bool) {
 	request.Address = a.transport.Address()
 	var seedAddresses []string
-	hasResponse := false
-	for _, address := range slices.Sorted(slices.Values(a.getRingAddresses())) {
+	var failures []error
+	for _, address := range addresses {
 		var response enrollmentpb.CheckInResponse
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		callErr := a.transport.Call(callContext, address, checkInMethod, request, &response)
+		err := a.transport.Call(callContext, address, checkInMethod, request, &response)
 		cancel()
-		if callErr != nil {
-			err = errors.Join(err, callErr)
+		if err != nil {
+			failures = append(failures, err)
 			continue
 		}
 		a.identity.update(response.RevokedKeys, response.RenewedCertificate)
-		hasResponse, request.IsRequestingBootstrap = true, false // only the first member that answers decides
-		mayBootstrap = mayBootstrap || response.MayBootstrap
 		seedAddresses = append(seedAddresses, response.SeedAddresses...)
-		if response.IsCurrent {
+		if isSufficient(&response) {
 			break
 		}
 	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if hasResponse {
-		a.mu.seedAddresses, err = seedAddresses, nil
-	} else if a.mu.lastErr == nil && ctx.Err() == nil {
-		a.identity.Logger.Warn("no ring member answers", "error", err)
+	if len(seedAddresses) > 0 {
+		a.mu.seedAddresses = seedAddresses
 	}
-	a.mu.lastErr = err
-	return mayBootstrap, err
+	hasFailed := len(failures) == len(addresses)
+	if hasFailed && !a.mu.hasFailed && ctx.Err() == nil {
+		a.identity.Logger.Warn("no ring member answers", "error", errors.Join(failures...))
+	}
+	a.mu.hasFailed = hasFailed
 }

@@ -40,7 +40,7 @@ func getMachineID() string {
 
 func (p *peer) joinOverlay(ctx context.Context) error {
 	p.setPhase("joining the overlay")
-	_ = p.agent.CheckIn(ctx, false) // after a failure, which the agent logs, the saved addresses are the seeds
+	p.agent.FindSeeds(ctx)
 	if err := p.overlay.Join(ctx); err != nil {
 		return err
 	}
