@@ -58,6 +58,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	slog.SetDefault(logger)
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
+	startHeapTuner()
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {
 		p.setPhase(phaseReady)
