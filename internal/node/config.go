@@ -27,7 +27,7 @@ type Config struct {
 
 	Address        string `toml:"address" comment:"Where other nodes reach this one."`
 	ListenAddress  string `toml:"listen_address,omitempty"`
-	MetricsAddress string `toml:"metrics_address,omitempty" comment:"Plain HTTP: /metrics, /ready and, for administrators on this machine, /debug/pprof/."`
+	MetricsAddress string `toml:"metrics_address,omitempty" comment:"Plain HTTP: /metrics, /ready and, for loopback clients, /debug/pprof/."`
 
 	DataDirectory        string     `toml:"data_directory"`
 	CredentialsDirectory string     `toml:"credentials_directory"`

@@ -142,7 +142,7 @@ func startProxy(t *testing.T, target string) (address string, freeze func()) {
 	t.Cleanup(func() { _ = listener.Close() })
 	var generation atomic.Int32
 	forward := func(destination, source net.Conn, initialGeneration int32) {
-		defer context.AfterFunc(t.Context(), func() { _ = source.Close() })
+		context.AfterFunc(t.Context(), func() { _ = source.Close() })
 		for generation.Load() == initialGeneration {
 			data := make([]byte, 4096)
 			size, err := source.Read(data)

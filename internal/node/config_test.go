@@ -1,0 +1,79 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+const peerConfigText = `format_version = 1
+address = "ws1:7410"
+data_directory = "data"
+credentials_directory = "/keys"
+ring_members = [{name = "ring1", address = "ring1:7400"}]
+[cluster]
+bucket_bits = 12
+[peer]
+socket = "peer.sock"
+capacity = "1.5GiB"
+`
+
+func loadConfigText(t *testing.T, text string) (config *Config, path string, err error) {
+	path = filepath.Join(t.TempDir(), "node.toml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+	config, err = LoadConfig(path)
+	return config, path, err
+}
+
+func TestLoadConfigResolvesPathsAndSurvivesSave(t *testing.T) {
+	config, path, err := loadConfigText(t, peerConfigText)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(filepath.Dir(path), "data"), config.DataDirectory)
+	require.Equal(t, "/keys", config.CredentialsDirectory)
+	require.Equal(t, ByteSize(1536<<20), config.Peer.Capacity)
+	require.Equal(t, ":7410", config.getListenAddress())
+
+	require.NoError(t, config.Save(path))
+	saved, err := LoadConfig(path)
+	require.NoError(t, err)
+	require.Equal(t, config, saved)
+}
+
+func TestLoadConfigNamesEachMistake(t *testing.T) {
+	for _, test := range []struct{ original, replacement, expectedText string }{
+		{"capacity", "capcity", `line 10: unknown key "peer.capcity"`},
+		{"1.5GiB", "big", `"big" is not a size`},
+		{`"1.5GiB"`, "200", "peer.capacity is 200B, expected at least 1MiB"},
+		{`capacity = "1.5GiB"`, "timeout = 30", "30"},
+		{`capacity = "1.5GiB"`, `mount = "."`, "would hide"},
+		{"format_version = 1", "format_version = 2\nnew_key = 1", "format_version is 2"},
+		{"format_version = 1", "", "format_version is 0"},
+		{"ws1:7410", "ws1", "expected HOST:PORT"},
+		{"ws1:7410", "0.0.0.0:7410", "other machines can connect to"},
+		{`"data"`, `""`, "data_directory is missing"},
+		{"12", "40", "bucket_bits is 40"},
+		{"[peer]", "[ring]\n[peer]", "exactly one"},
+		{"[peer]", "[peer", "line 8"},
+	} {
+		_, _, err := loadConfigText(t, strings.Replace(peerConfigText, test.original, test.replacement, 1))
+		require.ErrorIs(t, err, errkind.Invalid, test.replacement)
+		require.ErrorContains(t, err, test.expectedText)
+	}
+}
+
+func TestDocumentedExamplesAreValid(t *testing.T) {
+	page, err := os.ReadFile("../../docs/formats/configuration.md")
+	require.NoError(t, err)
+	examples := regexp.MustCompile("(?s)```toml\n(.*?)```").FindAllStringSubmatch(string(page), -1)
+	require.NotEmpty(t, examples)
+	for _, example := range examples {
+		_, _, err := loadConfigText(t, example[1])
+		require.NoError(t, err)
+	}
+}
