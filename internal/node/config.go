@@ -58,6 +58,11 @@ type PeerConfig struct {
 	MemoryCache ByteSize `toml:"memory_cache,omitempty"`
 	DiskCache   ByteSize `toml:"disk_cache,omitempty"`
 
+	RepairGracePeriod Duration `toml:"repair_grace_period,omitempty"`
+	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
+	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second
+	HotBlocks         string   `toml:"hot_blocks,omitempty"`  // a replication.HotBlockPolicy
+
 	Timeout Duration `toml:"timeout,omitempty"`
 	// ServeLastKnown keeps the current tree readable without a ring majority. It is off because such a read can be
 	// stale, which breaks P1; turn it on where old data is better than none (docs/guarantees.md).

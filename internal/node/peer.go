@@ -96,6 +96,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.addCleanup(cache.Close)
 	p.blocks, err = replication.New(replication.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
+		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
+		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: replication.HotBlockPolicy(settings.HotBlocks),
 		PreloadHints: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package replication
 import (
 	"bytes"
 	"context"
+	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -10,6 +12,9 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
+
+// slowPublicationDelay is how long a substitute waits for all roots before it checks whether some have its publication.
+const slowPublicationDelay = 5 * time.Millisecond
 
 func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *replicationpb.StoreRequest) (*replicationpb.StoreResponse, error) {
 	if err := s.checkTarget(request.Target); err != nil {
@@ -41,5 +46,35 @@ func (s *Service) storeLocally(ctx context.Context, blocks []blockstore.Block) (
 	if isSubstitute {
 		s.metrics.substituteWrites.Inc()
 	}
-	return isSubstitute, s.syncPublications(ctx, unpublished)
+	return isSubstitute, s.waitUntilLocatable(ctx, unpublished)
+}
+
+// waitUntilLocatable publishes buckets, and returns once a lookup at their roots finds this peer. It does not wait for
+// every root, because the slow peer that made this one a substitute is often one of them.
+func (s *Service) waitUntilLocatable(ctx context.Context, buckets []bucket) error {
+	if len(buckets) == 0 {
+		return nil
+	}
+	results := make(chan error, 2)
+	go func() {
+		publishCtx, cancel := context.WithTimeout(s.lifetime, overlayTimeout)
+		defer cancel()
+		results <- s.syncPublications(publishCtx, buckets)
+	}()
+	lookup := time.AfterFunc(slowPublicationDelay, func() {
+		located, err := s.locateBuckets(ctx, buckets, s.config.Overlay.LocateManyAtRoots)
+		lacksSelf := func(locations []location) bool {
+			return !slices.ContainsFunc(locations, func(holder location) bool { return holder.peer == s.self })
+		}
+		if err == nil && !slices.ContainsFunc(located, lacksSelf) {
+			results <- nil
+		}
+	})
+	defer lookup.Stop()
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return newContextError(ctx, "publish buckets")
+	}
 }

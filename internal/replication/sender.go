@@ -57,7 +57,7 @@ func (s *Service) enqueueBlock(target *peer, block *outgoingBlock) {
 	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
 	if lane.senderCount < maxSendersPerLane {
 		lane.senderCount++
-		go s.runSender(target, block.lane)
+		go s.runSender(target, lane)
 	}
 }
 
@@ -87,8 +87,7 @@ func (l *sendLane) takeAll() []queuedBlock {
 	return queue
 }
 
-func (s *Service) runSender(target *peer, laneIndex int) {
-	lane := &target.lanes[laneIndex]
+func (s *Service) runSender(target *peer, lane *sendLane) {
 	for batch := lane.takeBatch(); len(batch) > 0; batch = lane.takeBatch() {
 		blocks := make([]blockstore.Block, 0, len(batch))
 		for _, queued := range batch {
@@ -99,12 +98,9 @@ func (s *Service) runSender(target *peer, laneIndex int) {
 		if len(blocks) == 0 {
 			continue
 		}
-		startTime := s.getUptime()
 		isSubstitute, err := s.storeAtPeer(target, blocks)
-		if now, estimator := s.getUptime(), &s.storeLatencies[laneIndex]; err != nil {
-			target.writeBackoff.recordFailure(now)
-		} else if !target.writeBackoff.isActive(now) {
-			estimator.addSample(min(now-startTime, max(minimumStoreHedgeDelays[laneIndex], estimator.getUpperBound())))
+		if err != nil {
+			target.writeBackoff.recordFailure(s.getUptime())
 		}
 		if errors.Is(err, rpc.ErrTransport) {
 			batch = append(batch, lane.takeAll()...)

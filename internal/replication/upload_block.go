@@ -51,12 +51,13 @@ type outgoingBlock struct {
 	startTime time.Duration
 	done      chan struct{}
 
-	mu         sync.Mutex
-	block      blockstore.Block
-	isFinished bool
-	attempts   []copyAttempt // of the current round
-	hedgeTimer *time.Timer
-	lastError  error // of the current round; errkind.NoSpace takes precedence
+	mu          sync.Mutex
+	block       blockstore.Block
+	isFinished  bool
+	attempts    []copyAttempt // of the current round
+	syncedCount int
+	hedgeTimer  *time.Timer
+	lastError   error // of the current round; errkind.NoSpace takes precedence
 }
 
 func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
@@ -117,8 +118,12 @@ func (b *outgoingBlock) recordResult(target *peer, err error) {
 			target.writeBackoff.recordSuccess()
 		}
 		attempt.status = copySynced
+		latency, estimator := s.getUptime()-b.startTime, &s.storeLatencies[b.lane]
+		if b.syncedCount++; b.syncedCount == CopyCount-1 { // the median, which one slow peer cannot raise
+			estimator.addSample(min(latency, max(minimumStoreHedgeDelays[b.lane], estimator.getUpperBound())))
+		}
 		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
-		b.hedgeTimer.Reset(max(minimumStoreHedgeDelays[b.lane], 2*(s.getUptime()-b.startTime), 2*s.storeLatencies[b.lane].getUpperBound()))
+		b.hedgeTimer.Reset(max(minimumStoreHedgeDelays[b.lane], 2*latency, 2*estimator.getUpperBound()))
 	}
 	b.advanceLocked()
 }
