@@ -3,7 +3,6 @@ package blockstore
 import (
 	"context"
 	"fmt"
-	"golang.org/x/sys/unix"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -131,7 +130,6 @@ func (s *Store) syncOpenCommit() {
 	s.mu.openCommit = nil
 	segment := commit.segment
 	commit.err = segment.syncError
-	end := segment.end
 	s.mu.Unlock()
 	defer close(commit.done)
 
@@ -139,9 +137,6 @@ func (s *Store) syncOpenCommit() {
 		start := time.Now()
 		if err := segment.file.SyncData(); err != nil {
 			commit.err = s.reportDiskError(fmt.Errorf("sync segment %s: %w", segment.getName(), err))
-		}
-		if mode == "drop" {
-			_ = unix.Fadvise(int(segment.file.Fd()), 0, end&^4095+1, unix.FADV_DONTNEED)
 		}
 		s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 	}

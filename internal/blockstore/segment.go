@@ -23,7 +23,6 @@ const (
 // segment is one file of the log. Only the active segment is written; a restart never appends to an existing one.
 type segment struct {
 	number, salt uint32 // numbers start at 1 and follow log order
-	fd           int
 	file         vfs.File
 	// references counts the store and the readers. The last one closes file.
 	references atomic.Int32

@@ -3,9 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"golang.org/x/sys/unix"
 	"math/rand/v2"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,12 +21,10 @@ const (
 	minPadding, maxPadding = 16 << 10, 1 << 20
 )
 
-var mode = os.Getenv("MODE")
 var zeros [maxPadding]byte
 
 // writerState is guarded by Store.appendLock.
 type writerState struct {
-	aligned           []byte
 	isClosed          bool
 	lastSegmentNumber uint32
 	buffer            []byte
@@ -43,32 +39,11 @@ func (s *Store) writeRecords(planned []plannedRecord) (*segment, error) {
 		return nil, s.reportDiskError(fmt.Errorf("create a segment in %s: %w", s.config.Directory, err))
 	}
 	end := segment.end
-	direct := mode == "direct" && len(planned[0].data) > 128<<10
-	if direct {
-		end = (end + 4095) &^ 4095
-	}
-	start := end
 	for i := range planned {
 		planned[i].offset = uint32(end)
 		end += planned[i].getSize()
 	}
-	if direct {
-		if segment.fd == 0 {
-			segment.fd, _ = unix.Open(s.getPath(segment.getName()+segmentSuffix), unix.O_WRONLY|unix.O_DIRECT, 0)
-		}
-		if s.writer.aligned == nil {
-			s.writer.aligned = make([]byte, 16<<20)
-		}
-		b := s.writer.aligned[:0]
-		for i := range planned {
-			b = append(planned[i].appendHeader(b, segment.salt), planned[i].data...)
-		}
-		b = append(b, zeros[:-len(b)&4095]...)
-		end = start + int64(len(b))
-		if _, err := unix.Pwrite(segment.fd, b, start); err != nil {
-			panic(err)
-		}
-	} else if err := s.writeEncodedRecords(segment, planned); err != nil {
+	if err := s.writeEncodedRecords(segment, planned); err != nil {
 		// Part of the records may be in the file, so nothing may be written over or after them.
 		s.sealActiveSegment()
 		return nil, s.reportDiskError(fmt.Errorf("write segment %s: %w", segment.getName(), err))
