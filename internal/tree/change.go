@@ -2,7 +2,10 @@ package tree
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -212,15 +215,33 @@ func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
 	return err
 }
 
+// storeDrafts stores the drafts of a large change in parallel; see journal/transfers.md.
+func (c *Change) storeDrafts(ctx context.Context, drafts []*draft) (err error) {
+	const draftsPerGoroutine, maxGoroutineCount = 512, 8
+	if len(drafts) <= draftsPerGoroutine {
+		for index := 0; index < len(drafts) && err == nil; index++ {
+			err = c.storeDraft(ctx, drafts[index])
+		}
+		return err
+	}
+	c.GetUpload() // creates the upload before the goroutines share it
+	var group errgroup.Group
+	group.SetLimit(maxGoroutineCount)
+	for chunk := range slices.Chunk(drafts, draftsPerGoroutine) {
+		group.Go(func() error { return c.storeDrafts(ctx, chunk) })
+	}
+	return group.Wait()
+}
+
 // buildTransaction stores the drafts, and completes Transaction with their swaps and the read set.
 func (c *Change) buildTransaction(ctx context.Context) error {
 	if size := len(c.order) + len(c.snapshot.identities); size > 2*pointer.MaxTransactionSize {
 		return errkind.TooLarge.Errorf("the change touches %d files and directories; the limit is %d", len(c.order), pointer.MaxTransactionSize)
 	}
+	if err := c.storeDrafts(ctx, c.order); err != nil {
+		return err
+	}
 	for _, drafted := range c.order {
-		if err := c.storeDraft(ctx, drafted); err != nil {
-			return err
-		}
 		swap := pointer.Swap{Identity: drafted.base.Identity, Expected: drafted.base.Pointer.Version, New: drafted.result.Pointer.Version}
 		if swap.Expected != swap.New {
 			c.Transaction.Swaps = append(c.Transaction.Swaps, swap)
