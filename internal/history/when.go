@@ -15,8 +15,8 @@ const (
 	whenNow       = "now"
 	whenLastKnown = "last-known"
 
-	// maxCommitAge is the most that the newest commit time lags the present while the ring has a majority.
-	maxCommitAge = 2 * time.Second
+	// maxClockLag is the most that the ring's clock lags the present while the ring has a majority.
+	maxClockLag = 2 * time.Second
 )
 
 // ResolveWhen returns the commit index that when names: "now", "last-known", "@" and a commit index, a duration ago,
@@ -65,12 +65,8 @@ func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex,
 			return 0, err
 		}
 	}
-	if moment.Sub(now) > maxCommitAge {
+	if moment.Sub(now) > maxClockLag {
 		return 0, errkind.Invalid.Errorf("%s is in the future: the cluster's time is %s", formatTime(moment), formatTime(now))
-	}
-	// Commit times are Unix nanoseconds, which a time in the distant past would overflow.
-	if moment.Unix() < 0 {
-		return 0, errkind.Expired.Errorf("%s is past retention", formatTime(moment))
 	}
 	return h.tree.Ring.ResolveTime(ctx, moment)
 }
@@ -78,20 +74,19 @@ func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex,
 // getClusterTime returns the present on the ring's clock, so that a duration ago means the same on a workstation whose
 // clock is wrong. The ring's clock stops without a majority, and the workstation's is then the only one.
 func (h *History) getClusterTime(ctx context.Context) (time.Time, error) {
-	commit, err := h.tree.Ring.GetLastKnown(ctx)
+	ringTime, err := h.tree.Ring.GetClock(ctx)
 	now := h.tree.Now()
-	if err != nil || now.Sub(commit.Time).Abs() <= maxCommitAge {
+	if err != nil || now.Sub(ringTime).Abs() <= maxClockLag {
 		return now, err
 	}
 	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) error {
 		_, _, err := h.tree.Ring.Read(ctx, nil)
 		return err
 	})
-	if err != nil || (!hasMajority && now.After(commit.Time)) {
+	if err != nil || (!hasMajority && now.After(ringTime)) {
 		return now, err
 	}
-	commit, err = h.tree.Ring.GetLastKnown(ctx)
-	return commit.Time, err
+	return h.tree.Ring.GetClock(ctx)
 }
 
 func formatTime(moment time.Time) string { return moment.Local().Format(time.RFC3339) }

@@ -48,6 +48,10 @@ type Ring interface {
 	// with errkind.Unavailable rather than return an index older than one that this client has observed.
 	GetLastKnown(ctx context.Context) (Commit, error)
 
+	// GetClock returns the commit clock of the member that GetLastKnown would use. It advances by periodic ticks, also
+	// while nothing is committed, and stops without a majority.
+	GetClock(ctx context.Context) (time.Time, error)
+
 	// Commit applies transaction at most once, whatever retries it takes. Every error except
 	// errkind.OutcomeUnknown means that the transaction is not applied and never will be.
 	Commit(ctx context.Context, transaction *Transaction) (Commit, error)

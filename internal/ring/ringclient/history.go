@@ -147,15 +147,26 @@ func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partiti
 
 // GetLastKnown implements pointer.Ring.
 func (c *Client) GetLastKnown(ctx context.Context) (pointer.Commit, error) {
+	header, err := c.getLastKnownHeader(ctx)
+	return newCommit(header.GetCommitIndex(), header.GetCommitUnixNano()), err
+}
+
+// GetClock implements pointer.Ring.
+func (c *Client) GetClock(ctx context.Context) (time.Time, error) {
+	header, err := c.getLastKnownHeader(ctx)
+	return time.Unix(0, header.GetUnixNano()), err
+}
+
+func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error) {
 	observedIndex := c.commitIndex.Load()
 	for pass := 0; ; pass++ {
 		if header := c.findNewestHeader(ctx, observedIndex, memberTimeout<<min(pass, maxTimeoutDoubling)); header != nil {
 			c.observeHeader(header)
-			return newCommit(header.CommitIndex, header.CommitUnixNano), nil
+			return header, nil
 		}
 		passErr := errkind.Unavailable.Errorf("no reachable ring member with a verified disk has applied commit index %d", observedIndex)
 		if err := c.waitForNextPass(ctx, pass, passErr); err != nil {
-			return pointer.Commit{}, err
+			return nil, err
 		}
 	}
 }
@@ -176,7 +187,7 @@ func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, time
 	for range addresses {
 		select {
 		case header := <-headers:
-			if !header.GetIsCurrent() || header.CommitIndex < max(minimumIndex, newest.GetCommitIndex()) {
+			if !header.GetIsCurrent() || header.CommitIndex < max(minimumIndex, newest.GetCommitIndex()) || header.UnixNano < newest.GetUnixNano() {
 				continue
 			}
 			if newest = header; expiry == nil {

@@ -73,6 +73,7 @@ type Header struct {
 	ElapsedNanoseconds   int64                  `protobuf:"varint,9,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	Epoch                uint32                 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RetentionNanoseconds int64                  `protobuf:"varint,11,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
+	UnixNano             int64                  `protobuf:"varint,12,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"` // of the last applied entry, which may be a tick
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -180,6 +181,13 @@ func (x *Header) GetEpoch() uint32 {
 func (x *Header) GetRetentionNanoseconds() int64 {
 	if x != nil {
 		return x.RetentionNanoseconds
+	}
+	return 0
+}
+
+func (x *Header) GetUnixNano() int64 {
+	if x != nil {
+		return x.UnixNano
 	}
 	return 0
 }
@@ -1888,7 +1896,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\x8c\x03\n" +
+	"\x05Empty\"\xa9\x03\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1903,7 +1911,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\t \x01(\x03R\x12elapsedNanoseconds\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\rR\x05epoch\x123\n" +
-	"\x15retention_nanoseconds\x18\v \x01(\x03R\x14retentionNanoseconds\"e\n" +
+	"\x15retention_nanoseconds\x18\v \x01(\x03R\x14retentionNanoseconds\x12\x1b\n" +
+	"\tunix_nano\x18\f \x01(\x03R\bunixNano\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -83,6 +83,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixNano != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixNano))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionNanoseconds))
 		i--
@@ -1730,6 +1735,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.RetentionNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionNanoseconds))
 	}
+	if m.UnixNano != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixNano))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2655,6 +2663,25 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNano", wireType)
+			}
+			m.UnixNano = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixNano |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7109,6 +7136,25 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNano", wireType)
+			}
+			m.UnixNano = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixNano |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
