@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,16 +18,10 @@ const (
 	directorySize   = 4096
 )
 
-var fileTypes = [...]uint32{
-	version.KindFile: syscall.S_IFREG, version.KindDirectory: syscall.S_IFDIR, version.KindSymlink: syscall.S_IFLNK,
-	version.KindFifo: syscall.S_IFIFO, version.KindSocket: syscall.S_IFSOCK,
-	version.KindCharacterDevice: syscall.S_IFCHR, version.KindBlockDevice: syscall.S_IFBLK,
-}
-
 func newAttributes(state namespace.FileState, inodeNumber uint64) fuse.Attr {
 	root := state.Node.Root
 	attributes := fuse.Attr{
-		Ino: inodeNumber, Size: uint64(state.Size), Mode: fileTypes[root.Kind] | root.Mode, Nlink: root.LinkCount,
+		Ino: inodeNumber, Size: uint64(state.Size), Mode: root.Kind.GetTypeBits() | root.Mode, Nlink: root.LinkCount,
 		Owner: fuse.Owner{Uid: root.UID, Gid: root.GID}, Rdev: uint32(root.Device), Blksize: preferredIOSize,
 	}
 	allocatedBytes := root.Content.GetAllocatedBytes()

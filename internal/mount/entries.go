@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -51,7 +50,7 @@ func (fs *fileSystem) Mkdir(interrupt <-chan struct{}, input *fuse.MkdirIn, name
 
 // Mknod implements fuse.RawFileSystem.
 func (fs *fileSystem) Mknod(interrupt <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	kind := version.Kind(slices.Index(fileTypes[:], input.Mode&syscall.S_IFMT))
+	kind := version.GetKind(input.Mode)
 	return fs.serveCreate(interrupt, &input.InHeader, name, namespace.NewNode{Kind: kind, Mode: input.Mode, Device: uint64(input.Rdev)}, out)
 }
 

@@ -147,7 +147,7 @@ func (r *request) loadNextPage(handle *directoryHandle) error {
 		}
 		page = make([]listedEntry, len(entries))
 		for index, entry := range entries {
-			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: fileTypes[entry.Kind], Ino: entry.Identity.InodeNumber()}
+			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: entry.Kind.GetTypeBits(), Ino: entry.Identity.InodeNumber()}
 		}
 	case pastDirectory:
 		children, err := r.fs.tree.At(r.inode.view.index).List(r, handle.directory, handle.lastName, listingPageSize)
@@ -157,7 +157,7 @@ func (r *request) loadNextPage(handle *directoryHandle) error {
 		page = make([]listedEntry, len(children))
 		for index, child := range children {
 			inodeNumber := r.fs.getPastInodeNumber(child.Node, r.inode.view)
-			page[index] = listedEntry{fuse.DirEntry{Name: child.Name, Mode: fileTypes[child.Root.Kind], Ino: inodeNumber}, child.Node}
+			page[index] = listedEntry{fuse.DirEntry{Name: child.Name, Mode: child.Root.Kind.GetTypeBits(), Ino: inodeNumber}, child.Node}
 		}
 	}
 	handle.pageOffset += uint64(len(handle.page))
