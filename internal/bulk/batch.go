@@ -138,6 +138,7 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 	var attempt *application
 	_, commit, err := b.Namespace.Tree.Update(ctx, func(change *tree.Change) error {
 		change.Author = b.Namespace.GetAuthor(b.Credentials)
+		change.AllowMerges()
 		change.RequireUpload(b.Upload)
 		change.RequireSource(b.SourceIndex)
 		if err := change.Preload(ctx, identities); err != nil {

@@ -34,6 +34,8 @@ type Change struct {
 	order    []*draft
 	upload   *replication.Upload   // the blocks that the change itself stores
 	uploads  []*replication.Upload // every upload that must be durable before the commit
+	// lookedUpNames is nil unless AllowMerges was called.
+	lookedUpNames map[entryKey]bool
 }
 
 // draft is the next version of one identity.
@@ -64,6 +66,9 @@ func (c *Change) Preload(ctx context.Context, identities []id.Identity) error {
 func (c *Change) LookupEntry(ctx context.Context, directory Node, name string) (version.Entry, error) {
 	if err := RequireDirectory(directory); err != nil {
 		return version.Entry{}, err
+	}
+	if c.lookedUpNames != nil {
+		c.lookedUpNames[entryKey{directory.Identity, name}] = true
 	}
 	if drafted := c.drafts[directory.Identity]; drafted != nil {
 		if entry, isEdited := drafted.entries[name]; isEdited {
@@ -241,6 +246,11 @@ func (c *Change) buildTransaction(ctx context.Context) error {
 	if err := c.storeDrafts(ctx, c.order); err != nil {
 		return err
 	}
+	c.appendSwapsAndConditions()
+	return nil
+}
+
+func (c *Change) appendSwapsAndConditions() {
 	for _, drafted := range c.order {
 		swap := pointer.Swap{Identity: drafted.base.Identity, Expected: drafted.base.Pointer.Version, New: drafted.result.Pointer.Version}
 		if swap.Expected != swap.New {
@@ -253,5 +263,4 @@ func (c *Change) buildTransaction(ctx context.Context) error {
 			c.Transaction.Conditions = append(c.Transaction.Conditions, condition)
 		}
 	}
-	return nil
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -64,6 +65,22 @@ func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit
 	if err := change.buildTransaction(ctx); err != nil {
 		return pointer.Commit{}, err
 	}
+	for conflictCount := 0; ; conflictCount++ {
+		commit, err := t.submitTransaction(ctx, change)
+		if conflictCount > 0 && ctx.Err() != nil && err != nil {
+			err = fmt.Errorf("%d attempts conflicted with other changes to the same directories: %w", conflictCount, err)
+		}
+		conflict, isConflict := errors.AsType[*pointer.ConflictError](err)
+		if !isConflict {
+			return commit, err
+		}
+		if !change.mergeConflict(ctx, conflict) {
+			return commit, t.classifyConflict(change, conflict)
+		}
+	}
+}
+
+func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.Commit, error) {
 	transaction := &change.Transaction
 	transaction.Epoch = min(transaction.Epoch, t.Ring.GetEpoch())
 	for _, upload := range change.uploads {
@@ -76,9 +93,6 @@ func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit
 	commit, err := t.Ring.Commit(ctx, transaction)
 	if errors.Is(err, pointer.ErrEpochExpired) {
 		return commit, t.reconfirmUploads(ctx, change)
-	}
-	if conflict, isConflict := errors.AsType[*pointer.ConflictError](err); isConflict {
-		return commit, t.classifyConflict(change, conflict)
 	}
 	if err != nil {
 		return commit, err

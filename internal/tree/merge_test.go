@@ -1,0 +1,62 @@
+package tree_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// draftDirectory adds a directory to the root, unless the name is in use.
+func draftDirectory(t *testing.T, change *tree.Change, name string) tree.Node {
+	root, err := change.Load(t.Context(), id.RootIdentity)
+	require.NoError(t, err)
+	existing, err := change.Lookup(t.Context(), root, name)
+	require.NoError(t, err)
+	if !existing.Exists() {
+		namespace.AddEntry(change, root, name, change.Create(&version.Root{Identity: id.NewIdentity(), Kind: version.KindDirectory}))
+	}
+	return root
+}
+
+func TestOnlyChangesToOtherNamesMerge(t *testing.T) {
+	for _, testCase := range []struct {
+		concurrentName                         string
+		concurrentMode                         uint32
+		expectedBuildCount, expectedEntryCount int
+	}{{"other", 0o1777, 1, 2}, {"shot", 0o1777, 2, 1}, {"other", 0o700, 2, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			namespaces, buildCount := namespacetest.Start(t, namespacetest.Options{PeerCount: 4}).Namespaces, 0
+			_, _, err := namespaces[0].Tree.Update(t.Context(), func(change *tree.Change) (err error) {
+				change.AllowMerges()
+				draftDirectory(t, change, "shot")
+				if buildCount++; buildCount == 1 {
+					_, _, err = namespaces[1].Tree.Update(t.Context(), func(concurrent *tree.Change) error {
+						concurrent.Modify(draftDirectory(t, concurrent, testCase.concurrentName)).Mode = testCase.concurrentMode
+						return nil
+					})
+				}
+				return err
+			})
+			require.NoError(t, err)
+			require.Equal(t, testCase.expectedBuildCount, buildCount)
+
+			snapshot, err := namespaces[2].Tree.Pin(t.Context())
+			require.NoError(t, err)
+			root, err := snapshot.Load(t.Context(), id.RootIdentity)
+			require.NoError(t, err)
+			children, err := snapshot.List(t.Context(), root, "", 10)
+			require.NoError(t, err)
+			require.Len(t, children, testCase.expectedEntryCount)
+			require.EqualValues(t, testCase.expectedEntryCount, root.Root.Sequence)
+			require.EqualValues(t, 2+testCase.expectedEntryCount, root.Root.LinkCount)
+			require.Equal(t, testCase.concurrentMode, root.Root.Mode)
+		})
+	}
+}
