@@ -17,7 +17,7 @@ const (
 	tickInterval  = 50 * time.Millisecond // also the heartbeat interval
 	electionTicks = 14
 
-	// stalledWriteTicks is how long one log write may take before the leader hands over.
+	// stalledWriteTicks is how long one log write may take before the leader hands over, if a majority is faster.
 	stalledWriteTicks = 20
 
 	// Members without a leader campaign one after another, campaignStagger apart, so that they do not split the vote.
@@ -63,7 +63,7 @@ func (r *replica) tickLeaderLocked() {
 	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.messenger.replicatedIndex = min(r.messenger.replicatedIndex, progress.Match)
 	})
-	if r.appender.writingTicks >= stalledWriteTicks {
+	if syncedIndex, _ := r.log.Entries.LastIndex(); r.appender.writingTicks >= stalledWriteTicks && r.status.commit > syncedIndex {
 		r.transferLeadershipLocked(raft.None)
 	}
 	if r.leadership != nil {

@@ -28,7 +28,10 @@ type testStore struct {
 }
 
 func newTestStore(t require.TestingT) *testStore {
-	config := Config{FS: vfs.NewMem(), Directory: "/state", Logger: slog.New(slog.DiscardHandler)}
+	return createTestStore(t, Config{FS: vfs.NewMem(), Directory: "/state", Logger: slog.New(slog.DiscardHandler)})
+}
+
+func createTestStore(t require.TestingT, config Config) *testStore {
 	require.NoError(t, Create(config, &ringpb.Membership{}, testRetention))
 	store, err := Open(config)
 	require.NoError(t, err)
@@ -61,6 +64,13 @@ func (s *testStore) applyBatch(batch []byte) *ringpb.BatchResult {
 	results, err := s.Apply(position, encodeMessage(&ringpb.Entry{UnixNano: int64(s.elapsed), ElapsedNanoseconds: int64(s.elapsed), Batches: [][]byte{batch}}))
 	require.NoError(s.t, err)
 	return results[0]
+}
+
+func (s *testStore) expireHistory() {
+	for range 2 {
+		s.elapsed += testRetention
+		s.applyBatch(s.newBatch())
+	}
 }
 
 func (s *testStore) scanRetained() (versions []id.Version) {
@@ -179,10 +189,7 @@ func TestLongHistoryIsPagedLoadedAndPruned(t *testing.T) {
 	require.Equal(t, versionCount+1, len(s.scanRetained()))
 	require.Equal(t, 2, s.CountPointers())
 
-	for range 2 {
-		s.elapsed += testRetention
-		s.applyBatch(s.newBatch())
-	}
+	s.expireHistory()
 	rowCount, err := s.Prune(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, versionCount+1, rowCount)

@@ -1,0 +1,78 @@
+package state
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/bench"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+func derivePseudorandom(key int, variant uint32) (data [32]byte) {
+	random := rand.NewPCG(uint64(key), uint64(variant))
+	for offset := 0; offset < len(data) && variant > 0; offset += 8 {
+		binary.LittleEndian.PutUint64(data[offset:], random.Uint64())
+	}
+	return data
+}
+
+func deriveIdentity(key int) id.Identity {
+	data := derivePseudorandom(key, 1<<31)
+	return id.Identity(data[:])
+}
+
+// BenchmarkHistory applies b.N swaps to a store on disk. The first fifth create the identities, and the others have
+// Zipf popularity. It then reads the past, restarts, and prunes. Run it with -benchtime 50000000x or similar.
+func BenchmarkHistory(b *testing.B) {
+	const entrySize, entriesPerWrite, readCount = 256, 128, 2000
+	config := Config{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	s := createTestStore(b, config)
+	defer func() { require.NoError(b, s.Close()) }()
+	swapCounts, random := make([]uint32, b.N/5+1), rand.New(rand.NewPCG(1, 1))
+	var transactions []*pointer.Transaction
+	for i := range b.N {
+		key := i
+		if key >= len(swapCounts) {
+			key = bench.DrawZipf(random, len(swapCounts))
+		}
+		swapCounts[key]++
+		swap := pointer.Swap{Identity: deriveIdentity(key), Expected: derivePseudorandom(key, swapCounts[key]-1), New: derivePseudorandom(key, swapCounts[key])}
+		if transactions = append(transactions, &pointer.Transaction{Swaps: []pointer.Swap{swap}}); len(transactions) == entrySize || i == b.N-1 {
+			require.Empty(b, s.applyBatch(s.newBatch(transactions...)).Refusals)
+			transactions = transactions[:0]
+		}
+		if i%(entrySize*entriesPerWrite) == 0 {
+			require.NoError(b, s.WritePending())
+		}
+	}
+	b.StopTimer()
+	metrics := s.database.Metrics()
+	total := metrics.Total()
+	b.ReportMetric(float64(metrics.Levels[0].TableBytesFlushed+total.TableBytesCompacted)/float64(b.N), "written-B/op")
+	b.ReportMetric(float64(s.GetDiskSize())/float64(b.N), "stored-B/op")
+
+	reportDuration := func(unit string, divisor time.Duration, action func()) {
+		startTime := time.Now()
+		action()
+		b.ReportMetric(float64(time.Since(startTime))/float64(divisor), unit)
+	}
+	reportDuration("µs/past-read", readCount*time.Microsecond, func() {
+		for i := range readCount {
+			_, err := s.ReadAt(id.CommitIndex(random.IntN(b.N)), []id.Identity{deriveIdentity(i)})
+			require.NoError(b, err)
+		}
+	})
+	reportDuration("s/restart", time.Second, s.reopen)
+	s.expireHistory()
+	reportDuration("s/prune", time.Second, func() {
+		_, err := s.Prune(b.Context())
+		require.NoError(b, err)
+	})
+}
