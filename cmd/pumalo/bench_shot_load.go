@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"path"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -37,15 +38,18 @@ mounts a further phase loads pinned trees.`,
 	flags.DurationVar(&config.PublishInterval, "publish-interval", config.PublishInterval, "time between publishes of a new shot; 0 omits them")
 	flags.BoolVar(&config.WarmUp, "warm-up", false, "load every shot on every mount before the traffic")
 	flags.DurationVar(&config.TargetP99, "target-p99", 0, "search for the highest rate, from --rate, whose p99 is at most this")
+	useHistoryDirectory := flags.Bool("history-directory", false, "load pinned trees under .pumalo/at instead of through pinned mounts")
 	addShotFlags(command, &config)
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
 		config.Timeout = env.timeout
+		pinned := pinnedMounts{env: env}
 		if isInPumaloMount(mounts[0]) {
 			config.PinMount = func(ctx context.Context, localIndex int) (bench.FileSystem, error) {
-				return env.pinMount(ctx, mounts[localIndex], fmt.Sprintf("%s/pin-%d-%d", config.GetDirectory(), config.MachineIndex, localIndex))
+				return pinned.pinMount(ctx, mounts[localIndex], *useHistoryDirectory)
 			}
 		}
-		return shotload.Run(ctx, config, bench.ConvertMounts(mounts))
+		report, err := shotload.Run(ctx, config, bench.ConvertMounts(mounts))
+		return report, errors.Join(err, pinned.removeAll())
 	})
 	return command
 }
@@ -74,22 +78,40 @@ func addShotFlags(command *cobra.Command, config *shotload.Config) {
 	flags.StringSliceVar(&config.MetricsAddresses, "metrics", nil, "metrics `addresses` of this machine's Pumalo peers, to report their traffic")
 }
 
-// pinMount creates an empty file at markerPath, and returns mount's tree as of that file's commit.
-func (e *environment) pinMount(ctx context.Context, mount bench.Mount, markerPath string) (bench.FileSystem, error) {
-	if err := mount.WriteFile(markerPath, nil); err != nil {
-		return nil, err
-	}
-	peer, treePath, err := e.connectToPath(ctx, string(mount))
+// pinnedMounts are the pinned mounts that a run has made.
+type pinnedMounts struct {
+	env      *environment
+	removals []func() error
+}
+
+// pinMount has mount's peer mount its current tree, and returns the directory that corresponds to mount there, or
+// with useHistoryDirectory the one under .pumalo/at.
+func (p *pinnedMounts) pinMount(ctx context.Context, mount bench.Mount, useHistoryDirectory bool) (bench.FileSystem, error) {
+	peer, treePath, err := p.env.connectToPath(ctx, string(mount))
 	if err != nil {
 		return nil, err
 	}
-	marker, err := peer.Stat(ctx, path.Join(treePath, markerPath))
+	directory, err := os.MkdirTemp("", "pumalo-bench-")
 	if err != nil {
 		return nil, err
 	}
-	directory, err := filepath.EvalSymlinks(string(mount))
+	index, err := peer.MountPinned(ctx, directory, "now")
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, os.Remove(directory))
 	}
-	return bench.Mount(filepath.Join(strings.TrimSuffix(directory, treePath), fmt.Sprintf(".pumalo/at/@%d", marker.CommitIndex), treePath)), nil
+	p.removals = append(p.removals, func() error {
+		return errors.Join(peer.UnmountPinned(context.WithoutCancel(ctx), directory), os.Remove(directory))
+	})
+	if !useHistoryDirectory {
+		return bench.Mount(filepath.Join(directory, treePath)), nil
+	}
+	resolvedMount, err := filepath.EvalSymlinks(string(mount))
+	return bench.Mount(filepath.Join(strings.TrimSuffix(resolvedMount, treePath), fmt.Sprintf(".pumalo/at/@%d", index), treePath)), err
+}
+
+func (p *pinnedMounts) removeAll() (err error) {
+	for _, remove := range p.removals {
+		err = errors.Join(err, remove())
+	}
+	return err
 }
