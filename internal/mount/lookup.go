@@ -46,7 +46,7 @@ func (r *request) findChild(name string) (child tree.Node, isCacheable bool, err
 		if err := r.checkDirectory(directory, namespace.AccessExecute); err != nil {
 			return err
 		}
-		if child, err = snapshot.Lookup(r, directory, name); err == nil && (child.IsDirectory() || r.inode.kind == pastDirectory) {
+		if child, err = snapshot.LookupWithPrefetch(r, directory, name); err == nil && (child.IsDirectory() || r.inode.kind == pastDirectory) {
 			isCacheable, err = r.isSearchImplied(snapshot, directory)
 		}
 		return err

@@ -65,6 +65,9 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 			return err
 		}
 		defer release()
+		if input.Offset == 0 {
+			fs.tree.RecordFirstRead(file.GetState().Node)
+		}
 		if start, end := r.inode.readahead.observe(int64(input.Offset), int64(input.Size)); start < end {
 			// The read that needs a block reports the failure to fetch it.
 			_ = fs.tree.Versions.PrefetchRange(r, file.GetState().Node.Root.Content, start, end-start)

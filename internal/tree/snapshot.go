@@ -104,14 +104,20 @@ func (s *Snapshot) LoadEntry(ctx context.Context, entry version.Entry) (Node, er
 
 // Lookup returns the node that name has in directory. A missing name gives a node that does not exist.
 func (s *Snapshot) Lookup(ctx context.Context, directory Node, name string) (Node, error) {
-	if err := RequireDirectory(directory); err != nil {
+	entry, isFound, err := s.findEntry(ctx, directory, name)
+	if !isFound {
 		return Node{}, err
 	}
-	entry, isFound, err := s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
-	if err != nil || !isFound {
-		return Node{}, ClassifyBlockError(err)
-	}
 	return s.LoadEntry(ctx, entry)
+}
+
+// findEntry never sets isFound together with an error.
+func (s *Snapshot) findEntry(ctx context.Context, directory Node, name string) (entry version.Entry, isFound bool, err error) {
+	if err := RequireDirectory(directory); err != nil {
+		return entry, false, err
+	}
+	entry, isFound, err = s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
+	return entry, isFound && err == nil, ClassifyBlockError(err)
 }
 
 // List returns up to limit children of directory whose names sort after the given one.

@@ -41,6 +41,8 @@ type Tree struct {
 
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
+
+	rootBudget, contentBudget prefetchBudget
 }
 
 type fixedKey struct {
@@ -78,6 +80,8 @@ func New(config Config) *Tree {
 	}
 	return &Tree{
 		Config:        config,
+		rootBudget:    prefetchBudget{maxDebt: maxRootDebt},
+		contentBudget: prefetchBudget{maxDebt: maxContentDebt},
 		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
