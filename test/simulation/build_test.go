@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,16 @@ type patch struct {
 	path, original, replacement string
 }
 
+// reducedLimits let the little data of one run reach log truncation, state downloads and hot-block relaying.
+var reducedLimits = []patch{
+	{"internal/ring/raftlog/log.go", "\tmaxSegmentSize ", "maxSegmentSize = 16 << 10; _"},
+	{"internal/ring/raftlog/log.go", "\tpaddingSize ", "paddingSize = 8 << 10; _"},
+	{"internal/ring/maintenance.go", "\tlaggingLogSize ", "laggingLogSize = 16 << 10; _"},
+	{"internal/ring/maintenance.go", "\tmaxUnflushedLogSize ", "maxUnflushedLogSize = 32 << 10; _"},
+	{"internal/replication/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
+	{"internal/replication/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
+}
+
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.
 func applyPatches(t *testing.T, sources map[string]string, directory string, patches []patch) {
 	t.Helper()
@@ -30,7 +41,7 @@ func applyPatches(t *testing.T, sources map[string]string, directory string, pat
 		if sources[path] == "" {
 			sources[path] = readFile(t, path)
 		}
-		require.Equal(t, 1, strings.Count(sources[path], change.original), "occurrences of %q in %s", change.original, path)
+		require.Equal(t, 1, strings.Count(sources[path], change.original), "a patch expects %q once in %s; adapt the patch", change.original, path)
 		sources[path] = strings.Replace(sources[path], change.original, strings.ReplaceAll(change.replacement, "$0", change.original), 1)
 	}
 }
@@ -63,7 +74,7 @@ func buildSimulator(t *testing.T, productPatches []patch) string {
 		sources[filepath.Join(standardLibrary, "runtime", name)] = readFile(t, filepath.Join("testdata", name))
 	}
 	applyPatches(t, sources, standardLibrary, runtimePatches)
-	applyPatches(t, sources, filepath.Dir(environment.GOMOD), productPatches)
+	applyPatches(t, sources, filepath.Dir(environment.GOMOD), slices.Concat(reducedLimits, productPatches))
 
 	directory := t.TempDir()
 	replacements := map[string]string{}

@@ -34,7 +34,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"skipping the hash check", []patch{
 		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
-		{"internal/replication/fetch.go", "id.HashBlock(data) == hash", "len(data) > 0"},
+		{"internal/replication/fetch_request.go", "id.HashBlock(data) == hash", "len(data) > 0"},
 	}},
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -19,6 +20,7 @@ import (
 // shape is what the seed decides once for a run.
 type shape struct {
 	memberCount, initialPeerCount int
+	hotBlockPolicy                replication.HotBlockPolicy
 	bucketBits                    int
 	cacheBytes                    int64
 	retention                     time.Duration
@@ -29,6 +31,7 @@ func drawShape() shape {
 	return shape{
 		memberCount:      drawElement([]int{5, 5, 7}),
 		initialPeerCount: 3 + rand.N(drawElement([]int{4, 12})),
+		hotBlockPolicy:   drawElement([]replication.HotBlockPolicy{replication.RelayByReaders, replication.RelayAlongRoute}),
 		bucketBits:       1 + rand.N(6),
 		cacheBytes:       drawElement([]int64{16 << 10, 16 << 20}),
 		retention:        drawElement([]time.Duration{20 * time.Second, 48 * time.Hour}),
@@ -38,19 +41,21 @@ func drawShape() shape {
 
 type cluster struct {
 	shape
-	network      *simnet.Network
-	machines     []*machine
-	startClients func(*peer) // runs in the peer's process
-	leader       *machine    // the last known one, which faults prefer
+	network       *simnet.Network
+	machines      []*machine
+	administrator *ringclient.Client // no partition affects it
+	startClients  func(*peer)        // runs in the peer's process
+	leader        *machine           // the last known one, which faults prefer
 
 	machineCount, processCount int
 	cutCounts                  map[[2]*machine]int // the faults in progress that cut each link
-	damage                     damage
+	damage                     *damage
 }
 
 func (c *cluster) startMachines() {
 	trace.recordf(faultLevel, "%+v", c.shape)
 	c.network, c.cutCounts = simnet.New(rand.Uint64()), map[[2]*machine]int{}
+	c.damage = &damage{}
 	c.network.SetConditions(c.conditions)
 	for range c.memberCount {
 		c.addMachine(rpc.RoleRing)
@@ -59,6 +64,7 @@ func (c *cluster) startMachines() {
 		requireNoError(ring.Initialize(member.getMemberConfig()), "initialize "+member.name)
 		member.startProcess()
 	}
+	c.administrator = ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("administrator", rpc.RolePeer), Addresses: c.listAddresses(rpc.RoleRing)})
 	go c.trackLeader()
 	for range c.initialPeerCount {
 		c.addMachine(rpc.RolePeer).startProcess()
@@ -67,9 +73,8 @@ func (c *cluster) startMachines() {
 }
 
 func (c *cluster) trackLeader() {
-	client := ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("monitor", rpc.RolePeer), Addresses: c.listAddresses(rpc.RoleRing)})
 	for range time.Tick(time.Second) {
-		if status, _ := client.GetStatus(context.Background()); status.Leader != "" {
+		if status, _ := c.administrator.GetStatus(context.Background()); status.Leader != "" {
 			c.leader = c.findMachine(status.Leader)
 		}
 	}

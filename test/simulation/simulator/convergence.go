@@ -45,32 +45,39 @@ func (m *machine) restartWithEmptyCache() *peer {
 // checkConvergence requires that a cluster without faults becomes whole again by itself.
 func (w *workload) checkConvergence() {
 	peers := w.waitForPeers()
-	for _, p := range peers {
-		waitUntil("convergence: "+p.name+" writes", recoveryTimeout, func() error { return p.runWithTimeout(w.appendRecord) })
-	}
 	p := drawElement(peers)
+	checkCopies := func(copyCount int) func() error {
+		return func() error {
+			return p.runWithTimeout(func(ctx context.Context, p *peer) error { return w.checkReplication(ctx, p, copyCount) })
+		}
+	}
 	waitUntil("convergence: every ring member votes", recoveryTimeout, func() error { return p.runWithTimeout(w.checkMembers) })
-	waitUntil("convergence: every retained block has three copies", repairTimeout, func() error { return p.runWithTimeout(w.checkReplication) })
+	waitUntil("P4: every retained block is found", recoveryTimeout, checkCopies(1))
+	for _, writer := range peers {
+		waitUntil("convergence: "+writer.name+" writes", recoveryTimeout, func() error { return writer.runWithTimeout(w.appendRecord) })
+	}
+	waitUntil("convergence: every retained block has three copies", repairTimeout, checkCopies(replication.CopyCount))
 	for _, read := range []func(context.Context, *peer) error{w.listEntries, w.readRecords, w.recordView} {
 		requireNoError(p.runWithTimeout(read), "P1: the current tree is readable after convergence")
 	}
-	w.damage = damage{}
+	w.damage = &damage{}
 }
+
+func isUnhealthy(member ringclient.MemberStatus) bool { return !member.IsVoter || member.Problem != "" }
 
 func (c *cluster) checkMembers(ctx context.Context, p *peer) error {
 	status, err := p.ring.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	isUnhealthy := func(member ringclient.MemberStatus) bool { return !member.IsVoter || member.Problem != "" }
 	if len(status.Members) != c.memberCount || slices.ContainsFunc(status.Members, isUnhealthy) {
 		return fmt.Errorf("the members are %+v", status.Members)
 	}
 	return nil
 }
 
-// checkReplication requires three verified copies of each block of each version that the ring retains.
-func (c *cluster) checkReplication(ctx context.Context, p *peer) error {
+// checkReplication requires copyCount verified copies of each block of each version that the ring retains.
+func (c *cluster) checkReplication(ctx context.Context, p *peer, copyCount int) error {
 	pinned, err := p.Tree.Pin(ctx)
 	if err != nil {
 		return err
@@ -100,52 +107,9 @@ func (c *cluster) checkReplication(ctx context.Context, p *peer) error {
 			_, readErr := m.store.Get(hash)
 			return readErr != nil
 		})
-		if len(holders) < replication.CopyCount {
+		if len(holders) < copyCount {
 			err = fmt.Errorf("block %s is only on %v", hash, holders)
 		}
 	}
 	return err
-}
-
-// checkTwoFailedHolders is P4: a peer with an empty cache reads all history while two holders of a block are down.
-func (w *workload) checkTwoFailedHolders() {
-	victims := w.listMachines(rpc.RolePeer)
-	if len(w.versions) > 0 {
-		victims = w.listHolders(id.Hash(w.versions[len(w.versions)-1].version))
-	}
-	victims = drawSubset(victims, replication.CopyCount-1)
-	for _, victim := range victims {
-		victim.cutPower()
-		defer victim.startProcess()
-	}
-	if drawBoolean(0.5) {
-		defer w.separateMachines(victims, w.machines)() // a machine without power refuses no connection
-	}
-	reader := drawElement(w.selectMachines(func(m *machine) bool { return m.role == rpc.RolePeer && m.process != nil }))
-	requireNoError(w.readHistory(reader.restartWithEmptyCache(), w.views), fmt.Sprintf("P4: history is readable without %v", victims))
-}
-
-// checkLostMajority is P5: writes are refused, reads of committed versions continue, and one restart resumes writes.
-func (w *workload) checkLostMajority() {
-	committedViews := w.views
-	time.Sleep(time.Second) // every member applies the commits of those views
-	victims := drawSubset(w.listMachines(rpc.RoleRing), w.memberCount/2+1)
-	for _, victim := range victims {
-		victim.killProcess()
-		defer victim.startProcess()
-	}
-	p := drawElement(w.listMachines(rpc.RolePeer)).restartWithEmptyCache()
-	if p.runWithTimeout(w.createEntries) == nil || p.runWithTimeout(w.readRandomFile) == nil {
-		reportViolationf("P5: %s wrote or read the current tree without %v", p.name, victims)
-	}
-	requireNoError(w.readHistory(p, committedViews), "P5: history is readable without a majority")
-	requireNoError(p.runWithTimeout(func(ctx context.Context, p *peer) error {
-		index, err := p.history.ResolveWhen(ctx, "last-known")
-		if err == nil {
-			_, err = w.readFilesAt(ctx, p, index)
-		}
-		return err
-	}), "P5: the last known tree is readable without a majority")
-	victims[0].startProcess()
-	waitUntil("P5: restarting one member resumes writes", recoveryTimeout, func() error { return p.runWithTimeout(w.createEntries) })
 }

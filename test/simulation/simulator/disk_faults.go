@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +18,7 @@ type damage struct {
 // admitDamage records that the disk of m loses synced data, unless that would exceed the fault model: two peers, and a
 // minority of the ring, in which at most one loss may leave a disk that looks intact.
 func (m *machine) admitDamage(isDetectable bool) bool {
-	d := &m.cluster.damage
+	d := m.cluster.damage
 	switch {
 	case m.role == rpc.RolePeer && d.peerCount < replication.CopyCount-1:
 		d.peerCount++
@@ -101,34 +100,4 @@ func rollBackDecidingMember(c *cluster, _ []*machine) {
 	restore()
 	deciding.startProcess()
 	time.Sleep(drawDuration(2*time.Second, 30*time.Second))
-}
-
-func replacePeer(m *machine) {
-	if m.admitDamage(true) {
-		m.cluster.removeMachine(m)
-		waitForFaultDuration()
-		m.cluster.addMachine(rpc.RolePeer).startProcess()
-	}
-}
-
-// drainPeer discards the disk of a peer whose drain succeeds. That does not count as damage.
-func drainPeer(m *machine) {
-	if m.process == nil || m.process.peer == nil {
-		return
-	}
-	m.cluster.addMachine(rpc.RolePeer).startProcess()
-	err := m.process.peer.runWithTimeout(func(ctx context.Context, p *peer) error {
-		if err := p.Tree.Blocks.Drain(ctx); err != nil {
-			return err
-		}
-		return p.Overlay.Leave(ctx)
-	})
-	trace.recordf(faultLevel, "drain %s: %v", m, err)
-	if err == nil {
-		trace.counts["drains"]++
-		m.cluster.removeMachine(m)
-	} else {
-		m.killProcess()
-		m.startProcess()
-	}
 }

@@ -24,7 +24,7 @@ type fault struct {
 var faults = []fault{
 	{"crash", anyRole, 3, forEachVictim(func(m *machine) { m.killProcess(); m.restartAfterOutage() })},
 	{"power loss", anyRole, 3, forEachVictim(injectPowerLoss)},
-	{"total power loss", anyRole, 1 << 20, forEachVictim(injectPowerLoss)},
+	{"wide power loss", anyRole, 30, forEachVictim(injectPowerLoss)},
 	{"pause", anyRole, 3, forEachVictim(injectPause)},
 	{"clock step", anyRole, 2, forEachVictim(injectClockStep)},
 	{"two-way partition", anyRole, 8, injectPartition},

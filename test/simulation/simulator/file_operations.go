@@ -83,19 +83,34 @@ func (w *workload) readRandomFile(ctx context.Context, p *peer) error {
 	return err
 }
 
-// writeFile reads a file and then replaces that version: by creating, deleting, saving in place or renaming onto it.
-func (w *workload) writeFile(ctx context.Context, p *peer) error {
-	index, startTime := rand.N(len(w.registers)), time.Now()
-	base, expected, err := w.readFile(ctx, p, index)
-	if err != nil {
-		return err
-	}
-	operation := &registerOperation{expected: expected, replacement: w.newContentID()}
+func (w *workload) writeFile(ctx context.Context, p *peer) error { return w.writeFileAfter(ctx, p, 0) }
+
+// writeFileSlowly lets garbage collections run between an upload and its commit.
+func (w *workload) writeFileSlowly(ctx context.Context, p *peer) error {
+	delay := drawDuration(time.Second, time.Minute)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), delay+namespace.DefaultTimeout)
+	defer cancel()
+	return w.writeFileAfter(ctx, p, delay)
+}
+
+// writeFileAfter uploads new content and waits for delay. It then reads a file and replaces that version: by creating,
+// deleting, saving in place or renaming onto it.
+func (w *workload) writeFileAfter(ctx context.Context, p *peer, delay time.Duration) error {
+	operation, initialDamage := &registerOperation{replacement: w.newContentID()}, w.damage
 	upload, err := p.uploadData(ctx, version.Content{}, generateContent(operation.replacement))
 	if err != nil {
 		return err
 	}
 	defer upload.Close()
+	time.Sleep(delay)
+	index, startTime := rand.N(len(w.registers)), time.Now()
+	var base tree.Node
+	if base, operation.expected, err = w.readFile(ctx, p, index); err != nil {
+		return err
+	}
+	if w.damage != initialDamage && initialDamage.peerCount > 0 {
+		return nil // the convergence check did not cover these blocks, so new damage could exceed the fault model
+	}
 	commit, err := w.prepareWrite(ctx, p, index, base, upload, operation)
 	if err != nil {
 		return err

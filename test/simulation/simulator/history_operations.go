@@ -138,6 +138,34 @@ func (w *workload) readHistory(p *peer, views []*treeView) error {
 	return nil
 }
 
+// checkVersionLine checks that each recent version of the appended file names its predecessor in the ring's history,
+// and that the tree at its commit time has it.
+func (w *workload) checkVersionLine(ctx context.Context, p *peer) error {
+	if w.retention < time.Hour {
+		return nil // versions could expire during the check
+	}
+	pinned, err := p.Tree.Pin(ctx)
+	if err != nil {
+		return err
+	}
+	line, err := p.ring.ReadHistory(ctx, w.fixtures["log"], pinned.GetIndex(), 5)
+	for position := 1; position < len(line); position++ {
+		newer, older := line[position-1], line[position]
+		root, err := p.Tree.Versions.LoadRoot(ctx, newer.Version)
+		if err != nil {
+			return tree.ClassifyBlockError(err)
+		}
+		index, err := p.ring.ResolveTime(ctx, time.Unix(0, older.UnixNano))
+		if err != nil {
+			return err
+		}
+		if root.Parent != older.Version || newer.UnixNano < older.UnixNano || index < older.Index || index >= newer.Index && newer.UnixNano > older.UnixNano {
+			reportViolationf("P2: %+v has parent %s, and follows %+v, whose time resolves to index %d", newer, root.Parent, older, index)
+		}
+	}
+	return err
+}
+
 func (*workload) collectGarbage(ctx context.Context, p *peer) error {
 	report, err := p.collector.Collect(ctx, gc.Options{})
 	if err == nil {

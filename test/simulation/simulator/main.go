@@ -11,7 +11,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"slices"
-	"time"
 )
 
 // scheduler has the functions that the patched runtime adds; see ../testdata/runtime_scheduler.go.
@@ -48,12 +47,12 @@ func main() {
 func runRounds() {
 	w := startWorkload()
 	for range 1 + rand.N(3) {
-		w.meanInterval = drawDuration(10*time.Millisecond, 50*time.Millisecond)
+		w.meanInterval = drawDuration(minimumBusyInterval, maximumBusyInterval)
 		w.injectFaults()
-		w.meanInterval = 500 * time.Millisecond
+		w.meanInterval = idleInterval
 		w.checkHistory()
 		w.checkConvergence()
-		drawElement([]func(){w.checkTwoFailedHolders, w.checkLostMajority})()
+		drawElement(scenarios)(w)
 		w.checkConvergence()
 	}
 	w.checkHistory()

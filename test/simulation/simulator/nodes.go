@@ -67,7 +67,8 @@ func (m *machine) startPeer() error {
 		Seeds: func() []string { return c.listAddresses(rpc.RolePeer) }, MayBootstrap: func(context.Context) bool { return true },
 	})
 	blocks, err := replication.New(replication.Config{
-		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", BucketBits: c.bucketBits, Logger: logger,
+		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", Logger: logger,
+		BucketBits: c.bucketBits, HotBlockPolicy: c.hotBlockPolicy, PreloadHints: drawBoolean(0.5),
 	})
 	if err != nil {
 		return err

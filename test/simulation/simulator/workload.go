@@ -14,7 +14,14 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const clientsPerPeer = 2
+const (
+	clientsPerPeer = 2
+
+	// The values of workload.meanInterval during faults, and while the cluster converges.
+	minimumBusyInterval = 10 * time.Millisecond
+	maximumBusyInterval = 50 * time.Millisecond
+	idleInterval        = 500 * time.Millisecond
+)
 
 var credentials = &namespace.Credentials{User: "simulator"}
 
@@ -43,6 +50,7 @@ type clientOperation struct {
 var clientOperations = []clientOperation{
 	{"read", 30, (*workload).readRandomFile},
 	{"write", 25, (*workload).writeFile},
+	{"slow write", 1, (*workload).writeFileSlowly},
 	{"create", 6, (*workload).createEntries},
 	{"list", 4, (*workload).listEntries},
 	{"append", 4, (*workload).appendRecord},
@@ -50,6 +58,7 @@ var clientOperations = []clientOperation{
 	{"move", 6, (*workload).moveToken},
 	{"lock", 4, (*workload).holdLock},
 	{"read version", 10, (*workload).readRandomVersion},
+	{"version line", 2, (*workload).checkVersionLine},
 	{"pin", 2, (*workload).recordView},
 	{"read past", 4, (*workload).readRandomView},
 	{"collect", 1, (*workload).collectGarbage},
