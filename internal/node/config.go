@@ -64,6 +64,10 @@ type PeerConfig struct {
 	HotBlocks         string   `toml:"hot_blocks,omitempty"`  // a replication.HotBlockPolicy
 
 	Timeout Duration `toml:"timeout,omitempty"`
+	// DisableReadLeases makes every lookup ask the ring, which removes the assumption that this machine's clock keeps
+	// running. It is off because a warm shot load then takes several times as long; turn it on for a virtual machine
+	// whose clock stops while it is paused (journal/read-leases.md).
+	DisableReadLeases bool `toml:"disable_read_leases,omitempty"`
 	// ServeLastKnown keeps the current tree readable without a ring majority. It is off because such a read can be
 	// stale, which breaks P1; turn it on where old data is better than none (docs/guarantees.md).
 	ServeLastKnown bool `toml:"serve_last_known,omitempty"`

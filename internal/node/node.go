@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -104,8 +105,12 @@ func (p *process) start(ctx context.Context) (err error) {
 	p.identity = &enrollment.Identity{Credentials: p.credentials, Directory: p.config.CredentialsDirectory,
 		CloseConnections: p.endpoint.CloseConnections, Logger: p.logger}
 	p.addresses = loadAddressBook(p.config, p.logger)
+	var leaseClock lease.Clock
+	if p.config.Peer != nil && !p.config.Peer.DisableReadLeases {
+		leaseClock = lease.ReadBootTime
+	}
 	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(),
-		OnMembersChanged: p.addresses.setRingAddresses, Logger: p.logger, Metrics: p.metrics})
+		OnMembersChanged: p.addresses.setRingAddresses, LeaseClock: leaseClock, Logger: p.logger, Metrics: p.metrics})
 	p.addCleanup(func() error { p.ring.Close(); return nil })
 
 	if p.config.Ring != nil {

@@ -84,7 +84,7 @@ func (h *registerHistory) isLinearizable() bool {
 
 func (h *registerHistory) readVersion(ctx context.Context, client *ringclient.Client, identity id.Identity) (id.Version, error) {
 	startTime := h.clock.Add(1)
-	pointers, _, err := client.Read(ctx, []id.Identity{identity})
+	pointers, _, err := client.ReadLeased(ctx, []id.Identity{identity})
 	if err != nil {
 		return id.Version{}, err
 	}
@@ -103,6 +103,12 @@ func (h *registerHistory) runClient(ctx context.Context, client *ringclient.Clie
 			h.record(startTime, registerCall{expected: current, next: transaction.Swaps[0].New, outcome: errkind.Of(err)})
 		}
 		cancel()
+	}
+}
+
+func (h *registerHistory) runLeasedReader(ctx context.Context, client *ringclient.Client, identity id.Identity) {
+	for ; ctx.Err() == nil; time.Sleep(rand.N(40 * time.Millisecond)) {
+		_, _ = h.readVersion(ctx, client, identity)
 	}
 }
 
@@ -168,6 +174,7 @@ func TestRandomFaultsKeepPointersLinearizable(t *testing.T) {
 				for _, client := range []*ringclient.Client{f.client, f.client, f.client, f.client, f.NewClient(nil), f.NewClient(nil)} {
 					callers.Go(func() { history.runClient(ctx, client, f.identity) })
 				}
+				callers.Go(func() { history.runLeasedReader(ctx, f.client, f.identity) })
 				for range 3 {
 					victim := f.Members[random.IntN(len(f.Members))]
 					oldDisk := victim.Disk.CrashClone(vfs.CrashCloneCfg{})

@@ -4,13 +4,15 @@ import (
 	"context"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 // leadership is the state of one term as the leader. It begins once every entry of earlier terms is applied.
 type leadership struct {
-	term  uint64
-	clock commitClock
+	term   uint64
+	clock  commitClock
+	leases *lease.Table
 
 	queue       []*proposal // admitted, and not proposed yet
 	queuedBytes int
@@ -34,6 +36,7 @@ func (r *replica) updateLeadershipLocked() {
 	isLeader := r.status.leaderID == r.memberID
 	if ended := r.leadership; ended != nil && (!isLeader || ended.term != r.status.term) {
 		r.leadership = nil
+		r.leases.Swap(nil).Close()
 		failProposals(ended.queue, r.newNotLeaderError())
 		for _, proposals := range ended.proposed {
 			failProposals(proposals, errkind.OutcomeUnknown.Errorf("ring member %s lost the leadership during the commit", r.config.Name))
@@ -47,7 +50,9 @@ func (r *replica) updateLeadershipLocked() {
 	if r.leadership == nil && isLeader && r.applier.applied.Term == r.status.term {
 		r.leadership = &leadership{
 			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64][]*proposal{}, idleTicks: ticksPerIdleEntry,
+			leases: lease.NewTable(r.lifetime, r.status.term, r.config.Transport, r.metrics.leases),
 		}
+		r.leases.Store(r.leadership.leases)
 	}
 }
 

@@ -39,6 +39,14 @@ func (r *replica) writeState() {
 	})
 }
 
+func (r *replica) maintainLeases() {
+	for sleep(r.lifetime, maintenanceInterval) {
+		if leases := r.leases.Load(); leases != nil {
+			leases.Maintain()
+		}
+	}
+}
+
 func (r *replica) truncateLog() {
 	r.runPeriodically(maintenanceInterval, "truncate the Raft log", func() error {
 		r.metrics.pointers.Set(float64(r.store.CountPointers()))

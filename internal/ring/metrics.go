@@ -3,6 +3,8 @@ package ring
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/ring/lease"
 )
 
 type metrics struct {
@@ -11,6 +13,7 @@ type metrics struct {
 	appliedEntries, pointerReads, refusedBatches, prunedRows, stateDownloads prometheus.Counter
 
 	syncSeconds prometheus.Histogram
+	leases      *lease.TableMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusedBatches: newCounter("overload_refusals_total", "Batches refused because the proposal queue was full."),
 		prunedRows:     newCounter("pruned_pointers_total", "Pointers deleted from history after the retention period."),
 		stateDownloads: newCounter("state_downloads_total", "Downloads of another member's state that were started."),
+		leases:         lease.NewTableMetrics(registerer),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "log_sync_seconds", Help: "Duration of one write and sync of the Raft log.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),

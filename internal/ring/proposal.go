@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -43,16 +44,31 @@ func failProposals(proposals []*proposal, err error) {
 // commitBatch serves ringpb.MethodCommit. Every error except errkind.OutcomeUnknown means that this request had no
 // effect.
 func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch []byte) (rpc.Message, error) {
-	if _, err := ringpb.DecodeBatch(encodedBatch); err != nil {
+	batch, err := ringpb.DecodeBatch(encodedBatch)
+	if err != nil {
 		return nil, err
 	}
+	leases := r.leases.Load()
+	if leases == nil {
+		return nil, r.newNotLeaderError()
+	}
 	pending := &proposal{encodedBatch: encodedBatch, done: make(chan struct{})}
-	if err := r.admitProposal(pending); err != nil {
+	if err = leases.BeginChange(batch); err == nil {
+		err = r.admitProposal(pending, leases)
+	}
+	if err != nil {
+		leases.EndChange(batch)
 		return nil, err
 	}
 	if err := r.waitUntilClosed(ctx, pending.done); err != nil {
+		go func() {
+			if r.waitUntilClosed(r.lifetime, pending.done) == nil {
+				leases.EndChange(batch)
+			}
+		}()
 		return nil, errkind.OutcomeUnknown.Errorf("wait for the commit: %w", err)
 	}
+	leases.EndChange(batch)
 	if pending.err != nil {
 		return nil, pending.err
 	}
@@ -62,12 +78,13 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	return &ringpb.CommitResponse{Header: r.newHeader(), Result: pending.result}, nil
 }
 
-// admitProposal is the only way by which transactions enter the log.
-func (r *replica) admitProposal(pending *proposal) error {
+// admitProposal is the only way by which transactions enter the log. leases is the table in which their
+// revocations ran, so that no entry belongs to another term than its revocations.
+func (r *replica) admitProposal(pending *proposal, leases *lease.Table) error {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
 	current := r.leadership
-	if current == nil || r.election.hasLostMajority {
+	if current == nil || current.leases != leases || r.election.hasLostMajority {
 		return r.newNotLeaderError()
 	}
 	if current.queuedBytes >= maxQueuedBytes {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
 
@@ -36,6 +37,7 @@ type replica struct {
 	tasks    sync.WaitGroup // every user of storage's files
 
 	role        atomic.Pointer[role]
+	leases      atomic.Pointer[lease.Table] // of leadership, for use without the mutex
 	checkpoints checkpointTable
 	lastMark    mark // owned by the appender
 
@@ -72,7 +74,7 @@ func openReplica(server *Server) (*replica, error) {
 		r.stop(err)
 		return nil, errors.Join(err, r.storage.close())
 	}
-	for _, task := range []func(){r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.writeState, r.truncateLog, r.pruneHistory} {
+	for _, task := range []func(){r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases} {
 		r.tasks.Go(task)
 	}
 	return r, nil

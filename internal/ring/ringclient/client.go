@@ -16,6 +16,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -28,6 +29,9 @@ type Config struct {
 	Addresses []string
 	// OnMembersChanged, if not nil, is told the addresses of all members when they differ from the last known ones.
 	OnMembersChanged func(addresses []string)
+
+	// LeaseClock, if not nil, lets ReadLeased hold read leases. The leader must be able to call Transport.
+	LeaseClock lease.Clock
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -46,9 +50,10 @@ type Client struct {
 	discovery discovery
 	reads     readQueue
 	commits   commitQueue
+	leases    *lease.Cache
 
-	retries, leaderConfirmations prometheus.Counter
-	isUnavailable                prometheus.Gauge
+	retries, leaderConfirmations, leasedReads prometheus.Counter
+	isUnavailable                             prometheus.Gauge
 }
 
 var _ pointer.Ring = (*Client)(nil)
@@ -65,6 +70,9 @@ func New(config Config) *Client {
 		leaderConfirmations: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pumalo_ring_client_slow_reads_total", Help: "Read requests that took extra round trips because a follower did not answer.",
 		}),
+		leasedReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_ring_client_leased_reads_total", Help: "Reads that leases answered without a request.",
+		}),
 		isUnavailable: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "pumalo_ring_client_outage", Help: "1 while this node knows that the ring has no majority or no leader.",
 		}),
@@ -73,6 +81,11 @@ func New(config Config) *Client {
 	c.discovery.initialize(slices.Clone(config.Addresses))
 	cryptorand.Read(c.commits.session[:])
 	c.reads.witnessOffset = rand.IntN(1 << 16)
+	if config.LeaseClock != nil {
+		c.leases = lease.NewCache(config.LeaseClock, config.Transport, func(identities []id.Identity) {
+			_, _, _ = c.Read(c.lifetime, identities) // After a failure the lease expires.
+		})
+	}
 	return c
 }
 

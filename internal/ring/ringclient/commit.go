@@ -44,7 +44,10 @@ type pendingCommit struct {
 
 // Commit implements pointer.Ring.
 func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
-	return c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction))
+	c.leases.BeginCommit(transaction.Swaps)
+	commit, err := c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction))
+	c.leases.EndCommit(transaction.Swaps, commit, err)
+	return commit, err
 }
 
 // AdvanceEpoch implements pointer.Ring.
@@ -209,7 +212,7 @@ func (s *batchSender) buildRequest() {
 	s.request = &ringpb.Batch{
 		Session: q.session[:], Sequence: sequence, ElapsedNanoseconds: int64(s.client.elapsedNanoseconds.Load()),
 		BatchWindow: q.batchWindow.encode(), OperationWindow: q.operationWindow.encode(),
-		Transactions: make([]*ringpb.Transaction, len(s.commits)),
+		Transactions: make([]*ringpb.Transaction, len(s.commits)), LeaseToken: s.client.leases.GetToken(),
 	}
 	q.hasUnreportedRelease = false
 	for i, pending := range s.commits {

@@ -37,6 +37,15 @@ type sharedRead struct {
 	err        error
 }
 
+// ReadLeased is Read, except that it sends no request if every identity is leased. The index is then zero.
+func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
+	if pointers := c.leases.Get(identities); pointers != nil {
+		c.leasedReads.Inc()
+		return pointers, 0, nil
+	}
+	return c.Read(ctx, identities)
+}
+
 // Read implements pointer.Ring.
 func (c *Client) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
 	count := min(len(identities), ringpb.MaxQueryIdentities)
@@ -118,12 +127,15 @@ func (c *Client) sendQueuedReads(shared *sharedRead) {
 }
 
 func (c *Client) sendRead(ctx context.Context, identities []byte) ([]pointer.Pointer, id.CommitIndex, error) {
-	answer, err := c.queryLeader(ctx, ringpb.MethodRead, &ringpb.Query{Identities: identities})
-	if err != nil {
-		return nil, 0, err
+	query := &ringpb.Query{Identities: identities}
+	leaseRead := c.leases.BeginRead(query)
+	var pointers []pointer.Pointer
+	answer, err := c.queryLeader(ctx, ringpb.MethodRead, query)
+	if err == nil {
+		pointers, err = unpackAnswer(answer, len(identities)/ringpb.IdentitySize)
 	}
-	pointers, err := unpackAnswer(answer, len(identities)/ringpb.IdentitySize)
-	return pointers, id.CommitIndex(answer.Index), err
+	c.leases.EndRead(leaseRead, answer, identities, pointers)
+	return pointers, id.CommitIndex(answer.GetIndex()), err
 }
 
 func unpackAnswer(answer *ringpb.Answer, expectedCount int) ([]pointer.Pointer, error) {

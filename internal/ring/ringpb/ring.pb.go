@@ -755,6 +755,7 @@ type Batch struct {
 	BatchWindow        *Window                `protobuf:"bytes,4,opt,name=batch_window,json=batchWindow,proto3" json:"batch_window,omitempty"`
 	OperationWindow    *Window                `protobuf:"bytes,5,opt,name=operation_window,json=operationWindow,proto3" json:"operation_window,omitempty"`
 	Transactions       []*Transaction         `protobuf:"bytes,6,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	LeaseToken         uint64                 `protobuf:"fixed64,15,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"` // of the sender, whose leases the batch does not revoke
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -829,6 +830,13 @@ func (x *Batch) GetTransactions() []*Transaction {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *Batch) GetLeaseToken() uint64 {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return 0
 }
 
 type Refusal struct {
@@ -1065,6 +1073,7 @@ type Query struct {
 	Cursor         []byte                 `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Partition      uint32                 `protobuf:"varint,9,opt,name=partition,proto3" json:"partition,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,10,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	Lease          *LeaseRequest          `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"` // for Read
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1169,6 +1178,13 @@ func (x *Query) GetPartitionCount() uint32 {
 	return 0
 }
 
+func (x *Query) GetLease() *LeaseRequest {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type Record struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
 	Key                      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1270,6 +1286,7 @@ type Answer struct {
 	Records       []*Record              `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	Versions      []byte                 `protobuf:"bytes,5,opt,name=versions,proto3" json:"versions,omitempty"` // packed
 	NextCursor    []byte                 `protobuf:"bytes,6,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Lease         *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1363,220 @@ func (x *Answer) GetNextCursor() []byte {
 	return nil
 }
 
+func (x *Answer) GetLease() *LeaseGrant {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+// LeaseRequest renews a session, or starts one, and asks for leases on the identities of a read.
+type LeaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // where the holder receives Revocations
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // with session_number, the session to which applied_count refers
+	SessionNumber uint32                 `protobuf:"varint,4,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
+	AppliedCount  uint64                 `protobuf:"varint,5,opt,name=applied_count,json=appliedCount,proto3" json:"applied_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseRequest) Reset() {
+	*x = LeaseRequest{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRequest) ProtoMessage() {}
+
+func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LeaseRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LeaseRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetSessionNumber() uint32 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetAppliedCount() uint64 {
+	if x != nil {
+		return x.AppliedCount
+	}
+	return 0
+}
+
+// LeaseGrant leases every identity of a read except the refused ones.
+type LeaseGrant struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Revocations    *Revocations           `protobuf:"bytes,1,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	RefusedIndexes []uint32               `protobuf:"varint,2,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"` // ascending
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LeaseGrant) Reset() {
+	*x = LeaseGrant{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseGrant) ProtoMessage() {}
+
+func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
+func (*LeaseGrant) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LeaseGrant) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *LeaseGrant) GetRefusedIndexes() []uint32 {
+	if x != nil {
+		return x.RefusedIndexes
+	}
+	return nil
+}
+
+// Revocations are all those of a session that its holder has not acknowledged.
+type Revocations struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Token          uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	SessionNumber  uint32                 `protobuf:"varint,3,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"` // ascending within a term
+	PrecedingCount uint64                 `protobuf:"varint,4,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
+	Identities     []byte                 `protobuf:"bytes,5,opt,name=identities,proto3" json:"identities,omitempty"` // packed
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Revocations) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Revocations) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Revocations) GetSessionNumber() uint32 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
+}
+
+func (x *Revocations) GetPrecedingCount() uint64 {
+	if x != nil {
+		return x.PrecedingCount
+	}
+	return 0
+}
+
+func (x *Revocations) GetIdentities() []byte {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Header              *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1361,7 +1592,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1604,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1617,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -1453,7 +1684,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1696,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1709,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -1533,7 +1764,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1776,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1789,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -1592,7 +1823,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1835,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1848,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -1693,7 +1924,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1936,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1949,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1745,7 +1976,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1988,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2001,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1798,7 +2029,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2041,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2054,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -1856,7 +2087,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2099,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2112,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1962,14 +2193,16 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04open\x18\x02 \x03(\x04R\x04open\"\xa4\x02\n" +
+	"\x04open\x18\x02 \x03(\x04R\x04open\"\xc5\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\x126\n" +
 	"\fbatch_window\x18\x04 \x01(\v2\x13.pumalo.ring.WindowR\vbatchWindow\x12>\n" +
 	"\x10operation_window\x18\x05 \x01(\v2\x13.pumalo.ring.WindowR\x0foperationWindow\x12<\n" +
-	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\"\xe3\x02\n" +
+	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\x12\x1f\n" +
+	"\vlease_token\x18\x0f \x01(\x06R\n" +
+	"leaseToken\"\xe3\x02\n" +
 	"\aRefusal\x12+\n" +
 	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x1d\n" +
 	"\n" +
@@ -1988,7 +2221,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"o\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\"\xb3\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\"\xe4\x02\n" +
 	"\x05Query\x12#\n" +
 	"\rminimum_index\x18\x01 \x01(\x04R\fminimumIndex\x12'\n" +
 	"\x0frequires_leader\x18\x02 \x01(\bR\x0erequiresLeader\x12\x1e\n" +
@@ -2002,7 +2235,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x1c\n" +
 	"\tpartition\x18\t \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\n" +
-	" \x01(\rR\x0epartitionCount\"\xf3\x01\n" +
+	" \x01(\rR\x0epartitionCount\x12/\n" +
+	"\x05lease\x18\x0f \x01(\v2\x19.pumalo.ring.LeaseRequestR\x05lease\"\xf3\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -2010,7 +2244,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xd3\x01\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\x82\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -2018,7 +2252,26 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\v2\x13.pumalo.ring.RecordR\arecords\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\fR\bversions\x12\x1f\n" +
 	"\vnext_cursor\x18\x06 \x01(\fR\n" +
-	"nextCursor\"\x9c\x02\n" +
+	"nextCursor\x12-\n" +
+	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
+	"\fLeaseRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
+	"\x0esession_number\x18\x04 \x01(\rR\rsessionNumber\x12#\n" +
+	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"q\n" +
+	"\n" +
+	"LeaseGrant\x12:\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x18.pumalo.ring.RevocationsR\vrevocations\x12'\n" +
+	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\"\xa7\x01\n" +
+	"\vRevocations\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
+	"\x0esession_number\x18\x03 \x01(\rR\rsessionNumber\x12'\n" +
+	"\x0fpreceding_count\x18\x04 \x01(\x04R\x0eprecedingCount\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x05 \x01(\fR\n" +
+	"identities\"\x9c\x02\n" +
 	"\fMemberStatus\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x127\n" +
 	"\n" +
@@ -2083,7 +2336,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -2102,14 +2355,17 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Query)(nil),          // 14: pumalo.ring.Query
 	(*Record)(nil),         // 15: pumalo.ring.Record
 	(*Answer)(nil),         // 16: pumalo.ring.Answer
-	(*MemberStatus)(nil),   // 17: pumalo.ring.MemberStatus
-	(*RaftEnvelope)(nil),   // 18: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 19: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 20: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 21: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 22: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 23: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 24: pumalo.ring.Chunk
+	(*LeaseRequest)(nil),   // 17: pumalo.ring.LeaseRequest
+	(*LeaseGrant)(nil),     // 18: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 19: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 20: pumalo.ring.MemberStatus
+	(*RaftEnvelope)(nil),   // 21: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 22: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 23: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 24: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 25: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 26: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 27: pumalo.ring.Chunk
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -2124,17 +2380,20 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	11, // 9: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
 	1,  // 10: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
 	12, // 11: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	1,  // 12: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	15, // 13: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	1,  // 14: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 15: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	3,  // 16: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	21, // 17: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 12: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 13: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	15, // 14: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	18, // 15: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	19, // 16: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	1,  // 17: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 18: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	3,  // 19: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	24, // 20: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -2148,7 +2407,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

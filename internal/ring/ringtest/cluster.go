@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/simnet"
@@ -104,7 +105,7 @@ func (c *Cluster) NewClient(transport rpc.Transport) *ringclient.Client {
 		c.t.Cleanup(func() { _ = endpoint.Close() })
 		transport = endpoint
 	}
-	client := ringclient.New(ringclient.Config{Transport: transport, Addresses: c.GetAddresses(), Logger: c.options.Logger})
+	client := ringclient.New(ringclient.Config{Transport: transport, Addresses: c.GetAddresses(), LeaseClock: lease.ReadWallTime, Logger: c.options.Logger})
 	c.t.Cleanup(client.Close)
 	return client
 }

@@ -1,0 +1,207 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// renewalMargin is the remaining time at which a lease that is in use is renewed in the background.
+	renewalMargin = 2 * Duration / 3
+
+	// A new session requests the pointers that the previous one used last, so that a failover costs a few large reads
+	// rather than one for each file.
+	maxCarriedPointers = 2 * ringpb.MaxQueryIdentities
+	maxCarriedAge      = time.Minute
+)
+
+// Cache has one peer's leased pointers. It is safe for concurrent use. A nil Cache requests no leases.
+type Cache struct {
+	clock   Clock
+	address string
+	// read makes a linearizable read, which passes through BeginRead and EndRead.
+	read func(identities []id.Identity)
+
+	mutex sync.Mutex
+	// token names this holder to the leader. Replacing it abandons every lease, granted or in flight.
+	token, clusterID uint64
+	term             uint64
+	sessionNumber    uint32
+	appliedCount     uint64 // of the session's revocations
+	expiry           time.Duration
+	isRenewing       bool
+	entries          map[id.Identity]*entry
+	// commitCounts has the identities that this peer is swapping, whose entries are unusable meanwhile.
+	commitCounts map[id.Identity]int
+	reads        []*Read
+}
+
+type entry struct {
+	pointer pointer.Pointer
+	lastUse time.Duration
+}
+
+// Read is a request for leases that is in flight.
+type Read struct {
+	request  *ringpb.LeaseRequest
+	sendTime time.Duration
+	// canceled has the identities that were revoked or swapped since, whose grants may be outdated on arrival.
+	canceled map[id.Identity]bool
+}
+
+// NewCache returns a cache that receives revocations on transport.
+func NewCache(clock Clock, transport rpc.Transport, read func([]id.Identity)) *Cache {
+	c := &Cache{clock: clock, address: transport.Address(), read: read, commitCounts: map[id.Identity]int{}}
+	c.abandonLeasesLocked()
+	rpc.Handle(transport, ringpb.MethodRevoke, c.handleRevocations)
+	return c
+}
+
+// Get returns the current pointers of identities, or nil unless all are leased.
+func (c *Cache) Get(identities []id.Identity) []pointer.Pointer {
+	if c == nil {
+		return nil
+	}
+	pointers := make([]pointer.Pointer, len(identities))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.clock()
+	if now >= c.expiry {
+		return nil
+	}
+	for index, identity := range identities {
+		leased := c.entries[identity]
+		if leased == nil || c.commitCounts[identity] > 0 {
+			return nil
+		}
+		pointers[index], leased.lastUse = leased.pointer, now
+	}
+	if c.expiry-now < renewalMargin && !c.isRenewing {
+		c.isRenewing = true
+		go c.renew()
+	}
+	return pointers
+}
+
+func (c *Cache) renew() {
+	c.read(nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRenewing = false
+}
+
+// BeginRead adds a request for leases to query, before it is sent. The caller then calls EndRead.
+func (c *Cache) BeginRead(query *ringpb.Query) *Read {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	query.Lease = &ringpb.LeaseRequest{Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.appliedCount}
+	read := &Read{request: query.Lease, sendTime: c.clock()}
+	c.reads = append(c.reads, read)
+	return read
+}
+
+// EndRead takes the leases in answer, which a majority has confirmed and which gives pointers for identities. answer
+// is nil if the read failed.
+func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []byte, pointers []pointer.Pointer) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reads = slices.DeleteFunc(c.reads, func(other *Read) bool { return other == read })
+	grant := answer.GetLease()
+	if grant == nil || read.request.Token != c.token {
+		return
+	}
+	previousClusterID := c.clusterID
+	if c.clusterID = answer.Header.ClusterId; previousClusterID != 0 && previousClusterID != c.clusterID {
+		c.abandonLeasesLocked() // The terms of a restored ring are not ordered with those of the old one.
+		return
+	}
+	if isCurrent, err := c.applyRevocationsLocked(grant.Revocations); err != nil || !isCurrent {
+		return
+	}
+	c.expiry = max(c.expiry, read.sendTime+Duration)
+	for index, granted := range pointers {
+		identity := id.Identity(packedIdentities[index*ringpb.IdentitySize:])
+		if _, isRefused := slices.BinarySearch(grant.RefusedIndexes, uint32(index)); !isRefused && !read.canceled[identity] && c.entries[identity] == nil {
+			c.entries[identity] = &entry{pointer: granted, lastUse: read.sendTime}
+		}
+	}
+}
+
+func (c *Cache) handleRevocations(_ context.Context, _ *rpc.Caller, revocations *ringpb.Revocations) (*ringpb.Empty, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err := c.applyRevocationsLocked(revocations)
+	return &ringpb.Empty{}, err
+}
+
+// applyRevocationsLocked reports whether revocations belong to the newest session that the cache knows.
+func (c *Cache) applyRevocationsLocked(revocations *ringpb.Revocations) (isCurrent bool, err error) {
+	if revocations.GetToken() != c.token {
+		return false, errkind.NotFound.Errorf("lease token %x is not this peer's", revocations.GetToken())
+	}
+	identities, err := ringpb.UnpackIdentities(revocations.Identities)
+	order := cmp.Or(cmp.Compare(revocations.Term, c.term), cmp.Compare(revocations.SessionNumber, c.sessionNumber))
+	if err != nil || order < 0 {
+		return false, err
+	}
+	if order > 0 {
+		c.startSessionLocked(revocations.Term, revocations.SessionNumber)
+	}
+	for index, identity := range identities {
+		if count := revocations.PrecedingCount + uint64(index) + 1; count > c.appliedCount {
+			c.appliedCount = count
+			delete(c.entries, identity)
+			c.cancelGrantsLocked(identity)
+		}
+	}
+	return true, nil
+}
+
+func (c *Cache) cancelGrantsLocked(identity id.Identity) {
+	for _, read := range c.reads {
+		if read.canceled == nil {
+			read.canceled = map[id.Identity]bool{}
+		}
+		read.canceled[identity] = true
+	}
+}
+
+func (c *Cache) abandonLeasesLocked() {
+	c.token = rand.Uint64() | 1 // Zero is the token of a client without leases.
+	c.startSessionLocked(0, 0)
+}
+
+func (c *Cache) startSessionLocked(term uint64, sessionNumber uint32) {
+	if len(c.entries) > 0 {
+		go c.requestAgain(c.entries)
+	}
+	c.term, c.sessionNumber, c.appliedCount, c.expiry, c.entries = term, sessionNumber, 0, 0, map[id.Identity]*entry{}
+}
+
+func (c *Cache) requestAgain(previous map[id.Identity]*entry) {
+	oldestUse := c.clock() - maxCarriedAge
+	maps.DeleteFunc(previous, func(_ id.Identity, leased *entry) bool { return leased.lastUse < oldestUse })
+	identities := slices.SortedFunc(maps.Keys(previous), func(first, second id.Identity) int {
+		return cmp.Compare(previous[second].lastUse, previous[first].lastUse)
+	})
+	for chunk := range slices.Chunk(identities[:min(len(identities), maxCarriedPointers)], ringpb.MaxQueryIdentities) {
+		c.read(chunk)
+	}
+}
