@@ -50,7 +50,9 @@ func (r *replica) updateLeadershipLocked() {
 	if r.leadership == nil && isLeader && r.applier.applied.Term == r.status.term {
 		r.leadership = &leadership{
 			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64][]*proposal{}, idleTicks: ticksPerIdleEntry,
-			leases: lease.NewTable(r.lifetime, r.status.term, r.config.Transport, r.metrics.leases),
+			leases: lease.NewTable(r.lifetime, lease.TableConfig{
+				Term: r.status.term, Roster: r.store.GetLeaseRoster(), ReplicateRoster: r.replicateRoster, Transport: r.config.Transport, Metrics: r.metrics.leases,
+			}),
 		}
 		r.leases.Store(r.leadership.leases)
 	}

@@ -36,6 +36,7 @@ func runWithHolder(t *testing.T, test func(*holder)) {
 		h.reader = f.NewClient(h.endpoint)
 		f.incrementCounter()
 		h.requireCurrent(false)
+		h.joinRoster()
 		h.requireCurrent(true)
 		test(h)
 	})
@@ -45,6 +46,12 @@ func (h *holder) read(identity id.Identity) (version id.Version, isLeased bool) 
 	pointers, index, err := h.reader.ReadLeased(h.newContext(), []id.Identity{identity})
 	require.NoError(h.t, err)
 	return pointers[0].Version, index == 0
+}
+
+func (h *holder) joinRoster() {
+	h.read(id.NewIdentity())
+	time.Sleep(10 * oneWayDelay)
+	h.read(id.NewIdentity())
 }
 
 func (h *holder) requireCurrent(isLeaseExpected bool) {
@@ -93,7 +100,7 @@ func TestIdleHolderCostsNothingAndRevalidatesInOneRead(t *testing.T) {
 		h.incrementCounter()
 		require.Equal(h.t, traffic, h.endpoint.GetTraffic())
 
-		h.read(id.NewIdentity())
+		h.joinRoster()
 		_, isLeased := h.read(unchanged)
 		require.True(h.t, isLeased)
 		h.requireCurrent(false)
@@ -119,15 +126,22 @@ func TestUnreachableHolderDelaysOnlyItsPointers(t *testing.T) {
 
 func TestNewLeaderWaitsForEarlierLeases(t *testing.T) {
 	runWithHolder(t, func(h *holder) {
-		leader, carried := h.waitForLeader(), id.NewIdentity()
-		h.read(carried)
+		leader := h.waitForLeader()
 		h.partition(holderAddress)
 		leader.Kill()
 		h.incrementCounter()
 		h.requireNoAnswer()
+	})
+}
 
-		h.Network.Heal()
-		h.requireCurrent(false)
+func TestNewLeaderReclaimsLeases(t *testing.T) {
+	runWithHolder(t, func(h *holder) {
+		carried := id.NewIdentity()
+		h.read(carried)
+		h.waitForLeader().Kill()
+		require.Less(h.t, h.measureCommit(), lease.Duration/10)
+		version, _ := h.read(h.identity)
+		require.Equal(h.t, newVersion(h.counter), version)
 		time.Sleep(10 * time.Millisecond)
 		_, isLeased := h.read(carried)
 		require.True(h.t, isLeased)

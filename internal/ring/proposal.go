@@ -26,12 +26,13 @@ const (
 	ticksPerIdleEntry = int(500 * time.Millisecond / tickInterval)
 )
 
-// proposal is a client's batch on its way through the log.
+// proposal is a client's batch, or a change of the lease roster, on its way through the log.
 type proposal struct {
-	encodedBatch []byte
-	done         chan struct{}
-	result       *ringpb.BatchResult
-	err          error
+	encodedBatch  []byte
+	rosterChanges []*ringpb.RosterChange
+	done          chan struct{}
+	result        *ringpb.BatchResult
+	err           error
 }
 
 func failProposals(proposals []*proposal, err error) {
@@ -78,6 +79,17 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	return &ringpb.CommitResponse{Header: r.newHeader(), Result: pending.result}, nil
 }
 
+func (r *replica) replicateRoster(leases *lease.Table, changes []*ringpb.RosterChange) error {
+	pending := &proposal{rosterChanges: changes, done: make(chan struct{})}
+	if err := r.admitProposal(pending, leases); err != nil {
+		return err
+	}
+	if err := r.waitUntilClosed(r.lifetime, pending.done); err != nil {
+		return err
+	}
+	return pending.err
+}
+
 // admitProposal is the only way by which transactions enter the log. leases is the table in which their
 // revocations ran, so that no entry belongs to another term than its revocations.
 func (r *replica) admitProposal(pending *proposal, leases *lease.Table) error {
@@ -105,14 +117,17 @@ func (r *replica) proposeLocked() bool {
 	}
 	entry := &ringpb.Entry{}
 	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked())
-	size := 0
+	count, size := 0, 0
 	for _, pending := range current.queue {
 		if size > 0 && size+len(pending.encodedBatch) > maxEntrySize {
 			break
 		}
-		entry.Batches, size = append(entry.Batches, pending.encodedBatch), size+len(pending.encodedBatch)
+		if pending.encodedBatch != nil {
+			entry.Batches = append(entry.Batches, pending.encodedBatch)
+		}
+		entry.RosterChanges = append(entry.RosterChanges, pending.rosterChanges...)
+		count, size = count+1, size+len(pending.encodedBatch)
 	}
-	count := len(entry.Batches)
 	packed := current.queue[:count:count]
 	current.queue, current.queuedBytes, current.idleTicks = current.queue[count:], current.queuedBytes-size, 0
 
@@ -127,8 +142,10 @@ func (r *replica) proposeLocked() bool {
 
 func (r *replica) finishProposalsLocked(applied recovery.Position, results []*ringpb.BatchResult) {
 	if current := r.leadership; current != nil && current.term == applied.Term {
-		for i, finished := range current.proposed[applied.Index] {
-			finished.result = results[i]
+		for _, finished := range current.proposed[applied.Index] {
+			if finished.encodedBatch != nil {
+				finished.result, results = results[0], results[1:]
+			}
 			close(finished.done)
 		}
 		delete(current.proposed, applied.Index)

@@ -135,7 +135,9 @@ func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []by
 	if isCurrent, err := c.applyRevocationsLocked(grant.Revocations); err != nil || !isCurrent {
 		return
 	}
-	c.expiry = max(c.expiry, read.sendTime+Duration)
+	if grant.IsRenewed {
+		c.expiry = max(c.expiry, read.sendTime+Duration)
+	}
 	for index, granted := range pointers {
 		identity := id.Identity(packedIdentities[index*ringpb.IdentitySize:])
 		if _, isRefused := slices.BinarySearch(grant.RefusedIndexes, uint32(index)); !isRefused && !read.canceled[identity] && c.entries[identity] == nil {

@@ -6,7 +6,7 @@
 // its lease: an idle peer sends nothing and delays no write, and its next read revalidates all its pointers at once.
 //
 // Sessions belong to a term and are not replicated. A new leader changes no pointer until every earlier lease has
-// expired. See journal/read-leases.md.
+// been reclaimed or has expired. See journal/read-leases.md.
 package lease
 
 import (

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"context"
 	"iter"
 	"slices"
 	"time"
@@ -65,9 +64,7 @@ func listSwappedIdentities(batch *ringpb.Batch) iter.Seq[id.Identity] {
 func (t *Table) BeginChange(batch *ringpb.Batch) error {
 	revocations, hasSwaps := t.revoke(batch)
 	if hasSwaps {
-		if err := t.wait(nil, t.inheritedExpiry); err != nil {
-			return err
-		}
+		<-t.reclaimed
 	}
 	for _, pending := range revocations {
 		for acknowledged := t.watchAcknowledgement(pending); acknowledged != nil; acknowledged = t.watchAcknowledgement(pending) {
@@ -76,7 +73,7 @@ func (t *Table) BeginChange(batch *ringpb.Batch) error {
 			}
 		}
 	}
-	return nil
+	return t.checkOpen()
 }
 
 // EndChange lets the pointers that batch swaps be leased again.
@@ -114,7 +111,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocations []revocation, hasSwaps 
 		})
 		if addedCount := len(state.revocations) - previousCount; addedCount > 0 {
 			t.revocationRounds[identity]++
-			t.metrics.revocations.Add(float64(addedCount))
+			t.config.Metrics.revocations.Add(float64(addedCount))
 		}
 		state.batchCount++
 		t.changing[identity] = state
@@ -131,7 +128,7 @@ func (t *Table) watchAcknowledgement(pending revocation) <-chan struct{} {
 		return nil
 	}
 	if time.Until(pending.expiry) <= 0 {
-		t.metrics.expiries.Inc()
+		t.config.Metrics.expiries.Inc()
 		return nil
 	}
 	return pending.holder.acknowledged
@@ -146,7 +143,13 @@ func (t *Table) wait(event <-chan struct{}, deadline time.Time) error {
 	case <-event:
 	case <-time.After(time.Until(deadline)):
 	case <-t.lifetime.Done():
-		return errkind.Unavailable.Errorf("term %d ended while a change waited for read leases", t.term)
+	}
+	return t.checkOpen()
+}
+
+func (t *Table) checkOpen() error {
+	if t.lifetime.Err() != nil {
+		return errkind.Unavailable.Errorf("term %d ended while a change waited for read leases", t.config.Term)
 	}
 	return nil
 }
@@ -164,9 +167,7 @@ func (t *Table) startSendingLocked(holder *session) {
 		for len(holder.unacknowledged) > 0 && time.Until(holder.expiry) > 0 {
 			request, count := t.encodeRevocationsLocked(holder), holder.countRevocations()
 			t.mutex.Unlock()
-			ctx, cancel := context.WithTimeout(t.lifetime, MaxWait)
-			err := t.transport.Call(ctx, holder.address, ringpb.MethodRevoke, request, &ringpb.Empty{})
-			cancel()
+			err := t.sendRevocations(holder.address, request)
 			t.mutex.Lock()
 			if err != nil {
 				break
@@ -179,7 +180,7 @@ func (t *Table) startSendingLocked(holder *session) {
 
 func (t *Table) encodeRevocationsLocked(holder *session) *ringpb.Revocations {
 	return &ringpb.Revocations{
-		Token: holder.token, Term: t.term, SessionNumber: holder.number, PrecedingCount: holder.acknowledgedCount, Identities: holder.unacknowledged,
+		Token: holder.token, Term: t.config.Term, SessionNumber: holder.number, PrecedingCount: holder.acknowledgedCount, Identities: holder.unacknowledged,
 	}
 }
 

@@ -22,18 +22,27 @@ const (
 	shardsPerSweep      = 16
 )
 
+// TableConfig describes the table of a leader that has been elected for Term and has applied all earlier entries.
+type TableConfig struct {
+	Term uint64
+	// Roster is the replicated roster: the address of each token.
+	Roster map[uint64]string
+	// ReplicateRoster returns once changes are applied, in the term of table.
+	ReplicateRoster func(table *Table, changes []*ringpb.RosterChange) error
+	Transport       rpc.Transport
+	Metrics         *TableMetrics
+}
+
 // Table has the leases of one term. It is safe for concurrent use.
 type Table struct {
-	term      uint64
-	transport rpc.Transport
-	metrics   *TableMetrics
-	// inheritedExpiry is when the leases of earlier terms have expired. Each was requested before this leader's election.
-	inheritedExpiry time.Time
+	config    TableConfig
+	reclaimed chan struct{} // closed once no lease of an earlier term is in use
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
 	mutex             sync.Mutex
+	roster            roster
 	lastSessionNumber uint32
 	sessions          map[uint32]*session
 	sessionsByToken   map[uint64]*session // those that can be renewed
@@ -60,10 +69,10 @@ type session struct {
 	isSending         bool
 }
 
-// NewTable returns the table of a leader that has been elected for term. It ends with ctx.
-func NewTable(ctx context.Context, term uint64, transport rpc.Transport, metrics *TableMetrics) *Table {
+// NewTable returns a table that ends with ctx, and starts to reclaim the leases of earlier terms.
+func NewTable(ctx context.Context, config TableConfig) *Table {
 	t := &Table{
-		term: term, transport: transport, metrics: metrics, inheritedExpiry: time.Now().Add(MaxWait),
+		config: config, reclaimed: make(chan struct{}), roster: roster{entries: map[uint64]*rosterEntry{}},
 		sessions: map[uint32]*session{}, sessionsByToken: map[uint64]*session{},
 		changing: map[id.Identity]changeState{}, revocationRounds: map[id.Identity]int{},
 	}
@@ -71,6 +80,10 @@ func NewTable(ctx context.Context, term uint64, transport rpc.Transport, metrics
 	for index := range t.holders {
 		t.holders[index] = map[id.Identity][]uint32{}
 	}
+	for token := range config.Roster {
+		t.roster.entries[token] = &rosterEntry{expiry: time.Now().Add(MaxWait)}
+	}
+	go t.reclaimLeases()
 	return t
 }
 
@@ -82,7 +95,7 @@ func (t *Table) Close() { t.endLifetime() }
 func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id.Identity) *ringpb.LeaseGrant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if term != t.term || t.lifetime.Err() != nil {
+	if term != t.config.Term || request.Address == "" || t.lifetime.Err() != nil {
 		return nil
 	}
 	holder := t.sessionsByToken[request.Token]
@@ -91,11 +104,10 @@ func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id
 		holder = &session{number: t.lastSessionNumber, token: request.Token, address: request.Address, acknowledged: make(chan struct{})}
 		t.sessions[holder.number], t.sessionsByToken[holder.token] = holder, holder
 	}
-	holder.expiry = time.Now().Add(MaxWait)
-	if request.Term == t.term && request.SessionNumber == holder.number {
+	if request.Term == term && request.SessionNumber == holder.number {
 		holder.acknowledge(request.AppliedCount)
 	}
-	grant := &ringpb.LeaseGrant{Revocations: t.encodeRevocationsLocked(holder)}
+	grant := &ringpb.LeaseGrant{Revocations: t.encodeRevocationsLocked(holder), IsRenewed: t.renewLocked(holder)}
 	for index, identity := range identities {
 		if !t.addHolderLocked(identity, holder) {
 			grant.RefusedIndexes = append(grant.RefusedIndexes, uint32(index))
@@ -152,6 +164,7 @@ func (t *Table) removeSessions() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	clear(t.revocationRounds)
+	t.pruneRosterLocked()
 	var largest *session
 	for number, holder := range t.sessions {
 		idleTime := time.Since(holder.expiry)

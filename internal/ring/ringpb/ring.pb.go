@@ -1452,6 +1452,7 @@ type LeaseGrant struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Revocations    *Revocations           `protobuf:"bytes,1,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	RefusedIndexes []uint32               `protobuf:"varint,2,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"` // ascending
+	IsRenewed      bool                   `protobuf:"varint,3,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`                       // otherwise the leases are usable only after a later renewal
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1498,6 +1499,13 @@ func (x *LeaseGrant) GetRefusedIndexes() []uint32 {
 		return x.RefusedIndexes
 	}
 	return nil
+}
+
+func (x *LeaseGrant) GetIsRenewed() bool {
+	if x != nil {
+		return x.IsRenewed
+	}
+	return false
 }
 
 // Revocations are all those of a session that its holder has not acknowledged.
@@ -2259,11 +2267,13 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
 	"\x0esession_number\x18\x04 \x01(\rR\rsessionNumber\x12#\n" +
-	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"q\n" +
+	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"\x90\x01\n" +
 	"\n" +
 	"LeaseGrant\x12:\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x18.pumalo.ring.RevocationsR\vrevocations\x12'\n" +
-	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\"\xa7\x01\n" +
+	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\x12\x1d\n" +
+	"\n" +
+	"is_renewed\x18\x03 \x01(\bR\tisRenewed\"\xa7\x01\n" +
 	"\vRevocations\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +

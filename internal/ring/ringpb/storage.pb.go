@@ -29,6 +29,7 @@ type Entry struct {
 	UnixNano           int64                  `protobuf:"varint,1,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
 	ElapsedNanoseconds int64                  `protobuf:"varint,2,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"` // how long the ring has had a leader; no clock step changes it
 	Batches            [][]byte               `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`                                                  // encoded Batch messages
+	RosterChanges      []*RosterChange        `protobuf:"bytes,15,rep,name=roster_changes,json=rosterChanges,proto3" json:"roster_changes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -84,6 +85,66 @@ func (x *Entry) GetBatches() [][]byte {
 	return nil
 }
 
+func (x *Entry) GetRosterChanges() []*RosterChange {
+	if x != nil {
+		return x.RosterChanges
+	}
+	return nil
+}
+
+// RosterChange adds a holder of read leases to the roster, or removes it if address is empty.
+type RosterChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterChange) Reset() {
+	*x = RosterChange{}
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterChange) ProtoMessage() {}
+
+func (x *RosterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
+func (*RosterChange) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RosterChange) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *RosterChange) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // TimeSample is the last commit index at one moment.
 type TimeSample struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -96,7 +157,7 @@ type TimeSample struct {
 
 func (x *TimeSample) Reset() {
 	*x = TimeSample{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[1]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +169,7 @@ func (x *TimeSample) String() string {
 func (*TimeSample) ProtoMessage() {}
 
 func (x *TimeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[1]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +182,7 @@ func (x *TimeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSample.ProtoReflect.Descriptor instead.
 func (*TimeSample) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{1}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimeSample) GetCommitIndex() uint64 {
@@ -156,7 +217,7 @@ type RetainedIndexes struct {
 
 func (x *RetainedIndexes) Reset() {
 	*x = RetainedIndexes{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[2]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +229,7 @@ func (x *RetainedIndexes) String() string {
 func (*RetainedIndexes) ProtoMessage() {}
 
 func (x *RetainedIndexes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[2]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +242,7 @@ func (x *RetainedIndexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedIndexes.ProtoReflect.Descriptor instead.
 func (*RetainedIndexes) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{2}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetainedIndexes) GetHorizon() uint64 {
@@ -211,15 +272,16 @@ type Metadata struct {
 	Epoch                uint32                 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RetentionNanoseconds int64                  `protobuf:"varint,9,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
 	Membership           *Membership            `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
-	Samples              []*TimeSample          `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"` // ascending; the first is the retention horizon
-	Hold                 *RetainedIndexes       `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`       // what was retained when the garbage collector last created its hold record
+	Samples              []*TimeSample          `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`                                                                                                        // ascending; the first is the retention horizon
+	Hold                 *RetainedIndexes       `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`                                                                                                              // what was retained when the garbage collector last created its hold record
+	LeaseRoster          map[uint64]string      `protobuf:"bytes,15,rep,name=lease_roster,json=leaseRoster,proto3" json:"lease_roster,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the address of each token whose read leases may be unexpired
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[3]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +293,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[3]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +306,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -331,6 +393,13 @@ func (x *Metadata) GetHold() *RetainedIndexes {
 	return nil
 }
 
+func (x *Metadata) GetLeaseRoster() map[uint64]string {
+	if x != nil {
+		return x.LeaseRoster
+	}
+	return nil
+}
+
 // Session is what the ring remembers about one run of a client.
 type Session struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +414,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +426,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +439,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Session) GetLastUseElapsedNanoseconds() int64 {
@@ -412,11 +481,15 @@ var File_internal_ring_ringpb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"o\n" +
+	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"\xb1\x01\n" +
 	"\x05Entry\x12\x1b\n" +
 	"\tunix_nano\x18\x01 \x01(\x03R\bunixNano\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\x12\x18\n" +
-	"\abatches\x18\x03 \x03(\fR\abatches\"}\n" +
+	"\abatches\x18\x03 \x03(\fR\abatches\x12@\n" +
+	"\x0eroster_changes\x18\x0f \x03(\v2\x19.pumalo.ring.RosterChangeR\rrosterChanges\">\n" +
+	"\fRosterChange\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"}\n" +
 	"\n" +
 	"TimeSample\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1b\n" +
@@ -424,7 +497,7 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\"C\n" +
 	"\x0fRetainedIndexes\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x16\n" +
-	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"\xed\x03\n" +
+	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"\xf8\x04\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x19\n" +
@@ -440,7 +513,11 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	" \x01(\v2\x17.pumalo.ring.MembershipR\n" +
 	"membership\x121\n" +
 	"\asamples\x18\v \x03(\v2\x17.pumalo.ring.TimeSampleR\asamples\x120\n" +
-	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\"\x97\x03\n" +
+	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\x12I\n" +
+	"\flease_roster\x18\x0f \x03(\v2&.pumalo.ring.Metadata.LeaseRosterEntryR\vleaseRoster\x1a>\n" +
+	"\x10LeaseRosterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x03\n" +
 	"\aSession\x12?\n" +
 	"\x1clast_use_elapsed_nanoseconds\x18\x01 \x01(\x03R\x19lastUseElapsedNanoseconds\x126\n" +
 	"\fbatch_window\x18\x02 \x01(\v2\x13.pumalo.ring.WindowR\vbatchWindow\x12>\n" +
@@ -463,33 +540,37 @@ func file_internal_ring_ringpb_storage_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_storage_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_ring_ringpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_ring_ringpb_storage_proto_goTypes = []any{
 	(*Entry)(nil),           // 0: pumalo.ring.Entry
-	(*TimeSample)(nil),      // 1: pumalo.ring.TimeSample
-	(*RetainedIndexes)(nil), // 2: pumalo.ring.RetainedIndexes
-	(*Metadata)(nil),        // 3: pumalo.ring.Metadata
-	(*Session)(nil),         // 4: pumalo.ring.Session
-	nil,                     // 5: pumalo.ring.Session.SettlementsEntry
-	(*Membership)(nil),      // 6: pumalo.ring.Membership
-	(*Window)(nil),          // 7: pumalo.ring.Window
-	(*BatchResult)(nil),     // 8: pumalo.ring.BatchResult
-	(*Operation)(nil),       // 9: pumalo.ring.Operation
+	(*RosterChange)(nil),    // 1: pumalo.ring.RosterChange
+	(*TimeSample)(nil),      // 2: pumalo.ring.TimeSample
+	(*RetainedIndexes)(nil), // 3: pumalo.ring.RetainedIndexes
+	(*Metadata)(nil),        // 4: pumalo.ring.Metadata
+	(*Session)(nil),         // 5: pumalo.ring.Session
+	nil,                     // 6: pumalo.ring.Metadata.LeaseRosterEntry
+	nil,                     // 7: pumalo.ring.Session.SettlementsEntry
+	(*Membership)(nil),      // 8: pumalo.ring.Membership
+	(*Window)(nil),          // 9: pumalo.ring.Window
+	(*BatchResult)(nil),     // 10: pumalo.ring.BatchResult
+	(*Operation)(nil),       // 11: pumalo.ring.Operation
 }
 var file_internal_ring_ringpb_storage_proto_depIdxs = []int32{
-	6, // 0: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
-	1, // 1: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
-	2, // 2: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
-	7, // 3: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
-	7, // 4: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
-	8, // 5: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
-	5, // 6: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
-	9, // 7: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: pumalo.ring.Entry.roster_changes:type_name -> pumalo.ring.RosterChange
+	8,  // 1: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
+	2,  // 2: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
+	3,  // 3: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
+	6,  // 4: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
+	9,  // 5: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
+	9,  // 6: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
+	10, // 7: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
+	7,  // 8: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
+	11, // 9: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_storage_proto_init() }
@@ -504,7 +585,7 @@ func file_internal_ring_ringpb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_storage_proto_rawDesc), len(file_internal_ring_ringpb_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

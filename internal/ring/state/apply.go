@@ -30,6 +30,7 @@ func (s *Store) Apply(position recovery.Position, data []byte) ([]*ringpb.BatchR
 	if len(data) > 0 {
 		s.advanceTimeLocked(&entry)
 	}
+	s.changeRosterLocked(entry.RosterChanges)
 	previousIndex := s.metadata.CommitIndex
 	for i, batch := range batches {
 		results[i] = s.applyBatchLocked(batch)
