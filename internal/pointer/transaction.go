@@ -82,7 +82,7 @@ const (
 	CheckRecord // a read-only condition
 )
 
-// AnyRevision, as RecordWrite.ExpectedRevision, makes the write unconditional.
+// AnyRevision as RecordWrite.ExpectedRevision makes the write unconditional.
 const AnyRevision = ^id.CommitIndex(0)
 
 // RecordWrite changes or checks one record. Pinning an index that is not retained fails with errkind.Expired.
