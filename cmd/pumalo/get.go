@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -85,6 +86,8 @@ func runGet(ctx context.Context, env *environment, options getOptions) error {
 		return err
 	}
 	defer file.Close()
+	// Each chunk arrives in a new buffer and little else is live, so the default would collect every few chunks.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	copyContent := func(destination io.Writer) error {
 		if _, isTerminal := getTerminalWidth(destination); !isTerminal {
 			status := env.startProgress("get")

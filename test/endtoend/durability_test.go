@@ -15,10 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
 )
 
-var isFullSize = flag.Bool("full-size", false, "use a 2 GB file and all of GOROOT, which needs about 12 GB of disk")
+var isFullSize = flag.Bool("full-size", false, "use a 2 GB file and all of GOROOT, which needs about 8 GB of disk")
 
 func getLargeFileSize() int64 {
 	if *isFullSize {
@@ -27,8 +28,14 @@ func getLargeFileSize() int64 {
 	return 64_000_000
 }
 
+func limitDiskCache(_ string, config *node.Config) {
+	if config.Peer != nil {
+		config.Peer.DiskCache = 128 << 20
+	}
+}
+
 func TestCopiesCompareEqualAfterEveryProcessIsKilled(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 3})
+	cluster, sh := startCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Configure: limitDiskCache})
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	source := strings.TrimSpace(string(goRoot))
@@ -43,21 +50,21 @@ func TestCopiesCompareEqualAfterEveryProcessIsKilled(t *testing.T) {
 		output := sh.mustRun(script)
 		t.Logf("%v: %s\n%s", time.Since(startTime).Round(time.Millisecond), script, output)
 	}
-	runStep(`head -c $SIZE /dev/urandom >large; find "$SOURCE/" -type f | wc -l`)
-	runStep(`cp large "$A/large"`)
+	runStep(`find "$SOURCE/" -type f | wc -l`)
+	runStep(`head -c $SIZE /dev/urandom | tee >(sha256sum >large.sum) | dd of="$A/large" bs=1M iflag=fullblock status=none`)
 	runStep(`cp -RL "$SOURCE" "$A/tree"`)
-	runStep(`cmp large "$B/large"`)
+	runStep(`sha256sum --check large.sum <"$B/large"`)
 	runStep(`diff -r "$SOURCE" "$B/tree"`)
 
 	require.NoError(t, cluster.Cluster.Kill(t.Context(), cluster.Nodes...))
 	runStep(`pumalo cluster up --dir ` + cluster.Directory)
 	// $C has read nothing yet, so its answers come from the stores and not from a cache.
-	runStep(`cmp large "$C/large"`)
+	runStep(`sha256sum --check large.sum <"$C/large"`)
 	runStep(`diff -r "$SOURCE" "$C/tree"`)
 }
 
 func TestRingTrafficIsIndependentOfFileSize(t *testing.T) {
-	cluster, _ := startCluster(t, testcluster.Options{Ring: 5})
+	cluster, _ := startCluster(t, testcluster.Options{Ring: 5, Configure: limitDiskCache})
 	peer := cluster.Connect("peer1")
 	// measureTraffic returns the bytes that the members sent and received during action, and the length of that window.
 	measureTraffic := func(action func()) (byteCount, seconds float64) {
