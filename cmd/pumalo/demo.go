@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,7 +20,11 @@ import (
 
 func init() { registerCommand(groupCluster, newDemoCommand) }
 
-const demoWorkstationCount = 4
+const (
+	demoRingSize         = 5
+	demoPeerCount        = 8
+	demoWorkstationCount = 4
+)
 
 func newDemoCommand(env *environment) *cobra.Command {
 	var isMountDisabled bool
@@ -44,29 +50,29 @@ func runDemo(ctx context.Context, env *environment, isMountDisabled bool) (err e
 	// Neither a closed output pipe nor a second Ctrl-C may end the process before it has cleaned up.
 	ctx, stopNotification := signal.NotifyContext(ctx, syscall.SIGPIPE, os.Interrupt)
 	defer stopNotification()
-	layout := localcluster.Layout{RingSize: 5, PeerCount: 8}
+	printLine(env.stdout, "1. Starting %d ring members and %d peers under %s", demoRingSize, demoPeerCount, formatName(os.TempDir()))
+	startTime := time.Now()
+	var cluster *localcluster.Cluster
 	if !isMountDisabled {
-		if err := mount.CheckAvailable(); err != nil {
-			printLine(env.stdout, "Cannot mount: %v\nThe demo uses the Go client instead.\n", err)
-		} else {
-			layout.MountCount = demoWorkstationCount
+		// A container or a security policy can refuse the mount itself, which only an attempt reveals.
+		if err = mount.CheckAvailable(); err == nil {
+			cluster, err = startDemoCluster(ctx, demoWorkstationCount)
+		}
+		if err != nil && ctx.Err() == nil {
+			printLine(env.stdout, "cannot mount: %s\nusing the Go client instead", sanitizeText(getLastLine(err.Error())))
 		}
 	}
-	directory, err := os.MkdirTemp("", "pumalo-demo-")
-	if err != nil {
-		return addHint(err, "Set TMPDIR to a directory that you can write to.")
+	if cluster == nil {
+		if cluster, err = startDemoCluster(ctx, 0); err != nil {
+			return err
+		}
 	}
-	printLine(env.stdout, "1. Starting %d ring members and %d peers in %s", layout.RingSize, layout.PeerCount, formatName(directory))
-	startTime := time.Now()
-	cluster, err := localcluster.Create(directory, layout)
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(directory))
-	}
-	cluster.StopWithParent = true
-	defer func() { err = errors.Join(err, removeDemoCluster(context.WithoutCancel(ctx), env, cluster)) }()
-	if err := cluster.Up(ctx); err != nil {
-		return err
-	}
+	defer func() {
+		removalErr := removeDemoCluster(cluster)
+		if err = errors.Join(err, removalErr); removalErr == nil {
+			printLine(env.stdout, "\nStopped the cluster and removed its directory. `pumalo cluster up --dir DIR` starts one that stays.")
+		}
+	}()
 	printLine(env.stdout, "ready after %v", time.Since(startTime).Round(time.Millisecond))
 	var workstations []demoWorkstation
 	for _, node := range cluster.GetPeers()[:demoWorkstationCount] {
@@ -77,7 +83,8 @@ func runDemo(ctx context.Context, env *environment, isMountDisabled bool) (err e
 		defer peer.Close()
 		workstations = append(workstations, demoWorkstation{node.Name, node.Socket, node.Mount, peer})
 	}
-	return runDemoSteps(ctx, env, workstations)
+	err = runDemoSteps(ctx, env, workstations)
+	return cmp.Or(ctx.Err(), err) // The outcome of an interrupted save does not matter here.
 }
 
 func runDemoSteps(ctx context.Context, env *environment, workstations []demoWorkstation) error {
@@ -85,7 +92,7 @@ func runDemoSteps(ctx context.Context, env *environment, workstations []demoWork
 	if workstations[0].mountDirectory == "" {
 		access = "Go clients"
 	}
-	printLine(env.stdout, "\n2. Loading shots of 300 files on %d %s, while artists save and a new shot is published", len(workstations), access)
+	printLine(env.stdout, "\n2. Loading a shot of 300 files on %d %s, while artists save and a new shot is published", len(workstations), access)
 	if err := runDemoShotLoad(ctx, env, workstations); err != nil {
 		return err
 	}
@@ -99,13 +106,29 @@ func runDemoSteps(ctx context.Context, env *environment, workstations []demoWork
 		"log "+demoScenePath, "get "+demoScenePath, fmt.Sprintf("get %s --at @%d", demoScenePath, original.CommitIndex))
 }
 
-func removeDemoCluster(ctx context.Context, env *environment, cluster *localcluster.Cluster) error {
-	if err := cluster.Down(ctx); err != nil {
+// getLastLine returns the end of a message, which is the cause where the message quotes a node's log.
+func getLastLine(message string) string { return message[strings.LastIndexByte(message, '\n')+1:] }
+
+// startDemoCluster leaves nothing behind if it fails.
+func startDemoCluster(ctx context.Context, mountCount int) (*localcluster.Cluster, error) {
+	directory, err := os.MkdirTemp("", "pumalo-demo-")
+	if err != nil {
+		return nil, addHint(err, "Set TMPDIR to a directory that you can write to.")
+	}
+	cluster, err := localcluster.Create(directory, localcluster.Layout{RingSize: demoRingSize, PeerCount: demoPeerCount, MountCount: mountCount})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	cluster.StopWithParent = true
+	if err := cluster.Up(ctx); err != nil {
+		return nil, errors.Join(err, removeDemoCluster(cluster))
+	}
+	return cluster, nil
+}
+
+func removeDemoCluster(cluster *localcluster.Cluster) error {
+	if err := cluster.Down(context.Background()); err != nil {
 		return addHint(err, "Run `pumalo cluster down --dir %s`, then remove that directory.", cluster.Directory)
 	}
-	if err := os.RemoveAll(cluster.Directory); err != nil {
-		return err
-	}
-	printLine(env.stdout, "\nStopped the cluster and removed its directory. `pumalo cluster up --dir DIR` starts one that stays.")
-	return nil
+	return os.RemoveAll(cluster.Directory)
 }

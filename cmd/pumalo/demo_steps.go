@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -37,8 +38,9 @@ func runDemoShotLoad(ctx context.Context, env *environment, workstations []demoW
 	}
 	config := shotload.NewConfig()
 	config.RunName, config.KeepData, config.RequireAtomicSaves, config.Progress = "demo", true, true, env.stdout
-	config.ShotCount, config.LargeShotFileCount, config.MaxFileSize = 2, 0, 1<<20
-	config.Duration, config.PublishInterval, config.LoadRate, config.SaveRate = 5*time.Second, 4*time.Second, 4, 10
+	config.ShotCount, config.LargeShotFileCount, config.MaxFileSize = 1, 0, 1<<20
+	config.Duration, config.PublishInterval, config.SaveRate = 5*time.Second, 4*time.Second, 10
+	config.LoadRate = min(float64(runtime.GOMAXPROCS(0))/2, 4)
 	report, err := shotload.Run(ctx, config, fileSystems)
 	if err != nil {
 		return err

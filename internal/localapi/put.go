@@ -37,12 +37,11 @@ func (s *Server) newContentUpload() *contentUpload {
 	return &contentUpload{upload: upload, editor: s.Namespace.Tree.Versions.NewFileEditor(version.Content{}, upload)}
 }
 
-// write takes ownership of data.
 func (u *contentUpload) write(ctx context.Context, data []byte, offset int64) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.failure == nil {
-		u.failure = tree.ClassifyBlockError(u.editor.WriteOwnedAt(ctx, data, offset))
+		u.failure = tree.ClassifyBlockError(u.editor.WriteAt(ctx, data, offset))
 	}
 	return u.failure
 }

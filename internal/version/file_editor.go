@@ -70,15 +70,6 @@ func checkWriteRange(offset, length int64) error {
 // WriteAt writes data at offset, extending the file if needed. It does not retain data. A block that a sequential
 // write completes is hashed and stored in the background, and a later call returns the error of that Put.
 func (e *FileEditor) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	return e.write(ctx, data, offset, false)
-}
-
-// WriteOwnedAt is WriteAt, but takes ownership of data, and stores the whole blocks in it without copying them.
-func (e *FileEditor) WriteOwnedAt(ctx context.Context, data []byte, offset int64) error {
-	return e.write(ctx, data, offset, true)
-}
-
-func (e *FileEditor) write(ctx context.Context, data []byte, offset int64, isOwned bool) error {
 	if err := checkWriteRange(offset, int64(len(data))); err != nil {
 		return err
 	}
@@ -91,11 +82,7 @@ func (e *FileEditor) write(ctx context.Context, data []byte, offset int64, isOwn
 		if err != nil {
 			return err
 		}
-		if isOwned && length == blockSize {
-			block.data = data[:length:length]
-		} else {
-			block.write(data[:length], int(from), int(blockSize))
-		}
+		block.write(data[:length], int(from), int(blockSize))
 		isComplete := from+length == blockSize && (from == 0 || offset == e.lastWriteEnd)
 		data, offset = data[length:], offset+length
 		e.size, e.lastWriteEnd = max(e.size, offset), offset

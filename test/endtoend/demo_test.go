@@ -26,8 +26,8 @@ func assertDemoLeftNothing(t *testing.T, sh shell) {
 	}
 }
 
-func checkDemo(t *testing.T, sh shell, script string) {
-	output := sh.mustRun(script)
+func checkDemo(t *testing.T, sh shell, script string) (output string) {
+	output = sh.mustRun(script)
 	for _, expected := range []string{
 		`just-published +4 `, `wrong answers +0\nerrors +0`, `refused as stale`,
 		`get --version \w+\nkey light: moonlight`, `usda\nkey light: sunset`, `--at @\d+\nkey light: noon`,
@@ -35,21 +35,21 @@ func checkDemo(t *testing.T, sh shell, script string) {
 		assert.Regexp(t, expected, output)
 	}
 	assertDemoLeftNothing(t, sh)
+	return output
 }
 
+// The variants run in turn, because each offers a fixed load that a small machine can carry only once.
 func TestDemo(t *testing.T) {
-	t.Parallel()
-	checkDemo(t, newShell(t, testcluster.InstallProgram(t)), `pumalo demo`)
-}
-
-func TestDemoThroughTheGoClient(t *testing.T) {
-	t.Parallel()
-	checkDemo(t, newShell(t, testcluster.InstallProgram(t)), `pumalo demo --no-mount`)
-}
-
-func TestDemoAsAnOrdinaryUser(t *testing.T) {
-	t.Parallel()
-	checkDemo(t, newShell(t, testcluster.InstallProgram(t)).withUser(ordinaryUID), `pumalo demo`)
+	program := testcluster.InstallProgram(t)
+	t.Run("default", func(t *testing.T) { checkDemo(t, newShell(t, program), `pumalo demo`) })
+	t.Run("ordinary user", func(t *testing.T) { checkDemo(t, newShell(t, program).withUser(ordinaryUID), `pumalo demo`) })
+	t.Run("mounting denied", func(t *testing.T) {
+		sh := newShell(t, program)
+		if result := sh.runScript(`setpriv --bounding-set -sys_admin true`); result.ExitCode != 0 {
+			t.Skipf("cannot drop CAP_SYS_ADMIN: %s", result.Stderr)
+		}
+		assert.Regexp(t, `cannot mount: .+\nusing the Go client`, checkDemo(t, sh, `setpriv --bounding-set -sys_admin pumalo demo`))
+	})
 }
 
 func TestDemoCleansUpAfterCtrlC(t *testing.T) {
