@@ -15,10 +15,23 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc/rpctest"
 )
 
-func getProcessorTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// startUsageMeasurement returns a function that reports what this process and its ended children have used since.
+func startUsageMeasurement(b *testing.B) (reportUsage func()) {
+	getUsage := func() (processorNanoseconds, switchCount int64) {
+		for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+			var usage syscall.Rusage
+			require.NoError(b, syscall.Getrusage(who, &usage))
+			processorNanoseconds += usage.Utime.Nano() + usage.Stime.Nano()
+			switchCount += usage.Nvcsw + usage.Nivcsw
+		}
+		return processorNanoseconds, switchCount
+	}
+	startNanoseconds, startSwitchCount := getUsage()
+	return func() {
+		nanoseconds, switchCount := getUsage()
+		b.ReportMetric(float64(nanoseconds-startNanoseconds)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(switchCount-startSwitchCount)/float64(b.N), "context-switches/op")
+	}
 }
 
 // BenchmarkCall measures calls with a 64-byte request over one loopback TLS connection, both ends in this process.
@@ -36,7 +49,7 @@ func BenchmarkCall(b *testing.B) {
 			defer cancel()
 			b.SetBytes(int64(scenario.responseSize))
 			b.ResetTimer()
-			startTime := getProcessorTime(b)
+			reportUsage := startUsageMeasurement(b)
 			var callCount atomic.Int64
 			var callers errgroup.Group
 			for range scenario.callerCount {
@@ -48,7 +61,7 @@ func BenchmarkCall(b *testing.B) {
 				})
 			}
 			require.NoError(b, callers.Wait())
-			b.ReportMetric(float64(getProcessorTime(b)-startTime)/float64(b.N), "cpu-ns/op")
+			reportUsage()
 		})
 	}
 }
