@@ -3,21 +3,55 @@
 package rpc
 
 import (
-	"errors"
+	"io"
 	"os"
 	"syscall"
+	"unsafe"
 )
 
-// writeWithoutBlocking writes as much of data as the socket's buffer accepts.
-func writeWithoutBlocking(raw syscall.RawConn, data []byte) (int, error) {
-	var size int
-	var writeErr error
-	err := raw.Write(func(descriptor uintptr) bool {
-		size, writeErr = syscall.Write(int(descriptor), data)
-		return true
-	})
-	if err != nil || errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR) {
-		return 0, err
+// maxRawTransferSize bounds the time for which a system call keeps its processor without the scheduler's knowledge.
+const maxRawTransferSize = 64 << 10
+
+// transfer runs one kind of system call on a non-blocking socket, for one goroutine at a time.
+type transfer struct {
+	data  []byte
+	size  int
+	errno syscall.Errno
+	// attempt is allocated once. It reports false to wait until the socket is readable.
+	attempt func(descriptor uintptr) bool
+}
+
+// newTransfer takes syscall.SYS_READ or syscall.SYS_WRITE.
+func newTransfer(callNumber uintptr) *transfer {
+	t := &transfer{}
+	t.attempt = func(descriptor uintptr) bool {
+		// syscall.Syscall wakes the runtime's monitor thread in a process that was idle, which costs more than a
+		// small transfer itself (journal/rpc-transport.md).
+		var size uintptr
+		if len(t.data) <= maxRawTransferSize {
+			size, _, t.errno = syscall.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		} else {
+			size, _, t.errno = syscall.Syscall(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		}
+		t.size = int(size)
+		return callNumber == syscall.SYS_WRITE || t.errno != syscall.EAGAIN
 	}
-	return size, os.NewSyscallError("write", writeErr)
+	return t
+}
+
+// run transfers at most len(data) bytes through use, which is the Read or Write method of a syscall.RawConn.
+// It returns zero without an error if the call was interrupted or the socket's send buffer is full.
+func (t *transfer) run(use func(func(uintptr) bool) error, data []byte) (int, error) {
+	t.data = data
+	err := use(t.attempt)
+	t.data = nil
+	switch {
+	case err != nil || t.errno == syscall.EAGAIN || t.errno == syscall.EINTR:
+		return 0, err
+	case t.errno != 0:
+		return 0, os.NewSyscallError("socket transfer", t.errno)
+	case t.size == 0 && len(data) > 0:
+		return 0, io.EOF
+	}
+	return t.size, nil
 }

@@ -26,9 +26,10 @@ const (
 // system call and so that encrypting never blocks.
 type socket struct {
 	net.Conn
-	raw         syscall.RawConn
-	metrics     *metrics
-	isBuffering bool
+	raw           syscall.RawConn
+	reads, writes *transfer
+	metrics       *metrics
+	isBuffering   bool
 
 	outputMutex sync.Mutex // the TLS reader also writes, when it sends an alert
 	output      *buffer
@@ -89,7 +90,7 @@ func (s *socket) Read(data []byte) (int, error) {
 }
 
 func (s *socket) readFromConnection(data []byte) (int, error) {
-	size, err := s.Conn.Read(data)
+	size, err := s.reads.run(s.raw.Read, data)
 	s.metrics.receivedBytes.Add(float64(size))
 	return size, err
 }
@@ -110,7 +111,7 @@ func openStream(connection net.Conn, wrap func(net.Conn) *tls.Conn, metrics *met
 	if err != nil {
 		return nil, err
 	}
-	s := &stream{socket: &socket{Conn: connection, raw: raw, metrics: metrics}}
+	s := &stream{socket: &socket{Conn: connection, raw: raw, reads: newTransfer(syscall.SYS_READ), writes: newTransfer(syscall.SYS_WRITE), metrics: metrics}}
 	var plaintext io.ReadWriter = s.socket
 	if wrap != nil {
 		s.tls = wrap(s.socket)
@@ -154,7 +155,7 @@ func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) (
 	if size <= largePayloadSize {
 		return payload, readChunk(0, size)
 	}
-	s.socket.isReadingAhead = s.tls != nil
+	s.socket.isReadingAhead = s.tls != nil && shouldKeep
 	for offset := 0; offset < size; offset += largePayloadSize {
 		if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
 			return nil, err
@@ -182,7 +183,7 @@ func (s *stream) write(plaintext []byte, mayBlock bool) (remainder []byte, err e
 		wireBytes = output.data
 	}
 	s.socket.metrics.sentBytes.Add(float64(len(wireBytes)))
-	size, err := writeWithoutBlocking(s.socket.raw, wireBytes)
+	size, err := s.socket.writes.run(s.socket.raw.Write, wireBytes)
 	if err != nil || size == len(wireBytes) {
 		return nil, err
 	}
