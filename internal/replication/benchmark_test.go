@@ -29,7 +29,7 @@ const largeBlockSize = 256 << 10
 // startTLSCluster starts peers in this process, with TLS on loopback and files in the temporary directory.
 func startTLSCluster(b *testing.B, policy replication.HotBlockPolicy) *cluster {
 	authority, directory := pki.NewAuthority(), b.TempDir()
-	c := replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
+	return replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
 		name := config.Overlay.Self.Name
 		credentials, err := authority.IssueCredentials(name, rpc.RolePeer, time.Now().Add(time.Hour))
 		require.NoError(b, err)
@@ -41,10 +41,6 @@ func startTLSCluster(b *testing.B, policy replication.HotBlockPolicy) *cluster {
 		config.Store = blockstore.Config{Directory: filepath.Join(directory, name+"-store")}
 		config.Cache = blockcache.Config{Directory: filepath.Join(directory, name+"-cache"), DiskBytes: 512 << 20}
 	}})
-	for _, peer := range c.Peers {
-		require.NoError(b, peer.Service.LoadHints(b.Context()))
-	}
-	return c
 }
 
 var (
@@ -74,6 +70,15 @@ func measureRun(b *testing.B, c *cluster, run func()) {
 		var usage syscall.Rusage
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	for isMoving := true; isMoving; {
+		time.Sleep(3 * time.Second) // a new cluster rebalances, and substitutes hand over
+		status, err := c.Peers[0].Service.GetClusterStatus(b.Context())
+		require.NoError(b, err)
+		isMoving = status.MovingBucketCount > 0
+	}
+	for _, peer := range c.Peers {
+		require.NoError(b, peer.Service.LoadHints(b.Context()))
 	}
 	startCPUTime := getCPUTime()
 	b.ReportAllocs()

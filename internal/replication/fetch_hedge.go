@@ -15,6 +15,9 @@ const (
 	minimumFetchHedgeDelay = 5 * time.Millisecond
 	maximumFetchHedgeDelay = time.Second
 
+	// fetchTimeout ends a request after its hedge has failed. So a timely request needs no second timer at either end.
+	fetchTimeout = 20 * time.Second
+
 	// initialFetchHedgeDelay applies until latencies are known. The first requests also open connections.
 	initialFetchHedgeDelay = 25 * time.Millisecond
 
@@ -108,7 +111,10 @@ func (h *hedge) run(ctx context.Context) {
 	if len(selectUnfinished(h.batch.fetches)) == 0 && ctx.Err() == nil {
 		h.batch.source.readBackoff.recordFailure(s.getUptime())
 		h.cancelRequest()
+		return
 	}
+	timeout := time.AfterFunc(fetchTimeout, h.cancelRequest)
+	context.AfterFunc(ctx, func() { timeout.Stop() })
 }
 
 // tryStart sets the timer again unless the hedge is due and allowed.

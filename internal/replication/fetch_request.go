@@ -3,14 +3,11 @@ package replication
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
-
-const fetchTimeout = 20 * time.Second
 
 // fetchMode tells a peer how to answer a request for blocks. The numbers are sent: never renumber.
 type fetchMode uint32
@@ -27,7 +24,7 @@ const (
 func (s *Service) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := &replicationpb.FetchRequest{Hashes: encodeHashes(listHashes(fetches)), Mode: uint32(target.mode)}
 	if s.config.HotBlockPolicy == RelayByReaders {
-		request.Reader = s.self.encode()
+		request.Reader = s.self.encoded
 	}
 	results, err := s.callFetch(ctx, target.source, request)
 	for index, f := range fetches {
@@ -66,12 +63,15 @@ func (s *Service) applyFetchResult(ctx context.Context, target fetchTarget, f *f
 }
 
 func (s *Service) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if ctx.Err() == nil && target.mode != modeRelay {
-		s.hints.markStale(s.layout.getBucket(f.hash))
-		f.mu.Lock()
-		f.failureCount++
-		f.mu.Unlock()
+	if target.mode == modeRelay {
+		return
 	}
+	if ctx.Err() == nil {
+		s.hints.markStale(s.layout.getBucket(f.hash))
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failureCount++
 }
 
 // verifyBlock reports whether data, which source has sent, matches hash.
@@ -86,8 +86,6 @@ func (s *Service) verifyBlock(source *peer, hash id.Hash, data []byte) bool {
 
 // callFetch returns a result for each of the request's hashes. At least one is not deferred.
 func (s *Service) callFetch(ctx context.Context, source *peer, request *replicationpb.FetchRequest) (_ []*replicationpb.FetchResult, err error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
 	response := &replicationpb.FetchResponse{}
 	if source == s.self {
 		response, err = s.handleFetch(ctx, nil, request)

@@ -250,6 +250,10 @@ func (s *Service) runFetches(ctx context.Context, fetches []*fetch) {
 			remote = append(remote, f)
 		}
 	}
+	if len(local) == 0 {
+		s.fetchFromPeers(ctx, remote)
+		return
+	}
 	var tasks []func()
 	for batch := range slices.Chunk(local, len(local)/localReaderCount+1) {
 		tasks = append(tasks, func() {

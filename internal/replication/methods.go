@@ -73,8 +73,8 @@ func decodeHashes(encoded []byte) ([]id.Hash, error) {
 	return hashes, nil
 }
 
-func (p *peer) encode() *replicationpb.Contact {
-	return &replicationpb.Contact{Id: p.ID[:], Name: p.Name, Address: p.Address, Zone: p.Zone, Machine: p.Machine}
+func encodeContact(c overlay.Contact) *replicationpb.Contact {
+	return &replicationpb.Contact{Id: c.ID[:], Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine}
 }
 
 func (s *Service) decodePeer(contact *replicationpb.Contact) (*peer, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -22,6 +23,7 @@ const (
 // peer is what this node has observed of one contact. There is one per contact, so pointers are comparable.
 type peer struct {
 	overlay.Contact
+	encoded                   *replicationpb.Contact
 	readBackoff, writeBackoff backoff
 	lanes                     [laneCount]sendLane
 }
@@ -29,7 +31,7 @@ type peer struct {
 func (s *Service) getPeer(contact overlay.Contact) *peer {
 	known, isKnown := s.peers.Load(contact)
 	if !isKnown {
-		known, _ = s.peers.LoadOrStore(contact, &peer{Contact: contact})
+		known, _ = s.peers.LoadOrStore(contact, &peer{Contact: contact, encoded: encodeContact(contact)})
 	}
 	return known.(*peer)
 }

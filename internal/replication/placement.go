@@ -45,7 +45,7 @@ func (s *Service) getLoad() *replicationpb.Load {
 	usage := s.config.Store.GetUsage()
 	counts, isDraining := s.holdings.getStateCounts()
 	return &replicationpb.Load{
-		Contact: s.self.encode(), BucketCount: uint32(counts[stateJoining] + counts[stateComplete]), BucketBits: uint32(s.layout.bits),
+		Contact: s.self.encoded, BucketCount: uint32(counts[stateJoining] + counts[stateComplete]), BucketBits: uint32(s.layout.bits),
 		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
 		UptimeSeconds: int64(s.getUptime().Seconds()), IsDraining: isDraining, IsRestarted: s.holdings.isRestarted,
 		IsCatchingUp: counts[stateJoining] > 0,
@@ -155,11 +155,12 @@ func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *cand
 	ctx, cancel := context.WithTimeout(ctx, assignTimeout)
 	defer cancel()
 	request := &replicationpb.AssignRequest{
-		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets), Members: mapSlice(r.members, (*peer).encode),
+		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets),
+		Members:        mapSlice(r.members, func(member *peer) *replicationpb.Contact { return member.encoded }),
 		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew,
 	}
 	if r.replacesSelf {
-		request.Members = append(request.Members, s.self.encode())
+		request.Members = append(request.Members, s.self.encoded)
 	}
 	s.changeReplacedState(r, stateComplete, stateLeaving) // first, or chosen would resign as a surplus
 	response := &replicationpb.AssignResponse{}

@@ -116,6 +116,8 @@ func (s *Service) pullListed(ctx context.Context, source *peer, listing *replica
 
 // pullBlocks stores entries with their stamps. It skips those that source has deleted since it listed them.
 func (s *Service) pullBlocks(ctx context.Context, source *peer, entries []blockstore.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	results, err := s.callFetch(ctx, source, &replicationpb.FetchRequest{Hashes: encodeHashes(listEntryHashes(entries)), Mode: uint32(modeRepair)})
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (s *Service) declineHotBlocks(hashes []id.Hash, reader *peer, results []rep
 		}
 		s.metrics.declinedHotBlocks.Inc()
 		if results[index].IsHot = true; earlierReader != nil {
-			results[index].Relay = earlierReader.encode()
+			results[index].Relay = earlierReader.encoded
 		}
 	}
 }

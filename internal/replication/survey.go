@@ -99,7 +99,7 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 func (s *Service) surveyPartner(partner *peer, views []*bucketView) (*replicationpb.SurveyResponse, error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, surveyTimeout)
 	defer cancel()
-	request := &replicationpb.SurveyRequest{Target: partner.ID[:], Sender: s.self.encode()}
+	request := &replicationpb.SurveyRequest{Target: partner.ID[:], Sender: s.self.encoded}
 	for _, view := range views {
 		request.Buckets, request.States = append(request.Buckets, uint32(view.bucket)), append(request.States, byte(view.self.state))
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxUploadingBytes limits the blocks of all uploads of a peer that are not yet durable.
 	maxUploadingBytes = 96 << 20
+	// Beyond maxCachedUploadBytes, an upload caches only small blocks, so that saving a large file evicts nothing.
+	maxCachedUploadBytes = 64 << 20
 	// blockOverheadBytes approximates the memory of a block's bookkeeping.
 	blockOverheadBytes = 1024
 )
@@ -22,7 +25,8 @@ var errUploadClosed = errkind.Canceled.Errorf("the upload is closed")
 
 // Upload stores the blocks of one save. It is safe for concurrent use.
 type Upload struct {
-	service *Service
+	service      *Service
+	durableBytes atomic.Int64
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
@@ -92,7 +96,9 @@ func getBudgetCost(data []byte) int64 { return int64(len(data)) + blockOverheadB
 func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	s := u.service
 	if err == nil {
-		s.config.Cache.PutInMemory(block.Hash, block.Data)
+		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
+			s.config.Cache.PutInMemory(block.Hash, block.Data)
+		}
 		s.metrics.uploadedBytes.Add(float64(len(block.Data)))
 	}
 	u.mu.Lock()
