@@ -30,7 +30,9 @@ fetch. 4 KiB would save about 25 µs per edit of a huge directory, which is smal
 
 The first is kept, because 70% of the files in a shot are under 16 KiB. The sequential figures are too noisy to rank
 the two. A file editor writes 1.0-1.4 GB/s on one core and only 1.2-2.0 GB/s on eight, against 4 GB/s per core for
-the hash alone. The cause of that gap has not been profiled.
+the hash alone. Each block is a new 256 KiB allocation, and the benchmark's heap is tiny, so
+garbage collection is the likely cause. A test of that was inconclusive: 0.2, 2.3 and 5.0 GB/s with `GOGC=4000`,
+against 1.9-2.1 GB/s with the default.
 
 ## What the tests catch
 
