@@ -135,7 +135,15 @@ func (c *Cluster) Stop(names ...string) {
 // Restart starts nodes, after stopping those that are running, and waits until they are ready.
 func (c *Cluster) Restart(names ...string) {
 	c.t.Helper()
-	c.Stop(names...)
+	var running []string
+	for _, name := range names {
+		pid, err := c.GetNode(name).FindPID()
+		require.NoError(c.t, err)
+		if pid != 0 { // Stopping a killed peer would remove its dead mounts, from which it must recover by itself.
+			running = append(running, name)
+		}
+	}
+	c.Stop(running...)
 	require.NoError(c.t, c.Start(c.t.Context(), c.getNodes(names)...))
 }
 
