@@ -35,8 +35,24 @@ with the run of small writes, so bulk data is not written twice. Its gain was no
 | Restart with 2 million blocks (one run) | 0.49 s, 64 bytes of heap per block | |
 
 One writer is at the floor within the noise of the shared disk. Buffered `dd` with one final sync reached only
-270-349 MB/s, which suggested that bulk writes need `O_DIRECT`. That was wrong: with frequent syncs the buffered store
-matches direct I/O, and it keeps a just-saved block in the page cache for its first readers.
+270-349 MB/s, and a profile of a replicated write had 28 of 106 CPU seconds in `pwrite`. Both suggested that bulk writes
+should bypass the page cache.
+
+## Bypassing the page cache: rejected
+
+Commit 94654be has two prototypes: `O_DIRECT` for large appends, from an aligned copy, and `FADV_DONTNEED` after each
+sync. `go test ./internal/replication -run - -bench 'SequentialWrite|ColdRead' -benchtime 3000x`: 16 peers over TLS,
+256 KiB blocks, alternating runs, load average 50-70. The time limit cut off the third `O_DIRECT` run.
+
+| Variant | Write, MB/s | Write CPU per block, ms | One cold read, ms | Sequential read, MB/s |
+|---|---|---|---|---|
+| Buffered | 201, 741, 788 | 3.5, 3.9, 3.5 | 0.89, 0.94, 0.90 | 1,393, 3,045, 2,485 |
+| `FADV_DONTNEED` | 467, 672, 423 | 3.7, 3.8, 3.9 | 1.60, 1.52, 1.67 | 894, 981, 680 |
+| `O_DIRECT` | 310, 356 | 3.5, 3.7 | 1.65, 1.46 | 1,211, 1,443 |
+
+Neither saves CPU, and both make the first read of a just-published block about 70% slower, which is the main job.
+Buffered writes vary the most. The slow first run may be the VM's first touch of free memory; that was not verified.
+The direct prototype wrote synchronously under the append lock, so an asynchronous one could write faster than this.
 
 ## The read cache
 

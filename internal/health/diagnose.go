@@ -31,6 +31,10 @@ func (r *Report) FindProblems() []Problem {
 		problems.add(Warning, "Check the clocks of this machine and of the ring members. Once it has expired, run `pumalo join` again.",
 			"The certificate of %s has not been renewed, and is valid until %s.", r.Node, r.CertificateExpiry.Format(time.DateOnly))
 	}
+	if r.HasLastGCFailed {
+		problems.add(Warning, "`pumalo gc --last` shows the cause, and `pumalo gc` tries again.",
+			"The last garbage collection cycle failed, so expired versions still use space.")
+	}
 	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 	return problems
 }

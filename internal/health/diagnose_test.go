@@ -35,6 +35,7 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.UsedBytes = 1 << 40 }, Warning, "Less than 10%"},
 		{func(r *Report) { r.UnreachableBuckets, r.Ring.Members[0].Problem = 1, "is slow" }, Critical, "absent peers: ws9"},
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
+		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},
 		{func(r *Report) { r.CertificateExpiry = time.Now() }, Warning, "not been renewed"},
 	} {

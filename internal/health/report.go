@@ -11,6 +11,8 @@ type Report struct {
 	Problems          []Problem `json:"problems"`
 	Ring              Ring      `json:"ring"`
 	Storage
+
+	HasLastGCFailed bool `json:"last_gc_failed"`
 }
 
 // Ring is the consensus ring as its reachable members describe it.

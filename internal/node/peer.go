@@ -39,6 +39,7 @@ type peer struct {
 	store     *blockstore.Store
 	blocks    *replication.Service
 	namespace *namespace.Namespace
+	collector *gc.Collector
 }
 
 // start never waits for a ring majority.
@@ -52,13 +53,13 @@ func (p *peer) start(ctx context.Context) error {
 		Tree:      tree.New(tree.Config{Ring: p.ring, ReadCurrent: p.ring.ReadLeased, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
-	collector := gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
+	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
 	apiConfig := localapi.Config{
 		Namespace:   p.namespace,
 		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
 		Activity:    activity.NewRecorder(p.overlay),
-		Collector:   collector,
+		Collector:   p.collector,
 		Checker:     fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store}),
 		Node:        p,
 		Logger:      p.logger,
@@ -72,8 +73,8 @@ func (p *peer) start(ctx context.Context) error {
 	if err := p.blocks.Start(ctx); err != nil {
 		return err
 	}
-	collector.Start()
-	p.addCleanup(collector.Close)
+	p.collector.Start()
+	p.addCleanup(p.collector.Close)
 	p.addCleanup(func() error { p.namespace.Close(); return nil })
 	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus))
 	return p.serveWorkstation(apiConfig)

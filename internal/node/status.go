@@ -28,6 +28,8 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			ctx, cancel := context.WithTimeout(ctx, nodeListTimeout)
 			defer cancel()
 			enrolledNodes, _ = enrollment.ListNodes(ctx, p.ring, false) // the report is useful without the absent peers
+			lastCycle, _ := p.collector.GetLastReport(ctx)
+			report.HasLastGCFailed = lastCycle.GetError() != ""
 		}
 	})
 	status, err := p.getClusterStatus(ctx)
