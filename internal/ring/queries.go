@@ -54,10 +54,13 @@ func (handle queryHandler) answerQuery(r *replica, ctx context.Context, query *r
 
 func (r *replica) readCurrent(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
 	identities, err := ringpb.UnpackIdentities(query.Identities)
+	if err != nil {
+		return err
+	}
 	if leases := r.leases.Load(); leases != nil && query.Lease != nil {
 		answer.Lease = leases.Grant(answer.Header.Term, query.Lease, identities)
 	}
-	pointers, index := r.store.Read(identities)
+	pointers, index, err := r.store.Read(identities)
 	answer.Pointers, answer.Index = pointers, uint64(index)
 	r.metrics.pointerReads.Add(float64(len(identities)))
 	return err

@@ -113,7 +113,7 @@ func (s *Store) findConflictsLocked(transaction *ringpb.Transaction) *ringpb.Ref
 	checkExpectations := func(packed []byte, elementSize int) {
 		for ; len(packed) > 0; packed = packed[elementSize:] {
 			identity := id.Identity(packed)
-			if current := s.pointers[identity[0]][identity]; current.Version != id.Version(packed[ringpb.IdentitySize:]) {
+			if current := s.pointers.get(identity); current.Version != id.Version(packed[ringpb.IdentitySize:]) {
 				identities = append(identities, identity[:]...)
 				pointers = ringpb.AppendPointer(pointers, hideExpiredDeletion(current, s.getHorizonLocked()))
 			}
@@ -139,7 +139,7 @@ func (s *Store) commitTransactionLocked(transaction *ringpb.Transaction) {
 		row := historyRow{identity: id.Identity(swap), Pointer: pointer.Pointer{
 			Version: id.Version(swap[ringpb.ConditionSize:]), Index: id.CommitIndex(s.metadata.CommitIndex), UnixNano: s.metadata.UnixNano,
 		}}
-		s.pointers[row.identity[0]][row.identity] = row.Pointer
+		s.pointers.put(row)
 		s.pending.history = append(s.pending.history, row)
 	}
 	for _, write := range transaction.RecordWrites {

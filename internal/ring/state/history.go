@@ -54,7 +54,7 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 	pointers := make([]pointer.Pointer, len(identities))
 	s.mutex.RLock()
 	for i, identity := range identities {
-		pointers[i] = s.pointers[identity[0]][identity]
+		pointers[i] = s.pointers.get(identity)
 	}
 	s.mutex.RUnlock()
 	if slices.ContainsFunc(pointers, func(current pointer.Pointer) bool { return current.Index > index }) {
@@ -99,7 +99,7 @@ func (s *Store) replaceLaterPointers(index id.CommitIndex, identities []id.Ident
 // ReadHistory returns up to limit retained pointers of identity from index backward, in packed form.
 func (s *Store) ReadHistory(identity id.Identity, index id.CommitIndex, limit int) ([]byte, error) {
 	s.mutex.RLock()
-	retained, newestIndex := s.getRetainedLocked(), s.pointers[identity[0]][identity].Index
+	retained, newestIndex := s.getRetainedLocked(), s.pointers.get(identity).Index
 	s.mutex.RUnlock()
 	iterator, err := s.openIterator(newestIndex, appendHistoryKey(nil, identity, notReplaced), appendHistoryKey(nil, identity, 0))
 	if err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -44,7 +43,7 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 		CacheSize:                   384 << 20, // memtables are charged to the cache
 		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       20, // ten flushes at a time, which writes fewer bytes (journal/ring-state.md)
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -59,6 +58,7 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 			},
 		},
 	}
+	options.Levels[0].BlockSize = 16 << 10
 	options.TargetFileSizes[0] = 16 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // rows are mostly hashes
 	return pebble.Open(config.Directory, options)
@@ -88,7 +88,7 @@ func Open(config Config) (*Store, error) {
 		metadata: &ringpb.Metadata{}, records: newRecordTable(), sessions: map[sessionID]*ringpb.Session{}, pending: newPendingWrites(),
 	}
 	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, err), database.Close())
+		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, err), s.Close())
 	}
 	s.writtenIndex.Store(s.metadata.CommitIndex)
 	s.durableIndex.Store(s.metadata.LogIndex)
@@ -147,15 +147,12 @@ func (s *Store) loadSession(key, value []byte) error {
 
 // loadPointers fills one shard with the newest history row of each identity.
 func (s *Store) loadPointers(shard uint32) error {
-	shardCount := uint32(len(s.pointers))
 	iterator, err := s.database.NewIter(&pebble.IterOptions{
 		LowerBound: getPartitionStart(shard, shardCount), UpperBound: getPartitionStart(shard+1, shardCount),
 	})
 	if err != nil {
 		return err
 	}
-	pointers := map[id.Identity]pointer.Pointer{}
-	s.pointers[shard] = pointers
 	var identity id.Identity
 	rowCount := 0 // of identity
 	for isValid := iterator.First(); isValid; {
@@ -165,7 +162,7 @@ func (s *Store) loadPointers(shard uint32) error {
 		}
 		if rowCount == 0 || row.identity != identity {
 			identity, rowCount = row.identity, 0
-			pointers[identity] = row.Pointer
+			s.pointers.put(row)
 		}
 		if rowCount++; rowCount == seekThreshold {
 			isValid = iterator.SeekGE(appendHistoryKey(nil, identity, 0))

@@ -101,8 +101,8 @@ func (p *pruneSweep) commitBatch() {
 	p.store.mutex.Lock()
 	defer p.store.mutex.Unlock()
 	for _, row := range p.batchDeletions {
-		if shard := p.store.pointers[row.identity[0]]; shard[row.identity].Index == row.Index {
-			delete(shard, row.identity)
+		if p.store.pointers.get(row.identity).Index == row.Index {
+			p.store.pointers.remove(row.identity)
 		}
 	}
 	p.batchDeletions = p.batchDeletions[:0]

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
@@ -27,10 +28,6 @@ type Config struct {
 	// OnFailure is told of a failed flush or compaction, and of damaged data (errkind.Corrupt). It must not block.
 	OnFailure func(error)
 }
-
-// pointerTable maps identities to current pointers, sharded by first byte so that it loads in parallel. Its keys and
-// values contain no Go pointers, so the garbage collector does not scan them.
-type pointerTable [256]map[id.Identity]pointer.Pointer
 
 type sessionID = [ringpb.SessionSize]byte
 
@@ -50,6 +47,7 @@ type Store struct {
 	records  recordTable
 	sessions map[sessionID]*ringpb.Session
 	pending  pendingWrites
+	isClosed bool
 }
 
 // Summary is the scalar state after one entry.
@@ -85,26 +83,25 @@ func (s *Store) GetMembership() *ringpb.Membership { return s.membership.Load() 
 func (s *Store) CountPointers() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	count := 0
-	for _, shard := range &s.pointers {
-		count += len(shard)
-	}
-	return count
+	return s.pointers.countRows()
 }
 
 // GetDiskSize returns the size of the database's files in bytes.
 func (s *Store) GetDiskSize() uint64 { return s.database.Metrics().DiskSpaceUsage() }
 
 // Read returns the current pointers of identities in packed form, and the index as of which they are current.
-func (s *Store) Read(identities []id.Identity) (packed []byte, index id.CommitIndex) {
+func (s *Store) Read(identities []id.Identity) (packed []byte, index id.CommitIndex, err error) {
 	packed = make([]byte, 0, len(identities)*ringpb.PointerSize)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if s.isClosed {
+		return nil, 0, errkind.Unavailable.Errorf("the ring state in %s is closed", s.config.Directory)
+	}
 	horizon := s.getHorizonLocked()
 	for _, identity := range identities {
-		packed = ringpb.AppendPointer(packed, hideExpiredDeletion(s.pointers[identity[0]][identity], horizon))
+		packed = ringpb.AppendPointer(packed, hideExpiredDeletion(s.pointers.get(identity), horizon))
 	}
-	return packed, id.CommitIndex(s.metadata.CommitIndex)
+	return packed, id.CommitIndex(s.metadata.CommitIndex), nil
 }
 
 // hideExpiredDeletion makes answers independent of whether this member has pruned a deletion yet.
@@ -115,5 +112,11 @@ func hideExpiredDeletion(value pointer.Pointer, horizon id.CommitIndex) pointer.
 	return value
 }
 
-// Close releases the database without flushing it. No other call may be in progress.
-func (s *Store) Close() error { return s.database.Close() }
+// Close releases the store without flushing it. Only Read, GetSummary and GetMembership may run meanwhile or afterwards.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.pointers.release()
+	s.mutex.Unlock()
+	return s.database.Close()
+}
