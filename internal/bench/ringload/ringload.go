@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -92,6 +93,9 @@ type runner struct {
 
 // Run creates the pointers, runs the phases, and reads every pointer back. options must be valid.
 func Run(ctx context.Context, system System, options Options) (*bench.Report, error) {
+	// One process stands in for many peers. Its small heap would be collected so often, with thousands of stacks to scan,
+	// that the collector would limit the load.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	r := &runner{Options: options, system: system, values: map[string]float64{}}
 	r.keys = newKeySpace(options.IdentityCount, &r.recorder)
 	for range options.ClientCount {
