@@ -46,11 +46,6 @@ func (handle queryHandler) answerQuery(r *replica, ctx context.Context, query *r
 	if query.RequiresLeader && !answer.Header.IsLeader {
 		return nil, r.newNotLeaderError()
 	}
-	if query.RequiresLeader {
-		if confirmed, err := r.confirmLeadership(ctx, nil); err != nil || confirmed.Term != answer.Header.Term {
-			return nil, r.newNotLeaderError()
-		}
-	}
 	if answer.Header.CommitIndex < query.MinimumIndex {
 		return nil, errkind.Unavailable.Errorf("ring member %s has applied commit index %d, expected %d", r.config.Name, answer.Header.CommitIndex, query.MinimumIndex)
 	}

@@ -20,7 +20,7 @@ func (c *Client) queryLeader(ctx context.Context, method *rpc.Method, query *rin
 	query.RequiresLeader, query.MinimumIndex = true, c.commitIndex.Load()
 	err = c.callLeader(ctx, func(ctx context.Context, target *leader) error {
 		membership, startTime := c.discovery.membership.Load(), time.Now()
-		witnesses := c.selectWitnesses(membership, target)[:0]
+		witnesses := c.selectWitnesses(membership, target)
 		verdicts := make(chan witnessVerdict, len(witnesses))
 		for _, witness := range witnesses {
 			go func() {
