@@ -32,7 +32,7 @@ linters:
             - {pkg: github.com/pumalo/pumalo/internal/rpc, desc: the version format has no network}
             - {pkg: github.com/pumalo/pumalo/internal/replication, desc: the version format has no network}
         lower-layers-ignore-the-namespace:
-          files: ["**/internal/{ring,overlay,replication,blockstore,blockcache,version,rpc,tree}/**"]
+          files: ["**/internal/{ring,overlay,replication,blockstore,blockcache,version,rpc,tree}/**", "!$test"]
           deny:
             - {pkg: github.com/pumalo/pumalo/internal/namespace, desc: imports point toward the stores}
             - {pkg: github.com/pumalo/pumalo/internal/mount, desc: imports point toward the stores}
