@@ -15,13 +15,16 @@ const (
 	busyHeapHeadroom = 96 << 20
 	// busyAllocationRate, in bytes per second, separates a busy node from an idle one.
 	busyAllocationRate = 16 << 20
+	// largeHeapHeadroom replaces the doubling of a heap that is mostly cached blocks, which cost nothing to scan.
+	largeHeapHeadroom = 192 << 20
+	minGCPercent      = 25
 	// minHeapSize is the smallest heap on which Go bases its target.
 	minHeapSize = 4 << 20
 )
 
-// heapTuner spaces out the garbage collections of a busy node. A holder has a live heap of about 5 MB and allocates
-// every block that passes through it, so by default it would collect after every 20 blocks. An idle node keeps the
-// default, which returns its memory. See journal/node-memory.md.
+// heapTuner sets how much a node allocates between two garbage collections. By default a holder, whose live heap is
+// about 5 MB, would collect after every 20 blocks, and a peer with a full cache would take twice the cache's size.
+// See journal/node-memory.md.
 type heapTuner struct {
 	sampleTime     time.Time
 	allocatedBytes uint64
@@ -38,20 +41,25 @@ func startHeapTuner() {
 
 // adjustTarget runs after each collection.
 func (t *heapTuner) adjustTarget() {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	allocatedBytes, liveBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	// A short burst, such as the node's start, does not count as load.
 	if elapsed, growth := time.Since(t.sampleTime), allocatedBytes-t.allocatedBytes; elapsed > 2*time.Second || growth > 2*busyAllocationRate {
 		t.sampleTime, t.allocatedBytes, t.isBusy = time.Now(), allocatedBytes, float64(growth) > busyAllocationRate*elapsed.Seconds()
 	}
-	percent := defaultGCPercent
-	if t.isBusy {
-		percent = max(percent, int(100*busyHeapHeadroom/max(liveBytes, minHeapSize)))
-	}
-	if percent != t.percent {
+	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.isBusy); percent != t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent) // stops the world briefly
 	}
 	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, t)
+}
+
+func computeGCPercent(liveBytes, scannedBytes uint64, isBusy bool) int {
+	liveBytes = max(liveBytes, minHeapSize)
+	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes))
+	if isBusy {
+		headroom = max(headroom, busyHeapHeadroom)
+	}
+	return max(minGCPercent, int(100*headroom/liveBytes))
 }
