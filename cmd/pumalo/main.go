@@ -119,7 +119,13 @@ func prepareCommand(env *environment, command *cobra.Command) {
 	}
 }
 
+// packageVersion is set by the linker, in packaging/build-deb.
+var packageVersion string
+
 func getBuildVersion() string {
+	if packageVersion != "" {
+		return packageVersion
+	}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -43,7 +43,7 @@ func addMethod[Request any, RequestPointer interface {
 	})
 }
 
-// Register installs every method on registry, which is the peer's rpc.LocalServer.
+// Register installs every method on registry, which the peer's rpc.LocalServer serves.
 func Register(registry rpc.Registry, config Config) *Server {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

@@ -20,9 +20,6 @@ type LocalServer struct {
 	socketPath string
 }
 
-// ListenLocal is ServeLocal with no method registered yet.
-func ListenLocal(socketPath string) (*LocalServer, error) { return ServeLocal(socketPath, &Mux{}) }
-
 // ServeLocal starts a LocalServer at socketPath. It replaces a socket that no process is listening on.
 func ServeLocal(socketPath string, methods *Mux) (*LocalServer, error) {
 	listener, err := listenOnSocket(socketPath)
@@ -77,9 +74,6 @@ func isStaleSocket(socketPath string) bool {
 	}
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
-
-// Register implements Registry.
-func (s *LocalServer) Register(method *Method, handler Handler) { s.server.Register(method, handler) }
 
 // Close removes the socket, ends every connection and cancels the running handlers, without waiting for them.
 func (s *LocalServer) Close() error {

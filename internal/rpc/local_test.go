@@ -16,12 +16,13 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc/rpctest"
 )
 
-func startLocalServer(t testing.TB, socketPath string) *rpc.LocalServer {
-	server, err := rpc.ListenLocal(socketPath)
+func startLocalServer(t testing.TB, socketPath string) rpc.Registry {
+	methods := &rpc.Mux{}
+	server, err := rpc.ServeLocal(socketPath, methods)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
-	rpc.Handle(server, rpctest.SmallMethod, rpctest.Echo)
-	return server
+	rpc.Handle(methods, rpctest.SmallMethod, rpctest.Echo)
+	return methods
 }
 
 func dialLocal(t testing.TB, socketPath string) *rpc.LocalClient {
@@ -63,10 +64,10 @@ func TestLocalCallerHasPeerCredentialsOnLongPath(t *testing.T) {
 	<-caller.Disconnected
 }
 
-func TestListenLocalReplacesOnlyStaleSocket(t *testing.T) {
+func TestServeLocalReplacesOnlyStaleSocket(t *testing.T) {
 	socketPath := getShortSocketPath(t)
 	require.NoError(t, os.WriteFile(socketPath, nil, 0o600))
-	_, err := rpc.ListenLocal(socketPath)
+	_, err := rpc.ServeLocal(socketPath, &rpc.Mux{})
 	require.ErrorContains(t, err, "address already in use")
 	require.NoError(t, os.Remove(socketPath))
 
@@ -78,7 +79,7 @@ func TestListenLocalReplacesOnlyStaleSocket(t *testing.T) {
 	require.ErrorIs(t, err, errkind.Unavailable)
 
 	startLocalServer(t, socketPath)
-	_, err = rpc.ListenLocal(socketPath)
+	_, err = rpc.ServeLocal(socketPath, &rpc.Mux{})
 	require.ErrorContains(t, err, "address already in use")
 }
 

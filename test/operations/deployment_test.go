@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -128,6 +129,22 @@ func TestDeployment(t *testing.T) {
 	requireFailure(t, d.setUp("ws4", "join", peerToken), 1, "has been revoked")
 	waitUntilHealthy(t, peers["ws1"], 3)
 
+	t.Log("readmit it with a new key")
+	require.NoError(t, os.RemoveAll(filepath.Join(d.directory, "ws4", "credentials")))
+	d.mustSetUp("ws4", "join", peerToken)
+	d.startNode("peer", "ws4")
+	waitUntilHealthy(t, peers["ws1"], 4)
+
+	t.Log("move a ring member to another address")
+	d.stoppers["ring-c"]()
+	require.NoError(t, os.RemoveAll(filepath.Join(d.directory, "ring-c", "data")))
+	require.NoError(t, node.EditConfig(d.getConfigPath("ring-c"), func(config *node.Config) {
+		config.Address = d.hosts["ring-c"] + ":17402"
+		config.ListenAddress = config.Address
+	}))
+	d.startNode("ring", "ring-c")
+	waitForVoters(t, d.program, d.getConfigPath("ring-c"), 3)
+
 	t.Log("replace the founding ring member")
 	d.stoppers["ring-a"]()
 	d.administer("ring-b", "remove", "ring-a")
@@ -140,14 +157,14 @@ func TestDeployment(t *testing.T) {
 	t.Log("restore a backup on a new machine that takes over an old member's address")
 	backupPath := filepath.Join(d.directory, "backup")
 	d.administer("ring-d", "backup", backupPath)
-	for _, name := range []string{"ws1", "ws2", "ws3", "ring-b", "ring-c", "ring-d"} {
+	for _, name := range []string{"ws1", "ws2", "ws3", "ws4", "ring-b", "ring-c", "ring-d"} {
 		d.stoppers[name]()
 	}
 	d.hosts["ring-e"] = d.hosts["ring-b"]
 	d.mustSetUp("ring-e", "init", "--backup", backupPath)
 	d.startNode("ring", "ring-e")
 	waitForVoters(t, d.program, d.getConfigPath("ring-e"), 1)
-	for _, name := range []string{"ws1", "ws2", "ws3"} {
+	for _, name := range []string{"ws1", "ws2", "ws3", "ws4"} {
 		d.startNode("peer", name)
 		connectToSocket(t, d.getSocketPath(name))
 	}

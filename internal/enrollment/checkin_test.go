@@ -1,0 +1,107 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// fixture has three Servers, at addresses apart from those of the ring so that a test can cut one off from it.
+type fixture struct {
+	t            *testing.T
+	authority    *pki.Authority
+	ring         *ringtest.Cluster
+	certificates sync.Map // by node name
+}
+
+var serverAddresses = []string{"server1", "server2", "server3"}
+
+// certifyingRegistry adds the caller's certificate, which the simulated network does not carry.
+type certifyingRegistry struct {
+	rpc.Registry
+	certificates *sync.Map
+}
+
+func (r certifyingRegistry) Register(method *rpc.Method, handler rpc.Handler) {
+	r.Registry.Register(method, func(ctx context.Context, caller *rpc.Caller, request []byte) (rpc.Message, error) {
+		certificate, _ := r.certificates.Load(caller.Name)
+		return handler(ctx, &rpc.Caller{Name: caller.Name, Role: caller.Role, Certificate: certificate.(*x509.Certificate)}, request)
+	})
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, authority: pki.NewAuthority(), ring: ringtest.Start(t, ringtest.Options{})}
+	for _, address := range serverAddresses {
+		identity, transport := f.newNode(address, rpc.RoleRing)
+		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},
+			ServerConfig{Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport)}).Run)
+	}
+	time.Sleep(maxRevocationAge)
+	return f
+}
+
+func (f *fixture) newNode(name string, role rpc.Role) (*Identity, rpc.Transport) {
+	credentials, err := f.authority.IssueCredentials(name, role, time.Now().Add(pki.CertificateLifetime))
+	require.NoError(f.t, err)
+	f.certificates.Store(name, credentials.GetCertificate().Leaf)
+	endpoint := f.ring.Network.NewEndpoint(name, role)
+	f.t.Cleanup(func() { _ = endpoint.Close() })
+	return &Identity{Credentials: credentials, Directory: f.t.TempDir(), CloseConnections: func(func(*x509.Certificate) error) {},
+		Logger: slog.New(slog.DiscardHandler)}, endpoint
+}
+
+func (f *fixture) newAgent(name string) *Agent {
+	identity, transport := f.newNode(name, rpc.RolePeer)
+	return NewAgent(identity, transport, func() []string { return serverAddresses })
+}
+
+func (f *fixture) startTask(task func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { task(f.t.Context()) })
+	f.t.Cleanup(running.Wait)
+}
+
+func TestRevocationReachesEveryPeerWithinAMinuteDespiteAStaleAndASilentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var agents []*Agent
+		for index := range 20 {
+			agents = append(agents, f.newAgent(fmt.Sprint("peer", index)))
+			f.startTask(agents[index].Run)
+			f.ring.Network.SetReachable(fmt.Sprint("peer", index), "server2", false)
+			time.Sleep(time.Second)
+		}
+		for _, address := range f.ring.GetAddresses() {
+			f.ring.Network.SetReachable("server1", address, false)
+		}
+		require.NoError(t, RevokeNode(t.Context(), f.ring.NewClient(nil), "peer0"))
+		time.Sleep(time.Minute)
+		for _, agent := range agents {
+			require.Equal(t, [][]byte{agents[0].identity.Credentials.GetPublicKey()}, agent.identity.Credentials.ListRevokedKeys())
+		}
+	})
+}
+
+func TestOnePeerMayBootstrapAndBecomesTheSeedOfTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		first, second := f.newAgent("peer1"), f.newAgent("peer2")
+		require.True(t, first.RequestBootstrap(t.Context()))
+		require.False(t, second.RequestBootstrap(t.Context()))
+		require.Equal(t, []string{"peer1"}, second.GetSeedAddresses())
+
+		time.Sleep(2 * bootstrapInterval)
+		require.True(t, second.RequestBootstrap(t.Context()), "after the first peer has failed to answer")
+	})
+}
