@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,13 @@ import (
 )
 
 func init() { registerCommand(groupOperation, newBenchCommand) }
+
+// A goroutine in a short system call keeps its processor, so with one per core the benchmark's own scheduler would
+// limit the calls in progress (journal/benchmark.md).
+const (
+	benchProcessorsPerCore = 16
+	maxBenchProcessors     = 512
+)
 
 var workloadConstructors []func(*environment) *cobra.Command
 
@@ -76,6 +85,8 @@ func (e *environment) preparePOSIXWorkload(command *cobra.Command, options *benc
 		}
 		options.Progress = e.stderr
 		options.RequireAtomicSaves = options.RequireAtomicSaves || isInPumaloMount(mounts[0])
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(maxBenchProcessors, benchProcessorsPerCore*runtime.NumCPU())))
+		defer debug.SetGCPercent(debug.SetGCPercent(400))
 		return e.printBenchReport(run(command.Context(), mounts))
 	}
 }
