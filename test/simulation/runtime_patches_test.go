@@ -17,6 +17,11 @@ var runtimePatches = []patch{
 	{"runtime/proc.go", "func Gosched() {\n", "$0 if getg().bubble != nil { mcall(yieldSimulated); return }\n"},
 	{"runtime/panic.go", "\tpreprintpanics(&p)\n", "if handler := simulation.processes[gp.simulatedProcess].handlePanic; handler != nil { handler(e) }\n$0"},
 
+	// Preemption points.
+	{"sync/mutex.go", "func (m *Mutex) Lock() {", "var BeforeLock func()\n$0 if BeforeLock != nil { BeforeLock() }"},
+	{"sync/rwmutex.go", "func (rw *RWMutex) Lock() {", "$0 if BeforeLock != nil { BeforeLock() }"},
+	{"sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "$0 if BeforeLock != nil { BeforeLock() }"},
+
 	// A timer function runs in the process that created the timer.
 	{"runtime/time.go", "type timer struct {\n", "$0 simulatedProcess int\n"},
 	{"runtime/time.go", "\tt.trace(\"new\")\n", "$0 t.simulatedProcess = getg().simulatedProcess\n"},

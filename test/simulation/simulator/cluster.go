@@ -64,7 +64,7 @@ func (c *cluster) startMachines() {
 		requireNoError(ring.Initialize(member.getMemberConfig()), "initialize "+member.name)
 		member.startProcess()
 	}
-	c.administrator = ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("administrator", rpc.RolePeer), Addresses: c.listAddresses(rpc.RoleRing)})
+	c.administrator = ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("administrator", rpc.RoleRing), Addresses: c.listAddresses(rpc.RoleRing)})
 	go c.trackLeader()
 	for range c.initialPeerCount {
 		c.addMachine(rpc.RolePeer).startProcess()
@@ -122,6 +122,7 @@ func (c *cluster) findMachine(name string) *machine {
 
 // listHolders returns the peers, running or not, whose stores have a block.
 func (c *cluster) listHolders(hash id.Hash) []*machine {
+	defer scheduler.enterProcess(scheduler.enterProcess(simulatorProcess)) // for one instant, without preemption
 	return c.selectMachines(func(m *machine) (isStored bool) {
 		if m.store != nil {
 			_, isStored = m.store.Stat(hash)

@@ -41,6 +41,7 @@ var faults = []fault{
 	{"joining peer", 0, 0, func(c *cluster, _ []*machine) { c.addMachine(rpc.RolePeer).startProcess() }},
 	{"replaced peer", rpc.RolePeer, 2, forEachVictim(replacePeer)},
 	{"drained peer", rpc.RolePeer, 2, forEachVictim(drainPeer)},
+	{"replaced member", rpc.RoleRing, 1, forEachVictim(replaceMember)},
 }
 
 // injectFaults draws faults from a random subset of the kinds, so that rare combinations dominate some rounds. It

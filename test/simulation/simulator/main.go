@@ -1,7 +1,8 @@
 // Command simulator runs one whole cluster under faults, on a fake clock, network and disks, and checks P1-P5.
 // Everything that happens follows from the seed. The tests of the parent directory build and run it.
 //
-// The patched runtime switches goroutines only when one blocks, so the simulator's own state needs no locks.
+// The patched runtime switches goroutines only when one blocks or calls the product, so the simulator's own state needs
+// no locks.
 package main
 
 import (
@@ -12,14 +13,6 @@ import (
 	"math/rand/v2"
 	"slices"
 )
-
-// scheduler has the functions that the patched runtime adds; see ../testdata/runtime_scheduler.go.
-var scheduler struct {
-	runSimulation   func(seed uint64, main func())
-	enterProcess    func(process int) (previous int)
-	suspendProcess  func(process int, isSuspended bool)
-	setPanicHandler func(process int, handler func(value any))
-}
 
 func main() {
 	log.SetFlags(0)
@@ -38,6 +31,7 @@ func main() {
 	cryptorand.Reader = rand.NewChaCha8(key)
 	scheduler.runSimulation(*seed, func() {
 		trace = newTracer(*seed, traceLevel(level))
+		enablePreemption(drawElement([]float64{0, 0.01, 0.1}))
 		runRounds()
 		trace.printReport()
 	})

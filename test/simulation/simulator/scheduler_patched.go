@@ -2,11 +2,16 @@
 
 package main
 
-import "runtime"
+import (
+	"runtime"
+	"sync"
+)
 
 func init() {
 	scheduler.runSimulation = runtime.RunSimulation
 	scheduler.enterProcess = runtime.EnterSimulatedProcess
 	scheduler.suspendProcess = runtime.SuspendSimulatedProcess
 	scheduler.setPanicHandler = runtime.SetSimulatedPanicHandler
+	scheduler.getProcess = runtime.GetSimulatedProcess
+	scheduler.beforeLock = &sync.BeforeLock
 }

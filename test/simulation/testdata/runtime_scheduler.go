@@ -68,6 +68,14 @@ func EnterSimulatedProcess(process int) int {
 	return previous
 }
 
+// GetSimulatedProcess returns the process of the calling goroutine, which is zero outside the simulation.
+func GetSimulatedProcess() int {
+	if getg().bubble == nil {
+		return 0
+	}
+	return getg().simulatedProcess
+}
+
 // SuspendSimulatedProcess stops or resumes every goroutine of process. The clock continues.
 func SuspendSimulatedProcess(process int, isSuspended bool) {
 	systemstack(func() {
