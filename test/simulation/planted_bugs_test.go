@@ -29,6 +29,9 @@ var plantedBugs = []plantedBug{
 	{"reading from a deposed leader", []patch{
 		{"internal/ring/ringclient/linearizable.go", "if c.waitForWitnesses(", "if true || c.waitForWitnesses("},
 	}},
+	{"reading under an expired lease", []patch{
+		{"internal/ring/lease/lease.go", "Duration + Duration/10", "Duration / 10"},
+	}},
 	{"voting on a rolled-back disk", []patch{
 		{"internal/ring/storage.go", "verifyWithMark(highWater mark) (isVerified bool, err error) {", "$0 return true, nil"},
 	}},

@@ -3,16 +3,20 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -73,13 +77,15 @@ func (m *machine) startPeer() error {
 	if err != nil {
 		return err
 	}
-	p := &peer{name: m.name, processID: transport.processID, ring: ringclient.New(ringclient.Config{Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), Logger: logger})}
+	p := &peer{name: m.name, processID: transport.processID, ring: ringclient.New(ringclient.Config{
+		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), Logger: logger,
+	})}
 	getRetention := func(context.Context) (time.Duration, error) { return c.retention, nil }
 	p.collector = gc.New(gc.Config{
 		Ring: p.ring, GetRetention: getRetention, Transport: transport, Overlay: node, Blocks: blocks, Store: store, FS: m.disk, MarkPath: "mark", Logger: logger,
 	})
 	p.Namespace = namespace.New(namespace.Config{
-		Tree:      tree.New(tree.Config{Ring: p.ring, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
+		Tree:      tree.New(tree.Config{Ring: p.ring, ReadCurrent: p.readCurrent, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
 		Transport: transport, Overlay: node, GetRetention: getRetention, Logger: logger,
 	})
 	p.history = history.New(history.Config{Namespace: p.Namespace})
@@ -93,6 +99,23 @@ func (m *machine) startPeer() error {
 	m.process.peer = p
 	c.startClients(p)
 	return nil
+}
+
+// drawLeaseClock returns nil, which disables leases, or a clock that drifts by up to 1%.
+func drawLeaseClock() lease.Clock {
+	if drawBoolean(0.2) {
+		return nil
+	}
+	bootTime, rate := time.Now().Add(-drawDuration(time.Second, time.Hour)), 0.99+rand.Float64()/50
+	return func() time.Duration { return time.Duration(rate * float64(time.Since(bootTime))) }
+}
+
+func (p *peer) readCurrent(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
+	pointers, index, err := p.ring.ReadLeased(ctx, identities)
+	if err == nil && index == 0 {
+		trace.counts["leased reads"]++
+	}
+	return pointers, index, err
 }
 
 // runWithTimeout calls run as part of the peer's process, which must not be killed meanwhile.

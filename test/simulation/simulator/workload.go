@@ -68,7 +68,7 @@ func startWorkload() *workload {
 	w := &workload{cluster: &cluster{shape: drawShape()}, fixtures: map[string]id.Identity{}, entries: growingSet{}, appends: growingSet{}}
 	var mix []clientOperation
 	for _, operation := range clientOperations {
-		mix = append(mix, slices.Repeat([]clientOperation{operation}, operation.weight*(1+rand.N(3)))...)
+		mix = append(mix, slices.Repeat([]clientOperation{operation}, operation.weight*drawElement([]int{1, 10, 10, 30}))...)
 	}
 	w.startClients = func(p *peer) {
 		for range clientsPerPeer {
