@@ -252,11 +252,7 @@ func (c *clientConnection) finishCall(ctx context.Context, method *Method, heade
 		case result.errorKind == errkind.None:
 			return Decode(method, result.payload, response)
 		}
-		// A handler that was interrupted by the call's own deadline may have changed state.
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
-			return NewCallError(method, c.key.address, true, context.DeadlineExceeded)
-		}
-		return result.errorKind.Errorf("%s", result.payload)
+		return ClassifyHandlerError(ctx, method, c.key.address, result.errorKind.Errorf("%s", result.payload))
 	case <-ctx.Done():
 		c.abandonCall(header.callID)
 		c.queue.sendControlFrame(frameCancel, header.callID)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -115,4 +116,13 @@ func NewCallError(method *Method, address string, isSent bool, cause error) erro
 		return kind.Errorf("%s at %s: %w", method.Name, address, cause)
 	}
 	return kind.Errorf("%s at %s: %w: %w", method.Name, address, ErrTransport, cause)
+}
+
+// ClassifyHandlerError returns handlerErr, unless the deadline of ctx has passed: a handler that was interrupted by the
+// call's own deadline may have changed state.
+func ClassifyHandlerError(ctx context.Context, method *Method, address string, handlerErr error) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+		return NewCallError(method, address, true, context.DeadlineExceeded)
+	}
+	return handlerErr
 }

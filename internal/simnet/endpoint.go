@@ -197,7 +197,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 			if result.lossCause == nil {
 				cancelHandler()
 				if result.handlerErr != nil {
-					return result.handlerErr
+					return rpc.ClassifyHandlerError(ctx, method, address, result.handlerErr)
 				}
 				return rpc.Decode(method, result.data, response)
 			}

@@ -37,6 +37,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Log syncs on {{ $labels.instance }} take over 50 ms, which delays saves."}
+      - alert: PumaloLeaseHoldersUnreachable
+        expr: sum(increase(pumalo_ring_lease_expiries_total[10m])) > 100
+        for: 20m
+        labels: {severity: warning}
+        annotations: {summary: "Saves keep waiting for read leases to expire. Check that the ring members reach port 7410 of every peer."}
       - alert: PumaloRepairStalled
         expr: min(pumalo_cluster_under_replicated_buckets) > 0
         for: 2h
