@@ -10,48 +10,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestFileCommands(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{})
-	other := sh.withSocket(cluster.GetNode("peer2").Socket)
-	sh.assertOutput(`pumalo ls --json`, "[]")
-	sh.mustRun(`pumalo mkdir -p /shots/010 /archive; echo one >scene; head -c 5000000 /dev/urandom >texture`)
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{})
+	other := sh.WithSocket(cluster.GetNode("peer2").Socket)
+	sh.AssertOutput(`pumalo ls --json`, "[]")
+	sh.MustRun(`pumalo mkdir -p /shots/010 /archive; echo one >scene; head -c 5000000 /dev/urandom >texture`)
 
-	first := decodeOutput[versionJSON](sh, `pumalo put scene /shots/010/scene --json`)
-	assert.Equal(t, first, decodeOutput[versionJSON](other, `pumalo stat /shots/010/scene --json`))
+	first := testshell.DecodeOutput[versionJSON](sh, `pumalo put scene /shots/010/scene --json`)
+	assert.Equal(t, first, testshell.DecodeOutput[versionJSON](other, `pumalo stat /shots/010/scene --json`))
 	assert.EqualValues(t, 4, first.Size)
-	second := decodeOutput[versionJSON](other, `echo two | pumalo put - /shots/010/scene --json --replaces `+first.VersionID)
+	second := testshell.DecodeOutput[versionJSON](other, `echo two | pumalo put - /shots/010/scene --json --replaces `+first.VersionID)
 	assert.Equal(t, first.Identity, second.Identity)
 	assert.Greater(t, second.CommitIndex, first.CommitIndex)
-	assert.Contains(t, sh.mustRun(`pumalo stat shots/010/scene`), second.VersionID)
-	sh.assertOutput(`pumalo get /shots/010/scene`, "two")
-	sh.assertOutput(`pumalo get --version `+first.VersionID, "one")
-	sh.assertOutput(fmt.Sprint(`pumalo get /shots/010/scene --at @`, first.CommitIndex), "one")
+	assert.Contains(t, sh.MustRun(`pumalo stat shots/010/scene`), second.VersionID)
+	sh.AssertOutput(`pumalo get /shots/010/scene`, "two")
+	sh.AssertOutput(`pumalo get --version `+first.VersionID, "one")
+	sh.AssertOutput(fmt.Sprint(`pumalo get /shots/010/scene --at @`, first.CommitIndex), "one")
 
-	sh.mustRun(`pumalo put texture /shots/010/; pumalo put /dev/null /shots/010/empty`)
-	other.mustRun(`pumalo get /shots/010/texture copy; cmp texture copy; pumalo get /shots/010/empty .; cmp empty /dev/null`)
-	blocks := decodeOutput[locateJSON](other, `pumalo locate /shots/010/texture --json`).Blocks
+	sh.MustRun(`pumalo put texture /shots/010/; pumalo put /dev/null /shots/010/empty`)
+	other.MustRun(`pumalo get /shots/010/texture copy; cmp texture copy; pumalo get /shots/010/empty .; cmp empty /dev/null`)
+	blocks := testshell.DecodeOutput[locateJSON](other, `pumalo locate /shots/010/texture --json`).Blocks
 	assert.Greater(t, len(blocks), 1)
 	for _, block := range blocks {
 		assert.GreaterOrEqual(t, len(block.Holders), 3)
 		assert.Subset(t, []string{"peer1", "peer2", "peer3", "peer4"}, block.Holders)
 	}
-	other.assertOutput(`pumalo ls /shots/010`, "empty\nscene\ntexture")
-	assert.Regexp(t, `^-rw-r--r-- \S+ +5000000 .* texture$`, other.mustRun(`pumalo ls -l /shots/010/texture`))
-	other.assertOutput(`pumalo __complete get /shots/010/s`, "/shots/010/scene\n:4")
-	other.mustRun(`pumalo completion bash | bash -n`)
+	other.AssertOutput(`pumalo ls /shots/010`, "empty\nscene\ntexture")
+	assert.Regexp(t, `^-rw-r--r-- \S+ +5000000 .* texture$`, other.MustRun(`pumalo ls -l /shots/010/texture`))
+	other.AssertOutput(`pumalo __complete get /shots/010/s`, "/shots/010/scene\n:4")
+	other.MustRun(`pumalo completion bash | bash -n`)
 
-	sh.mustRun(`pumalo mv /shots/010/scene /shots/010/final; pumalo mv /shots/010/final /shots/010/empty /archive; pumalo rm /archive/empty`)
-	other.assertOutput(`pumalo rm -rf /shots /missing; pumalo ls /; pumalo ls /archive`, "archive\nfinal")
-	other.assertOutput(fmt.Sprint(`pumalo ls /shots/010 --at @`, second.CommitIndex), "scene")
+	sh.MustRun(`pumalo mv /shots/010/scene /shots/010/final; pumalo mv /shots/010/final /shots/010/empty /archive; pumalo rm /archive/empty`)
+	other.AssertOutput(`pumalo rm -rf /shots /missing; pumalo ls /; pumalo ls /archive`, "archive\nfinal")
+	other.AssertOutput(fmt.Sprint(`pumalo ls /shots/010 --at @`, second.CommitIndex), "scene")
 }
 
 func TestBadInputChangesNothing(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{})
-	sh.mustRun(`echo text >local; pumalo mkdir -p /d/sub; pumalo put local /d/f`)
+	_, sh := testshell.StartCluster(t, testcluster.Options{})
+	sh.MustRun(`echo text >local; pumalo mkdir -p /d/sub; pumalo put local /d/f`)
 	const listEverything = `pumalo ls --json /; pumalo ls --json /d; ls -A; cat local`
-	before := sh.mustRun(listEverything)
+	before := sh.MustRun(listEverything)
 	for _, example := range []struct {
 		script   string
 		exitCode int
@@ -87,14 +88,14 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{`pumalo save-rules add '['`, 1, "not a file name pattern"},
 		{`pumalo save-rules remove '*.unknown'`, 5, "save-rules list"},
 	} {
-		sh.assertFailure(example.script, example.exitCode, example.message)
+		sh.AssertFailure(example.script, example.exitCode, example.message)
 	}
-	sh.assertOutput(listEverything, before)
+	sh.AssertOutput(listEverything, before)
 }
 
 func TestInterruptedPutSavesNothing(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{})
-	command := sh.newCommand(`exec pumalo put - /partial`)
+	_, sh := testshell.StartCluster(t, testcluster.Options{})
+	command := sh.NewCommand(`exec pumalo put - /partial`)
 	stdin, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -102,61 +103,61 @@ func TestInterruptedPutSavesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, command.Process.Signal(syscall.SIGINT))
 	assert.EqualError(t, command.Wait(), "exit status 130")
-	sh.assertOutput(`pumalo ls /`, "")
+	sh.AssertOutput(`pumalo ls /`, "")
 }
 
 func TestCommandsFindThePeerOfAMount(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{Mounts: 2})
-	sh = sh.withSocket("")
-	sh.assertOutput(`echo one >local; pumalo mkdir "$A/d"; pumalo put local "$A/d/f" >/dev/null; cat "$B/d/f"`, "one")
-	sh.assertOutput(`echo two >>"$A/d/f"; ln -s f "$A/d/link"; cd "$B/d"; pumalo ls; pumalo get link`, "f\nlink\none\ntwo")
-	sh.assertOutput(`ln -s d "$A/alias"; ln "$A/d/f" "$A/hard"; pumalo rm -r "$B/alias/"; ls "$A/d"`, "f\nlink")
-	sh.assertFailure(`cd "$B/d"; pumalo rm -r .`, 2, `"."`)
-	sh.assertOutput(`ln "$A/d/f" "$A/d/g"; pumalo rm -r "$B/d"; stat -c %h "$A/hard"; cat "$A/hard"`, "1\none\ntwo")
-	sh.assertFailure(`pumalo mv "$A/hard" "$B/other"`, 2, "two peers")
+	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	sh = sh.WithSocket("")
+	sh.AssertOutput(`echo one >local; pumalo mkdir "$A/d"; pumalo put local "$A/d/f" >/dev/null; cat "$B/d/f"`, "one")
+	sh.AssertOutput(`echo two >>"$A/d/f"; ln -s f "$A/d/link"; cd "$B/d"; pumalo ls; pumalo get link`, "f\nlink\none\ntwo")
+	sh.AssertOutput(`ln -s d "$A/alias"; ln "$A/d/f" "$A/hard"; pumalo rm -r "$B/alias/"; ls "$A/d"`, "f\nlink")
+	sh.AssertFailure(`cd "$B/d"; pumalo rm -r .`, 2, `"."`)
+	sh.AssertOutput(`ln "$A/d/f" "$A/d/g"; pumalo rm -r "$B/d"; stat -c %h "$A/hard"; cat "$A/hard"`, "1\none\ntwo")
+	sh.AssertFailure(`pumalo mv "$A/hard" "$B/other"`, 2, "two peers")
 }
 
 func TestNamesAreBytes(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{})
+	_, sh := testshell.StartCluster(t, testcluster.Options{})
 	const forEachName = `for name in $'\xff' $'\xfe' $'a\nb' $'\e[2Jc' 'é'; do %s; done`
-	sh.mustRun(fmt.Sprintf(forEachName, `echo text | pumalo put - "/$name"`))
-	sh.assertOutput(`pumalo ls`, `$'\x1b[2Jc'`+"\n"+`$'a\nb'`+"\né\n"+`$'\xfe'`+"\n"+`$'\xff'`)
+	sh.MustRun(fmt.Sprintf(forEachName, `echo text | pumalo put - "/$name"`))
+	sh.AssertOutput(`pumalo ls`, `$'\x1b[2Jc'`+"\n"+`$'a\nb'`+"\né\n"+`$'\xfe'`+"\n"+`$'\xff'`)
 	var names []string
-	for _, entry := range decodeOutput[[]versionJSON](sh, `pumalo ls --json`) {
+	for _, entry := range testshell.DecodeOutput[[]versionJSON](sh, `pumalo ls --json`) {
 		names = append(names, entry.Name)
 	}
 	assert.Equal(t, []string{"\x1b[2Jc", "a\nb", "é", `$'\xfe'`, `$'\xff'`}, names)
-	output := sh.mustRun(fmt.Sprintf(forEachName,
+	output := sh.MustRun(fmt.Sprintf(forEachName,
 		`pumalo stat "/$name"; pumalo log "/$name"; ! echo other | pumalo put - "/$name" --replaces $(printf %064d 1) 2>&1`) + `; pumalo conflicts`)
 	assert.NotContains(t, output, "\x1b")
 	assert.NotContains(t, output, "\xff")
 }
 
 func TestRefusedSaveIsListedAndRecovered(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Mounts: 2})
-	sh.assertOutput(`pumalo conflicts; pumalo conflicts --json`, "No refused saves.\n[]")
-	sh.mustRun(`mkdir "$A/shot"; echo base >"$A/shot/scene"`)
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	sh.AssertOutput(`pumalo conflicts; pumalo conflicts --json`, "No refused saves.\n[]")
+	sh.MustRun(`mkdir "$A/shot"; echo base >"$A/shot/scene"`)
 	file, err := os.OpenFile(cluster.Mounts[1]+"/shot/scene", os.O_RDWR, 0)
 	require.NoError(t, err)
-	sh.mustRun(`echo winner >"$A/shot/scene"`)
+	sh.MustRun(`echo winner >"$A/shot/scene"`)
 	_, err = file.WriteString("refused\n")
 	require.NoError(t, err)
 	require.ErrorIs(t, file.Close(), syscall.ESTALE)
 
-	conflicts := decodeOutput[[]struct {
+	conflicts := testshell.DecodeOutput[[]struct {
 		Path, Host string
 		Winner     struct{ Host string }
 	}](sh, `pumalo conflicts "$A/shot" --json`)
 	require.Len(t, conflicts, 1)
 	assert.Equal(t, []string{"/shot/scene", "peer2", "peer1"}, []string{conflicts[0].Path, conflicts[0].Host, conflicts[0].Winner.Host})
-	sh.assertOutput(`pumalo conflicts /sho --json`, "[]")
-	sh.assertOutput(`$(pumalo conflicts | sed -n 's/ *Recover: *//p'); cat LOCAL "$B/shot/scene"`, "refused\nwinner")
+	sh.AssertOutput(`pumalo conflicts /sho --json`, "[]")
+	sh.AssertOutput(`$(pumalo conflicts | sed -n 's/ *Recover: *//p'); cat LOCAL "$B/shot/scene"`, "refused\nwinner")
 }
 
 func TestSaveRulesBelongToTheCluster(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{})
-	sh.mustRun(`pumalo save-rules add '*.sbs'; pumalo save-rules add --descriptor-only '*.usd'; pumalo save-rules remove '*.PSD'`)
-	rules := decodeOutput[map[string][]string](sh.withSocket(cluster.GetNode("peer2").Socket), `pumalo save-rules list --json`)
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{})
+	sh.MustRun(`pumalo save-rules add '*.sbs'; pumalo save-rules add --descriptor-only '*.usd'; pumalo save-rules remove '*.PSD'`)
+	rules := testshell.DecodeOutput[map[string][]string](sh.WithSocket(cluster.GetNode("peer2").Socket), `pumalo save-rules list --json`)
 	assert.Equal(t, []string{"*.usd"}, rules["descriptor_only_patterns"])
 	assert.Subset(t, rules["scene_patterns"], []string{"*.blend", "*.sbs"})
 	assert.NotContains(t, rules["scene_patterns"], "*.psd")
@@ -164,8 +165,8 @@ func TestSaveRulesBelongToTheCluster(t *testing.T) {
 }
 
 func TestTopShowsTheBusiestPathAndWorkstation(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{Mounts: 2})
-	result := decodeOutput[struct{ Paths, Workstations []struct{ Name string } }](sh, `
+	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	result := testshell.DecodeOutput[struct{ Paths, Workstations []struct{ Name string } }](sh, `
 		echo text >"$A/busy"; echo text >"$A/idle"
 		until [[ -e stop ]]; do read -r <"$B/busy"; done &
 		pumalo top --json || true; touch stop; wait`)
@@ -174,24 +175,24 @@ func TestTopShowsTheBusiestPathAndWorkstation(t *testing.T) {
 }
 
 func TestWarmedTreeNeedsNoOtherPeer(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Peers: 6})
-	sh.mustRun(`pumalo mkdir -p /shot/textures; head -c 40000000 /dev/urandom >large; pumalo put large /shot/textures/
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 6})
+	sh.MustRun(`pumalo mkdir -p /shot/textures; head -c 40000000 /dev/urandom >large; pumalo put large /shot/textures/
 		for index in {1..20}; do echo $index | pumalo put - /shot/$index; done`)
-	sh = sh.withSocket(cluster.GetNode("peer6").Socket)
-	assert.Equal(t, map[string]int{"file_count": 21, "byte_count": 40000051, "skipped_count": 0}, decodeOutput[map[string]int](sh, `pumalo warm /shot --json`))
+	sh = sh.WithSocket(cluster.GetNode("peer6").Socket)
+	assert.Equal(t, map[string]int{"file_count": 21, "byte_count": 40000051, "skipped_count": 0}, testshell.DecodeOutput[map[string]int](sh, `pumalo warm /shot --json`))
 	cluster.Kill("peer1", "peer2", "peer3", "peer4", "peer5")
-	sh.mustRun(`pumalo get /shot/textures/large | cmp large; for index in {1..20}; do [[ $(pumalo get /shot/$index) == $index ]]; done`)
+	sh.MustRun(`pumalo get /shot/textures/large | cmp large; for index in {1..20}; do [[ $(pumalo get /shot/$index) == $index ]]; done`)
 }
 
 func TestSocketEnforcesTheCallersPermissions(t *testing.T) {
-	_, sh := startCluster(t, testcluster.Options{})
-	owner, other := sh.withUser(ordinaryUID), sh.withUser(ordinaryUID+1)
-	versionID := owner.mustRun(`umask 077; echo secret | pumalo put - /secret`)
-	other.assertFailure(`pumalo get /secret`, 1, "permission denied")
-	other.assertFailure(`pumalo get --version `+versionID, 1, "permission denied")
-	other.assertFailure(`pumalo put /dev/null /secret --replaces `+versionID, 1, "permission denied")
-	other.assertFailure(`pumalo rm /secret`, 1, "not permitted")
-	other.assertFailure(`pumalo top`, 1, "only root")
-	other.assertFailure(`pumalo save-rules add '*.sbs'`, 1, "only root")
-	owner.assertOutput(`pumalo get /secret`, "secret")
+	_, sh := testshell.StartCluster(t, testcluster.Options{})
+	owner, other := sh.WithUser(testshell.OrdinaryUID), sh.WithUser(testshell.OrdinaryUID+1)
+	versionID := owner.MustRun(`umask 077; echo secret | pumalo put - /secret`)
+	other.AssertFailure(`pumalo get /secret`, 1, "permission denied")
+	other.AssertFailure(`pumalo get --version `+versionID, 1, "permission denied")
+	other.AssertFailure(`pumalo put /dev/null /secret --replaces `+versionID, 1, "permission denied")
+	other.AssertFailure(`pumalo rm /secret`, 1, "not permitted")
+	other.AssertFailure(`pumalo top`, 1, "only root")
+	other.AssertFailure(`pumalo save-rules add '*.sbs'`, 1, "only root")
+	owner.AssertOutput(`pumalo get /secret`, "secret")
 }

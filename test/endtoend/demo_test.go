@@ -13,21 +13,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 // assertDemoLeftNothing checks for files, mounts and processes under the shell's TMPDIR.
-func assertDemoLeftNothing(t *testing.T, sh shell) {
-	sh.assertOutput(`ls -A`, "")
+func assertDemoLeftNothing(t *testing.T, sh testshell.Shell) {
+	sh.AssertOutput(`ls -A`, "")
 	commandLines, err := filepath.Glob("/proc/[0-9]*/cmdline")
 	require.NoError(t, err)
 	for _, path := range append(commandLines, "/proc/self/mountinfo") {
 		content, _ := os.ReadFile(path) // the process may have ended
-		assert.NotContains(t, string(content), sh.directory+"/", path)
+		assert.NotContains(t, string(content), sh.Directory+"/", path)
 	}
 }
 
-func checkDemo(t *testing.T, sh shell, script string) (output string) {
-	output = sh.mustRun(script)
+func checkDemo(t *testing.T, sh testshell.Shell, script string) (output string) {
+	output = sh.MustRun(script)
 	for _, expected := range []string{
 		`just-published +4 `, `wrong answers +0\nerrors +0`, `refused as stale`,
 		`get --version \w+\nkey light: moonlight`, `usda\nkey light: sunset`, `--at @\d+\nkey light: noon`,
@@ -41,11 +42,13 @@ func checkDemo(t *testing.T, sh shell, script string) (output string) {
 // The variants run in turn, because each offers a fixed load that a small machine can carry only once.
 func TestDemo(t *testing.T) {
 	program := testcluster.InstallProgram(t)
-	t.Run("default", func(t *testing.T) { checkDemo(t, newShell(t, program), `pumalo demo`) })
-	t.Run("ordinary user", func(t *testing.T) { checkDemo(t, newShell(t, program).withUser(ordinaryUID), `pumalo demo`) })
+	t.Run("default", func(t *testing.T) { checkDemo(t, testshell.New(t, program), `pumalo demo`) })
+	t.Run("ordinary user", func(t *testing.T) {
+		checkDemo(t, testshell.New(t, program).WithUser(testshell.OrdinaryUID), `pumalo demo`)
+	})
 	t.Run("mounting denied", func(t *testing.T) {
-		sh := newShell(t, program)
-		if result := sh.runScript(`setpriv --bounding-set -sys_admin true`); result.ExitCode != 0 {
+		sh := testshell.New(t, program)
+		if result := sh.RunScript(`setpriv --bounding-set -sys_admin true`); result.ExitCode != 0 {
 			t.Skipf("cannot drop CAP_SYS_ADMIN: %s", result.Stderr)
 		}
 		assert.Regexp(t, `cannot mount: .+\nusing the Go client`, checkDemo(t, sh, `setpriv --bounding-set -sys_admin pumalo demo`))
@@ -56,8 +59,8 @@ func TestDemoCleansUpAfterCtrlC(t *testing.T) {
 	t.Parallel()
 	program := testcluster.InstallProgram(t)
 	for _, linePrefix := range []string{"1. Starting", "creating", "offering"} {
-		sh := newShell(t, program)
-		command := sh.newCommand(`exec pumalo demo 2>&1`)
+		sh := testshell.New(t, program)
+		command := sh.NewCommand(`exec pumalo demo 2>&1`)
 		stdout, err := command.StdoutPipe()
 		require.NoError(t, err)
 		require.NoError(t, command.Start())

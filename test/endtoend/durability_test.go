@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 var isFullSize = flag.Bool("full-size", false, "use a 2 GB file and all of GOROOT, which needs about 8 GB of disk")
@@ -35,19 +36,19 @@ func limitDiskCache(_ string, config *node.Config) {
 }
 
 func TestCopiesCompareEqualAfterEveryProcessIsKilled(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Configure: limitDiskCache})
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Configure: limitDiskCache})
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	source := strings.TrimSpace(string(goRoot))
 	if *isFullSize {
-		sh.timeout = time.Hour
+		sh.Timeout = time.Hour
 	} else {
 		source += "/src/net"
 	}
-	sh = sh.withVariable("SOURCE", source).withVariable("SIZE", fmt.Sprint(getLargeFileSize()))
+	sh = sh.WithVariable("SOURCE", source).WithVariable("SIZE", fmt.Sprint(getLargeFileSize()))
 	runStep := func(script string) {
 		startTime := time.Now()
-		output := sh.mustRun(script)
+		output := sh.MustRun(script)
 		t.Logf("%v: %s\n%s", time.Since(startTime).Round(time.Millisecond), script, output)
 	}
 	runStep(`find "$SOURCE/" -type f | wc -l`)
@@ -64,7 +65,7 @@ func TestCopiesCompareEqualAfterEveryProcessIsKilled(t *testing.T) {
 }
 
 func TestRingTrafficIsIndependentOfFileSize(t *testing.T) {
-	cluster, _ := startCluster(t, testcluster.Options{Ring: 5, Configure: limitDiskCache})
+	cluster, _ := testshell.StartCluster(t, testcluster.Options{Ring: 5, Configure: limitDiskCache})
 	peer := cluster.Connect("peer1")
 	// measureTraffic returns the bytes that the members sent and received during action, and the length of that window.
 	measureTraffic := func(action func()) (byteCount, seconds float64) {

@@ -11,35 +11,36 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestCommittedVersionsStayReadableWithoutARingMajority(t *testing.T) {
-	cluster, writer := startCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 2})
-	saved := decodeOutput[versionJSON](writer, `head -c 3000000 /dev/urandom >local; mkdir "$A/d"; cp local "$A/d/f"
+	cluster, writer := testshell.StartCluster(t, testcluster.Options{Ring: 5, Peers: 6, Mounts: 2})
+	saved := testshell.DecodeOutput[versionJSON](writer, `head -c 3000000 /dev/urandom >local; mkdir "$A/d"; cp local "$A/d/f"
 		pumalo snapshot create approved >/dev/null; pumalo stat /d/f --json`)
 	testcluster.WaitUntil(t, func() error { return checkMembersAreCurrent(t, cluster) })
 	cluster.Kill("ring1", "ring2", "ring3")
 
 	// peer2 has read nothing, so its caches are empty.
-	sh := writer.withSocket(cluster.GetNode("peer2").Socket).withVariable("VERSION", saved.VersionID)
-	sh.mustRun(`pumalo get --version $VERSION | cmp local; cmp local "$B/.pumalo/versions/$VERSION"`)
-	sh.assertFailure(`pumalo get /d/f`, 4, "--at last-known")
-	sh.assertFailure(`pumalo put /dev/null /d/f --replaces $VERSION`, 4, "majority")
-	sh.assertFailure(`pumalo rm /d/f`, 4, "majority")
-	sh.assertFailure(`cat "$B/d/f"`, 1, "Input/output error")
-	sh.assertFailure(`cp local "$B/d/g"`, 1, "Input/output error")
+	sh := writer.WithSocket(cluster.GetNode("peer2").Socket).WithVariable("VERSION", saved.VersionID)
+	sh.MustRun(`pumalo get --version $VERSION | cmp local; cmp local "$B/.pumalo/versions/$VERSION"`)
+	sh.AssertFailure(`pumalo get /d/f`, 4, "--at last-known")
+	sh.AssertFailure(`pumalo put /dev/null /d/f --replaces $VERSION`, 4, "majority")
+	sh.AssertFailure(`pumalo rm /d/f`, 4, "majority")
+	sh.AssertFailure(`cat "$B/d/f"`, 1, "Input/output error")
+	sh.AssertFailure(`cp local "$B/d/g"`, 1, "Input/output error")
 	for _, when := range []string{"last-known", "approved", fmt.Sprint("@", saved.CommitIndex)} {
-		sh.withVariable("WHEN", when).mustRun(`pumalo get /d/f --at $WHEN | cmp local; cmp local "$B/.pumalo/at/$WHEN/d/f"
+		sh.WithVariable("WHEN", when).MustRun(`pumalo get /d/f --at $WHEN | cmp local; cmp local "$B/.pumalo/at/$WHEN/d/f"
 			pumalo mount --at $WHEN pinned; cmp local pinned/d/f; pumalo unmount pinned`)
 	}
 
-	sh.mustRun(`pumalo cluster start ring2 --dir ` + cluster.Directory)
+	sh.MustRun(`pumalo cluster start ring2 --dir ` + cluster.Directory)
 	require.NoError(t, cluster.WaitForRing(t.Context()))
-	sh.mustRun(`until pumalo stat /; do sleep 0.1; done; pumalo put local /d/new`)
-	sh.assertOutput(`cmp local "$B/d/f"; ls "$B/d"`, "f\nnew")
+	sh.MustRun(`until pumalo stat /; do sleep 0.1; done; pumalo put local /d/new`)
+	sh.AssertOutput(`cmp local "$B/d/f"; ls "$B/d"`, "f\nnew")
 
 	cluster.Kill("ring2", "ring4", "ring5")
-	sh.withSocket(cluster.GetNode("peer3").Socket).mustRun(`pumalo get --version $VERSION | cmp local`)
+	sh.WithSocket(cluster.GetNode("peer3").Socket).MustRun(`pumalo get --version $VERSION | cmp local`)
 }
 
 // checkMembersAreCurrent fails while a ring member has not applied a commit that preceded the call.
@@ -57,7 +58,7 @@ func checkMembersAreCurrent(t *testing.T, cluster *testcluster.Cluster) error {
 }
 
 func TestClientContinuesAfterItsPeerRestarts(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{})
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{})
 	peer, content := cluster.Connect("peer1"), strings.Repeat("pixel", 1<<20)
 	_, err := peer.Put(t.Context(), "/f", strings.NewReader(content), client.PutOptions{})
 	require.NoError(t, err)
@@ -78,7 +79,7 @@ func TestClientContinuesAfterItsPeerRestarts(t *testing.T) {
 	cluster.Restart("peer1")
 	require.NoError(t, writer.Close())
 	assert.ErrorIs(t, <-putErr, client.ErrUnavailable)
-	sh.assertOutput(`pumalo ls`, "f")
+	sh.AssertOutput(`pumalo ls`, "f")
 	var actual strings.Builder
 	_, err = io.Copy(&actual, file)
 	require.NoError(t, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func loadOverlayIDs(t *testing.T, cluster *testcluster.Cluster) map[string]overlay.ID {
@@ -63,14 +64,14 @@ func chooseVictims(overlayIDs map[string]overlay.ID, blocks []client.BlockLocati
 }
 
 func TestEveryVersionIsReadableAfterTwoHoldersAndTheRootsAreKilled(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Peers: 16})
-	sh.mustRun(`for size in 0 100 5000 20000 300000 3000000; do
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 16})
+	sh.MustRun(`for size in 0 100 5000 20000 300000 3000000; do
 			head -c $size /dev/urandom >content
 			version=$(pumalo put content /f ${version:+--replaces $version})
 			mv content $version
 		done`)
 	var blocks []client.BlockLocation
-	for _, saved := range decodeOutput[[]versionJSON](sh, `pumalo log /f --json`) {
+	for _, saved := range testshell.DecodeOutput[[]versionJSON](sh, `pumalo log /f --json`) {
 		_, located, err := cluster.Connect("peer1").Locate(t.Context(), "/f", client.At(fmt.Sprint("@", saved.CommitIndex)))
 		require.NoError(t, err)
 		blocks = append(blocks, located...)
@@ -82,8 +83,8 @@ func TestEveryVersionIsReadableAfterTwoHoldersAndTheRootsAreKilled(t *testing.T)
 	const readEveryVersion = `for version in *; do pumalo get --version $version | cmp $version; done; ls | wc -l`
 	for _, peer := range cluster.GetPeers()[1:] {
 		if !slices.Contains(victims, peer.Name) {
-			sh.withSocket(peer.Socket).assertOutput(readEveryVersion, "6")
+			sh.WithSocket(peer.Socket).AssertOutput(readEveryVersion, "6")
 		}
 	}
-	sh.withSocket(cluster.AddPeer().Socket).assertOutput(readEveryVersion, "6")
+	sh.WithSocket(cluster.AddPeer().Socket).AssertOutput(readEveryVersion, "6")
 }
