@@ -34,7 +34,7 @@ func (s *Service) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 		}
 		elapsed := s.getUptime() - startTime
 		for _, f := range selectUnfinished(fetches) {
-			if f.isAbsent() {
+			if f.isAbsent(elapsed) {
 				s.fetches.finishFetch(f, nil, errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash))
 			} else if elapsed >= unavailableTimeout {
 				s.fetches.finishFetch(f, nil, errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer",
@@ -50,11 +50,13 @@ func (s *Service) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 	}
 }
 
-// isAbsent reports whether the last round would have found a block with three copies.
-func (p *fetchProgress) isAbsent() bool {
+// isAbsent reports whether the last round would have found a block with three copies. If some holder did not
+// answer, the last copy may be on a peer that the overlay has yet to find again after a partition, so that takes
+// unavailableTimeout.
+func (p *fetchProgress) isAbsent(elapsed time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.isLocatedAtRoots && p.isDeniedByMember && p.failureCount < CopyCount
+	return p.isLocatedAtRoots && p.isDeniedByMember && (p.failureCount == 0 || p.failureCount < CopyCount && elapsed >= unavailableTimeout)
 }
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
