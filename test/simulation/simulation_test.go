@@ -15,7 +15,7 @@ import (
 )
 
 // runTimeout is the real time after which a run counts as a livelock.
-const runTimeout = 5 * time.Minute
+const runTimeout = 4 * time.Minute
 
 var (
 	firstSeed       = flag.Int("seed", 1, "the first seed")

@@ -12,18 +12,20 @@ import (
 )
 
 const (
-	diskSize         = 1 << 40
-	defaultSyncDelay = time.Millisecond
+	diskSize           = 1 << 40
+	defaultDiskLatency = time.Millisecond
 )
 
 // disk is a vfs.FS that loses unsynced writes at a power loss, and that can be slow or full.
 type disk struct {
 	*vfs.MemFS
-	maxSyncDelay time.Duration
-	isFull       bool
+	maxLatency time.Duration
+	isFull     bool
 }
 
-func newDisk() *disk { return &disk{MemFS: vfs.NewCrashableMem(), maxSyncDelay: defaultSyncDelay} }
+func newDisk() *disk { return &disk{MemFS: vfs.NewCrashableMem(), maxLatency: defaultDiskLatency} }
+
+func (d *disk) waitForDevice() { time.Sleep(drawDuration(d.maxLatency/10, d.maxLatency)) }
 
 // cloneAfterPowerLoss keeps none, some or all of the unsynced pages and directory entries.
 func (d *disk) cloneAfterPowerLoss() *vfs.MemFS {
@@ -55,7 +57,7 @@ func (d *disk) flipBit(path string) bool {
 		return false
 	}
 	data[rand.N(len(data))] ^= 1 << rand.N(8)
-	file, err := d.Open(path)
+	file, err := d.MemFS.Open(path)
 	requireNoError(err, "open "+path)
 	requireNoError(errors.Join(file.Sync(), file.Close()), "sync "+path)
 	return true
@@ -78,6 +80,10 @@ func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 
 func (d *disk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return d.wrapFile(d.MemFS.ReuseForWrite(oldName, newName, category))
+}
+
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.wrapFile(d.MemFS.Open(name, options...))
 }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) { return d.wrapFile(d.MemFS.OpenDir(name)) }
@@ -104,7 +110,7 @@ func (f *diskFile) writeUntilFull(data []byte, write func([]byte) (int, error)) 
 	if !f.disk.isFull || len(data) == 0 {
 		return write(data)
 	}
-	time.Sleep(defaultSyncDelay) // a retry loop must let the fake clock advance
+	f.disk.waitForDevice() // a retry loop must let the fake clock advance
 	count, _ := write(data[:rand.N(len(data))])
 	return count, syscall.ENOSPC
 }
@@ -115,8 +121,16 @@ func (f *diskFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writeUntilFull(data, func(data []byte) (int, error) { return f.File.WriteAt(data, offset) })
 }
 
+// ReadAt sometimes misses the page cache.
+func (f *diskFile) ReadAt(data []byte, offset int64) (int, error) {
+	if drawBoolean(0.02) {
+		f.disk.waitForDevice()
+	}
+	return f.File.ReadAt(data, offset)
+}
+
 func (f *diskFile) Sync() error {
-	time.Sleep(drawDuration(f.disk.maxSyncDelay/10, f.disk.maxSyncDelay))
+	f.disk.waitForDevice()
 	return f.File.Sync()
 }
 

@@ -34,9 +34,9 @@ func (m *machine) admitDamage(isDetectable bool) bool {
 }
 
 func injectSlowDisk(m *machine) {
-	m.disk.maxSyncDelay = drawDuration(20*time.Millisecond, 10*time.Second)
+	m.disk.maxLatency = drawDuration(20*time.Millisecond, 10*time.Second)
 	waitForFaultDuration()
-	m.disk.maxSyncDelay = defaultSyncDelay
+	m.disk.maxLatency = defaultDiskLatency
 }
 
 func injectFullDisk(m *machine) {
