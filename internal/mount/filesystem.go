@@ -30,6 +30,8 @@ type fileSystem struct {
 	bases    baseRegistry
 	capacity capacityCache
 
+	verifiedHints verifiedHintsCache
+
 	files       handleTable[fileHandle]
 	directories handleTable[directoryHandle]
 

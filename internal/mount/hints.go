@@ -94,7 +94,7 @@ func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snap
 	for hints := inodes.appendLiveHints(buffer[:0], r.inode); ; {
 		var wrong *inode
 		err := r.readTree(func(snapshot *tree.Snapshot) (err error) {
-			if wrong, err = r.findWrongHint(snapshot, credentials, hints); err != nil || wrong != nil {
+			if wrong, err = r.findWrongHintCached(snapshot, credentials, hints); err != nil || wrong != nil {
 				return err
 			}
 			directory, err := snapshot.Load(r, r.inode.identity)

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -36,6 +37,9 @@ type Snapshot struct {
 	pointers   []pointer.Pointer
 	positions  map[id.Identity]int // nil while the read set is small
 
+	// mismatchCount is that of the tree when the snapshot began.
+	mismatchCount uint64
+
 	// ringErr is a failure to reach the ring, which no further run can cure.
 	ringErr error
 
@@ -49,8 +53,18 @@ type Child struct {
 	Node
 }
 
+// idleSnapshots saves each Read an allocation of 1 KiB, which would always miss the processor's caches.
+var idleSnapshots = sync.Pool{New: func() any { return new(Snapshot) }}
+
+// recycle ends the use of an optimistic snapshot.
+func (s *Snapshot) recycle() {
+	*s = Snapshot{}
+	idleSnapshots.Put(s)
+}
+
 func (t *Tree) newOptimisticSnapshot() *Snapshot {
-	snapshot := &Snapshot{tree: t}
+	snapshot := idleSnapshots.Get().(*Snapshot)
+	snapshot.tree, snapshot.mismatchCount = t, t.mismatchCount.Load()
 	snapshot.identities = snapshot.inlineIdentities[:0]
 	snapshot.pointers = snapshot.inlinePointers[:0]
 	return snapshot
@@ -307,6 +321,7 @@ func (s *Snapshot) confirm(ctx context.Context) (bool, error) {
 	for position, identity := range s.identities {
 		if current[position].Version != s.pointers[position].Version {
 			isConfirmed = false
+			s.tree.mismatchCount.Add(1)
 			s.pointers[position] = current[position]
 			s.tree.Remember(identity, current[position])
 		}

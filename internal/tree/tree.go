@@ -8,6 +8,7 @@ package tree
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -41,6 +42,9 @@ type Tree struct {
 
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
+
+	// mismatchCount counts the pointers that a confirmation has found outdated.
+	mismatchCount atomic.Uint64
 
 	rootBudget, contentBudget prefetchBudget
 }
@@ -106,7 +110,7 @@ func (t *Tree) Pin(ctx context.Context) (*Snapshot, error) {
 
 // Read runs read on the current tree, linearizably. read may run more than once, and all runs but the last may see
 // outdated or inconsistent nodes, so it must have no effect other than to set its results. The error of the last
-// run is returned.
+// run is returned. The snapshot is valid only during the run.
 func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
 	for {
 		snapshot := t.newOptimisticSnapshot()
@@ -119,6 +123,7 @@ func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
 		case err != nil:
 			return err
 		case isConfirmed:
+			snapshot.recycle()
 			return readErr
 		case snapshot.index != 0:
 			// The confirming read fixed a commit index, so a second run is final however often the pointers change.
