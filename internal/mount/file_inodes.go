@@ -133,7 +133,7 @@ func (fs *fileSystem) addHandle(handle *fileHandle, node tree.Node) {
 	default:
 		handle.file = fs.Namespace.OpenFile(node)
 	}
-	opened.handles = append(opened.handles, handle)
+	opened.handles, opened.wasOpened = append(opened.handles, handle), true
 	fs.inodes.mu.Lock()
 	defer fs.inodes.mu.Unlock()
 	opened.content.file = handle.file

@@ -50,6 +50,7 @@ type inode struct {
 	// openMu orders the opens and releases of a file. It is taken before inodeTable.mu.
 	openMu    sync.Mutex
 	handles   []*fileHandle
+	wasOpened bool
 	readahead readahead
 }
 

@@ -145,6 +145,7 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 	if intent.truncates && !inodes.beginTruncation(opened, r.caller.Pid, hasOnlyReaders, isSecondAttempt) {
 		return syscall.ESTALE
 	}
+	isFirstOpen := !opened.wasOpened
 	r.fs.addHandle(handle, node)
 	if intent.truncates {
 		if err := handle.file.Truncate(r, handle.writer, 0); err != nil {
@@ -160,6 +161,10 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 		r.fs.kernel.InodeNotify(opened.nodeID, -1, 0)
 	} else {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		// This saves a small file's READ. Before the first open, no page can be locked or hold a local write.
+		if data, _ := node.Root.Content.GetInline(); len(data) > 0 && isFirstOpen && !intent.writes {
+			r.fs.kernel.InodeNotifyStoreCache(opened.nodeID, 0, data)
+		}
 	}
 	return nil
 }
