@@ -90,7 +90,7 @@ func (s *server) serveConnection(connection net.Conn) {
 	}()
 	established, caller, err := s.authenticate(connection)
 	if err != nil {
-		if !errors.Is(err, io.EOF) && s.lifetime.Err() == nil {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			s.metrics.refusedConnections.Inc()
 			s.warnings.Do(func() { s.logger.Warn("refused a connection", "remote_address", connection.RemoteAddr(), "error", err) })
 		}
