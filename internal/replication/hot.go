@@ -33,7 +33,7 @@ const (
 	// A block is hot at a holder that has sent it both hotRequestCount times and for hotBytes within hotWindow. The
 	// second condition reflects that sending a small block costs little more than declining it.
 	hotRequestCount = 6
-	hotBytes        = 256 << 10
+	hotBytes        = 64 << 10
 	hotWindow       = 5 * time.Second
 
 	popularitySlotCount = 4096
