@@ -21,10 +21,11 @@ var hotBlockPolicies = []replication.HotBlockPolicy{replication.NeverRelay, repl
 var crowdWorkloads = []struct {
 	name                             string
 	blockCount, blockSize, batchSize int
+	maxBusiestShare                  float64
 }{
-	{"one-block", 1, 256 << 10, 1},
-	{"small-files", 300, 8 << 10, 300},
-	{"texture", 64, 256 << 10, 16},
+	{"one-block", 1, 256 << 10, 1, 15},
+	{"small-files", 300, 8 << 10, 300, 3},
+	{"texture", 64, 256 << 10, 16, 3},
 }
 
 // measureLoad returns how long reader takes to read hashes, batchSize at a time.
@@ -74,8 +75,9 @@ func TestCrowdOfReaders(t *testing.T) {
 					if workload.blockCount == 1 {
 						holderShare := sumMetric(t, "served_bytes_total", listHolders(c, hashes[0])...) / meanBytes / float64(len(c.Peers))
 						require.Equal(t, policy == replication.NeverRelay, holderShare > 0.9, "the holders sent %.2f of all bytes", holderShare)
-					} else if policy == replication.RelayByReaders {
-						require.Less(t, busiestShare, 3.0)
+					}
+					if policy == replication.RelayByReaders {
+						require.Less(t, busiestShare, workload.maxBusiestShare)
 					}
 				})
 			})

@@ -58,7 +58,12 @@ func (s *Service) declineHotBlocks(hashes []id.Hash, reader *peer, results []rep
 	now := s.getUptime()
 	for index, hash := range hashes {
 		entry, _ := s.config.Store.Stat(hash)
-		isHot, earlierReader := s.popularity.recordRequest(hash, int(entry.Size), reader, now)
+		cached, _ := s.config.Cache.GetFromMemory(hash) // stale hints also send readers to a former holder
+		size := max(int(entry.Size), len(cached))
+		if size == 0 {
+			continue
+		}
+		isHot, earlierReader := s.popularity.recordRequest(hash, size, reader, now)
 		if !isHot {
 			continue
 		}
