@@ -23,7 +23,7 @@ Only the third was built. The counts follow from the kernel's path walk.
   which names the kernel may have cached, and answers `ESTALE` twice for those.
 - **A working directory in a moved tree looks exactly like a stale hint.** The request names the same inode in both cases.
   The daemon answers `ESTALE` first. If the thread comes back, it stops renewing the hint, waits until the hint has expired,
-  and answers. A process inside a directory that another workstation renames stalls once, for at most 3 s.
+  and answers. A process inside a directory that another workstation renames stalls once, for at most 1.5 s.
 - **Hints cannot expire by the clock.** A request can use a hint, and then wait in the queue while the daemon is stopped.
   Hints expire by a tick count that a pause advances by one.
 - **Checking search permission along the hints is not enough.** `open(O_PATH)` of a hinted directory sends no request, so a
@@ -45,11 +45,28 @@ for that thread, because a shared one could be opened by another reader in betwe
 Taking a lock is the one case in which an inode changes its version. The kernel computes `O_APPEND` offsets from its cached
 size even after an invalidation, so the daemon also stores the last byte of the new version, which raises that size.
 
+## Calls that send no request
+
+The first version kept hints for one second, on the belief that every call reaches the daemon. Some do not: `open(O_PATH)`
+of the directory itself, which `cp` and `mv` use for their target, and calls that fail on a directory, such as `unlink`,
+`readlink` and a writing `open`. After `rmdir A/d`, `echo > B/d` failed with `EISDIR`.
+
+| Option | Verdict |
+|---|---|
+| Expire the entry by a notification when its lease is revoked | The notifying thread waits uninterruptibly for the directory's lock. If the daemon is killed meanwhile, that thread keeps the connection open, and the lock's holder never gets its reply |
+| `FUSE_NOTIFY_INC_EPOCH` | Drops every entry of the mount, and with them the page cache |
+| Every directory rename or removal sleeps for one hint timeout | Minutes for `rm -r` |
+| Delay the acknowledgement of any revocation of a hinted directory | Delays every create in a directory that others read |
+| A separate lease on the directory's name, held while the hint lives | Chosen |
+
+Only the last was built. Hints now last at most 170 ms. Moving or removing a directory waits at most 200 ms, and only if
+another workstation has just walked through it.
+
 ## What remains
 
-Three calls are answered from a hint with no request, for at most one second after another workstation replaced the
-directory: `open(O_PATH)` of it, and `unlink` or a writing `open` of a name that has turned from a directory into a file,
-which fail with `EISDIR`.
+A hold does not cover a hint when read leases are disabled, when a ring failover or a suspend falls within the hint's 170 ms,
+or when the caller takes over 10 ms to receive it. The calls above can then still be answered from an outdated entry for the
+rest of that time. All other calls are verified as before.
 
 ## Serving the last known tree
 

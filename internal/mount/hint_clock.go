@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// hintTimeout is how long the kernel keeps the entry of a directory.
-	hintTimeout = time.Second
-	// hintLifetimeTicks is how long the daemon assumes that the kernel may use it. The excess over hintTimeout covers
+	// hintMargin is by how much a hint is shorter than its hold. The kernel rounds a timeout up by as much as 20 ms.
+	hintMargin = 30 * time.Millisecond
+	// hintLifetimeTicks is how long the daemon assumes that the kernel may use a hint. The excess over its hold covers
 	// the delay of the reply, and of a request that the hint led to.
-	hintLifetimeTicks = 12
+	hintLifetimeTicks = 6
 	hintTickInterval  = 250 * time.Millisecond
 )
 

@@ -16,6 +16,9 @@ import (
 // That request verifies each hint that can have led to its directory, in the same snapshot as its own answer. If one
 // is wrong it answers ESTALE, and the kernel walks the path again without hints.
 //
+// Holds on leased names normally keep a hint from outliving its truth. They fail when a kernel timeout starts late or
+// stops during a suspend, and across a failover, so every answer still rests on the verification.
+//
 // A walk that starts below the wrong hint, at a working directory or descriptor, comes back unchanged. The daemon
 // cannot tell that thread's later walks apart, so it lets the hint expire before it answers.
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
 )
 
@@ -39,8 +40,36 @@ func replaceShot(t *testing.T, root, content string) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, staging, unix.AT_FDCWD, root+"/shot", unix.RENAME_EXCHANGE))
 }
 
-func TestDirectoryHints(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Peers: 5, Mounts: 2})
+// The kernel answers these calls from a directory's cached entry, without a request that could verify it.
+func TestNoHintOutlivesItsDirectory(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 2})
+	writer, reader := cluster.Mounts[0], cluster.Mounts[1]
+	movers := map[string]func(name string){
+		"mount":  func(name string) { require.NoError(t, os.Rename(writer+name, writer+name+".old")) },
+		"socket": func(name string) { require.Zero(t, cluster.Run("peer2", "mv", name, name+".old").ExitCode) },
+	}
+	for description, move := range movers {
+		for round := range 5 {
+			name := fmt.Sprintf("/%s%d", description, round)
+			writeFile(t, writer+name+"/file", "old")
+			for range 20 {
+				assertContent(t, reader+name+"/file", "old")
+			}
+			move(name)
+			_, err := unix.Open(reader+name, unix.O_PATH, 0)
+			require.ErrorIs(t, err, os.ErrNotExist, name)
+			writeFile(t, reader+name, "now a file")
+		}
+	}
+}
+
+// Without leases nothing holds a hint, so these cases depend on verification alone.
+func TestWrongHintsAreDetected(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Peers: 5, Mounts: 2, Configure: func(name string, config *node.Config) {
+		if name == "peer2" {
+			config.Peer.DisableReadLeases = true
+		}
+	}})
 	caseCount := 0
 	run := func(name string, test func(t *testing.T, writer, reader string)) {
 		t.Run(name, func(t *testing.T) {

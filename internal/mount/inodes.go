@@ -119,8 +119,8 @@ func deleteValue[Value comparable](values []Value, deleted Value) []Value {
 	return slices.DeleteFunc(values, func(value Value) bool { return value == deleted })
 }
 
-// attachDirectory returns the node ID of the directory that entry names. isHint states that the kernel will keep
-// the entry for hintTimeout.
+// attachDirectory returns the node ID of the directory that entry names. isHint states that the kernel may keep
+// the entry.
 func (t *inodeTable) attachDirectory(entry dentry, kind inodeKind, identity id.Identity, view pastView, isHint bool) (nodeID uint64, mayHint bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

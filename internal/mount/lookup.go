@@ -85,9 +85,13 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, isCacheable
 	entry := dentry{r.inode, name}
 	state := newFileState(node)
 	if node.IsDirectory() {
-		nodeID, isHint := r.fs.inodes.attachDirectory(entry, currentDirectory, node.Identity, pastView{}, isCacheable)
+		var timeout time.Duration
+		if isCacheable {
+			timeout = r.fs.HoldName(node.Identity) - hintMargin
+		}
+		nodeID, isHint := r.fs.inodes.attachDirectory(entry, currentDirectory, node.Identity, pastView{}, timeout > 0)
 		if isHint {
-			out.SetEntryTimeout(hintTimeout)
+			out.SetEntryTimeout(timeout)
 		}
 		out.NodeId, out.Attr = nodeID, newAttributes(state, node.Identity.InodeNumber())
 		return nil, nil

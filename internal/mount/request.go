@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 )
 
 const (
@@ -50,8 +51,13 @@ func (r *request) Err() error {
 	return r.startWaiting().Err()
 }
 
-// Value lets package context attach derived contexts without a goroutine.
-func (r *request) Value(key any) any { return r.startWaiting().Value(key) }
+// Value also lets package context attach derived contexts without a goroutine.
+func (r *request) Value(key any) any {
+	if key == (lease.KernelRequestKey{}) {
+		return true
+	}
+	return r.startWaiting().Value(key)
+}
 
 func (r *request) startWaiting() context.Context {
 	r.mu.Lock()

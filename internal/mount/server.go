@@ -42,6 +42,8 @@ type Config struct {
 
 	// ResolveWhen returns the commit index that a name under .pumalo/at stands for.
 	ResolveWhen func(ctx context.Context, when string) (id.CommitIndex, error)
+	// HoldName returns how long the kernel may keep the entry of a directory.
+	HoldName func(directory id.Identity) time.Duration
 	// GetCapacity returns the cluster's space for file data.
 	GetCapacity func(ctx context.Context) (totalBytes, freeBytes int64, err error)
 

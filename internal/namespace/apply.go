@@ -251,6 +251,7 @@ func RemoveEntry(change *tree.Change, directory tree.Node, name string, node tre
 	change.SetEntry(directory, version.Entry{Name: name})
 	if node.IsDirectory() {
 		change.Modify(directory).LinkCount--
+		change.Transaction.UnlinkedDirectories = append(change.Transaction.UnlinkedDirectories, node.Identity)
 	}
 }
 

@@ -112,7 +112,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.getCapacity,
-		Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
+		HoldName: p.ring.HoldName, Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
 		return err
 	}

@@ -28,6 +28,10 @@ type Transaction struct {
 	// SourceIndex, if not zero, states that the new versions share blocks with versions that were current at that
 	// index. The transaction fails with errkind.Expired unless the index is still retained.
 	SourceIndex id.CommitIndex
+
+	// UnlinkedDirectories are those that lose their name, by a move or removal. The transaction waits until no
+	// workstation's kernel has that name cached.
+	UnlinkedDirectories []id.Identity
 }
 
 // Swap replaces an identity's pointer. A zero Expected means that the identity has no version; a zero New deletes it.

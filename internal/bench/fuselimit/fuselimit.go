@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	directoryEntryTimeout = time.Second
+	directoryEntryTimeout = 170 * time.Millisecond
 	fileAttributeTimeout  = 24 * time.Hour
 )
 

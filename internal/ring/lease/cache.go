@@ -45,11 +45,14 @@ type Cache struct {
 	// commitCounts has the identities that this peer is swapping, whose entries are unusable meanwhile.
 	commitCounts map[id.Identity]int
 	reads        []*Read
+	// revokedHoldExpiry is when the last hold on a revoked name ends.
+	revokedHoldExpiry time.Duration
+	requestedNames    map[id.Identity]bool
 }
 
 type entry struct {
-	pointer pointer.Pointer
-	lastUse time.Duration
+	pointer             pointer.Pointer
+	lastUse, holdExpiry time.Duration
 }
 
 // Read is a request for leases that is in flight.
@@ -62,7 +65,7 @@ type Read struct {
 
 // NewCache returns a cache that receives revocations on transport.
 func NewCache(clock Clock, transport rpc.Transport, read func([]id.Identity)) *Cache {
-	c := &Cache{clock: clock, address: transport.Address(), read: read, commitCounts: map[id.Identity]int{}}
+	c := &Cache{clock: clock, address: transport.Address(), read: read, commitCounts: map[id.Identity]int{}, requestedNames: map[id.Identity]bool{}}
 	c.abandonLeasesLocked()
 	rpc.Handle(transport, ringpb.MethodRevoke, c.handleRevocations)
 	return c
@@ -108,7 +111,7 @@ func (c *Cache) BeginRead(query *ringpb.Query) *Read {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	query.Lease = &ringpb.LeaseRequest{Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.appliedCount}
+	query.Lease = &ringpb.LeaseRequest{Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.getAcknowledgedCountLocked()}
 	read := &Read{request: query.Lease, sendTime: c.clock()}
 	c.reads = append(c.reads, read)
 	return read
@@ -148,8 +151,10 @@ func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []by
 
 func (c *Cache) handleRevocations(_ context.Context, _ *rpc.Caller, revocations *ringpb.Revocations) (*ringpb.Empty, error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	_, err := c.applyRevocationsLocked(revocations)
+	holdExpiry := c.revokedHoldExpiry
+	c.mutex.Unlock()
+	time.Sleep(holdExpiry - c.clock())
 	return &ringpb.Empty{}, err
 }
 
@@ -169,6 +174,9 @@ func (c *Cache) applyRevocationsLocked(revocations *ringpb.Revocations) (isCurre
 	for index, identity := range identities {
 		if count := revocations.PrecedingCount + uint64(index) + 1; count > c.appliedCount {
 			c.appliedCount = count
+			if leased := c.entries[identity]; leased != nil {
+				c.revokedHoldExpiry = max(c.revokedHoldExpiry, leased.holdExpiry)
+			}
 			delete(c.entries, identity)
 			c.cancelGrantsLocked(identity)
 		}

@@ -1,7 +1,11 @@
 package lease
 
 import (
+	"context"
+	"time"
+
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
@@ -18,35 +22,50 @@ func (c *Cache) GetToken() uint64 {
 	return c.token
 }
 
-// BeginCommit suspends the leases on swaps, before they are sent. The caller then calls EndCommit.
-func (c *Cache) BeginCommit(swaps []pointer.Swap) {
+// BeginCommit suspends the leases on what transaction changes, before it is sent. The caller then calls EndCommit.
+func (c *Cache) BeginCommit(ctx context.Context, transaction *pointer.Transaction) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, swap := range swaps {
+	for _, swap := range transaction.Swaps {
 		c.commitCounts[swap.Identity]++
 	}
+	var holdExpiry time.Duration
+	for _, directory := range transaction.UnlinkedDirectories {
+		c.commitCounts[getNameKey(directory)]++
+		if leased := c.entries[getNameKey(directory)]; leased != nil {
+			holdExpiry = max(holdExpiry, leased.holdExpiry)
+		}
+	}
+	c.mutex.Unlock()
+	c.waitForOwnHolds(ctx, holdExpiry)
 }
 
-// EndCommit takes the result of committing swaps.
-func (c *Cache) EndCommit(swaps []pointer.Swap, commit pointer.Commit, err error) {
+// EndCommit takes the result of committing transaction.
+func (c *Cache) EndCommit(transaction *pointer.Transaction, commit pointer.Commit, err error) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(swaps) > 0 && errkind.Of(err) == errkind.OutcomeUnknown {
+	if len(transaction.Swaps) > 0 && errkind.Of(err) == errkind.OutcomeUnknown {
 		c.abandonLeasesLocked() // The swaps may still be applied, without a revocation.
 	}
-	for _, swap := range swaps {
-		if c.commitCounts[swap.Identity]--; c.commitCounts[swap.Identity] == 0 {
-			delete(c.commitCounts, swap.Identity)
-		}
+	for _, directory := range transaction.UnlinkedDirectories {
+		c.resumeLeaseLocked(getNameKey(directory))
+	}
+	for _, swap := range transaction.Swaps {
+		c.resumeLeaseLocked(swap.Identity)
 		c.cancelGrantsLocked(swap.Identity)
 		if leased := c.entries[swap.Identity]; err == nil && leased != nil && commit.Index > leased.pointer.Index {
 			leased.pointer = pointer.Pointer{Version: swap.New, Index: commit.Index, UnixNano: commit.Time.UnixNano()}
 		}
+	}
+}
+
+func (c *Cache) resumeLeaseLocked(key id.Identity) {
+	if c.commitCounts[key]--; c.commitCounts[key] == 0 {
+		delete(c.commitCounts, key)
 	}
 }

@@ -44,11 +44,16 @@ type revocation struct {
 	expiry time.Time
 }
 
-func listSwappedIdentities(batch *ringpb.Batch) iter.Seq[id.Identity] {
+func listChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
 	return func(yield func(id.Identity) bool) {
 		for _, transaction := range batch.Transactions {
 			for swap := range slices.Chunk(transaction.Swaps, ringpb.SwapSize) {
 				if !yield(id.Identity(swap)) {
+					return
+				}
+			}
+			for directory := range slices.Chunk(transaction.UnlinkedDirectories, ringpb.IdentitySize) {
+				if !yield(getNameKey(id.Identity(directory))) {
 					return
 				}
 			}
@@ -80,7 +85,7 @@ func (t *Table) BeginChange(batch *ringpb.Batch) error {
 func (t *Table) EndChange(batch *ringpb.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for identity := range listSwappedIdentities(batch) {
+	for identity := range listChangedKeys(batch) {
 		if state := t.changing[identity]; state.batchCount > 1 {
 			state.batchCount--
 			t.changing[identity] = state
@@ -94,7 +99,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocations []revocation, hasSwaps 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	for identity := range listSwappedIdentities(batch) {
+	for identity := range listChangedKeys(batch) {
 		state := t.changing[identity]
 		previousCount := len(state.revocations)
 		t.removeHoldersLocked(identity, func(holder *session) bool {

@@ -44,9 +44,9 @@ type pendingCommit struct {
 
 // Commit implements pointer.Ring.
 func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
-	c.leases.BeginCommit(transaction.Swaps)
+	c.leases.BeginCommit(ctx, transaction)
 	commit, err := c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction))
-	c.leases.EndCommit(transaction.Swaps, commit, err)
+	c.leases.EndCommit(transaction, commit, err)
 	return commit, err
 }
 

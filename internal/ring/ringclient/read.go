@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -44,6 +46,14 @@ func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]po
 		return pointers, 0, nil
 	}
 	return c.Read(ctx, identities)
+}
+
+// HoldName is lease.Cache.HoldName. A client without leases holds nothing, and returns lease.MaxHold regardless.
+func (c *Client) HoldName(directory id.Identity) time.Duration {
+	if c.leases == nil {
+		return lease.MaxHold
+	}
+	return c.leases.HoldName(directory)
 }
 
 // Read implements pointer.Ring.

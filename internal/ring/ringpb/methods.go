@@ -35,7 +35,7 @@ var (
 	MethodScanRetained = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
 
 	// MethodRevoke is served by peers.
-	MethodRevoke = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20, Inline: true}
+	MethodRevoke = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}
 
 	MethodGetStatus       = &rpc.Method{ID: 140, Name: "ring.GetStatus", Callers: anyNode}
 	MethodAddMember       = &rpc.Method{ID: 141, Name: "ring.AddMember", Callers: rpc.RoleRing}

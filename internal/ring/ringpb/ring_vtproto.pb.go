@@ -535,6 +535,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnlinkedDirectories) > 0 {
+		i -= len(m.UnlinkedDirectories)
+		copy(dAtA[i:], m.UnlinkedDirectories)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnlinkedDirectories)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.NewRetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewRetentionNanoseconds))
 		i--
@@ -2140,6 +2147,10 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.NewRetentionNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewRetentionNanoseconds))
+	}
+	l = len(m.UnlinkedDirectories)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4184,6 +4195,40 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedDirectories", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlinkedDirectories = append(m.UnlinkedDirectories[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnlinkedDirectories == nil {
+				m.UnlinkedDirectories = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9238,6 +9283,37 @@ func (m *Transaction) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedDirectories", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlinkedDirectories = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,10 +20,11 @@ const (
 // EncodeTransaction returns the wire form of transaction, which shares no memory with it.
 func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 	encoded := &Transaction{
-		Swaps:       make([]byte, 0, len(transaction.Swaps)*SwapSize),
-		Conditions:  make([]byte, 0, len(transaction.Conditions)*ConditionSize),
-		Epoch:       uint32(transaction.Epoch),
-		SourceIndex: uint64(transaction.SourceIndex),
+		Swaps:               make([]byte, 0, len(transaction.Swaps)*SwapSize),
+		Conditions:          make([]byte, 0, len(transaction.Conditions)*ConditionSize),
+		UnlinkedDirectories: AppendIdentities(nil, transaction.UnlinkedDirectories),
+		Epoch:               uint32(transaction.Epoch),
+		SourceIndex:         uint64(transaction.SourceIndex),
 	}
 	for _, swap := range transaction.Swaps {
 		encoded.Swaps = append(append(append(encoded.Swaps, swap.Identity[:]...), swap.Expected[:]...), swap.New[:]...)
@@ -51,7 +52,7 @@ func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 
 // Validate checks the sizes and ranges of the transaction's fields.
 func (x *Transaction) Validate() error {
-	if err := cmp.Or(checkPackedSize(x.Swaps, SwapSize), checkPackedSize(x.Conditions, ConditionSize)); err != nil {
+	if err := cmp.Or(checkPackedSize(x.Swaps, SwapSize), checkPackedSize(x.Conditions, ConditionSize), checkPackedSize(x.UnlinkedDirectories, IdentitySize)); err != nil {
 		return err
 	}
 	partCount := len(x.Swaps)/SwapSize + len(x.Conditions)/ConditionSize + len(x.RecordWrites)
