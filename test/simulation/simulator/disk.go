@@ -32,8 +32,8 @@ func (d *disk) cloneAfterPowerLoss() *vfs.MemFS {
 	return d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: drawElement([]int{0, 0, 50, 100}), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 }
 
-// flipBits inverts one bit in each file under directory with the given probability, and returns those files.
-func (d *disk) flipBits(directory string, probability float64) (paths []string) {
+// flipBits inverts bitCount bits in each file under directory with the given probability, and returns those files.
+func (d *disk) flipBits(directory string, probability float64, bitCount int) (paths []string) {
 	names, err := d.List(directory)
 	requireNoError(err, "list "+directory)
 	for _, name := range names {
@@ -41,22 +41,24 @@ func (d *disk) flipBits(directory string, probability float64) (paths []string) 
 		info, err := d.Stat(path)
 		requireNoError(err, "stat "+path)
 		if info.IsDir() {
-			paths = append(paths, d.flipBits(path, probability)...)
-		} else if drawBoolean(probability) && d.flipBit(path) {
+			paths = append(paths, d.flipBits(path, probability, bitCount)...)
+		} else if drawBoolean(probability) && d.flipBitsInFile(path, bitCount) {
 			paths = append(paths, path)
 		}
 	}
 	return paths
 }
 
-// flipBit leaves out the zeros at the end of a preallocated file, and reports false if there is nothing else.
-func (d *disk) flipBit(path string) bool {
+// flipBitsInFile leaves out the zeros at the end of a preallocated file, and reports false if there is nothing else.
+func (d *disk) flipBitsInFile(path string, bitCount int) bool {
 	data, err := d.UnsafeGetFileDataBuffer(path)
 	requireNoError(err, "read "+path)
 	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 {
 		return false
 	}
-	data[rand.N(len(data))] ^= 1 << rand.N(8)
+	for range bitCount {
+		data[rand.N(len(data))] ^= 1 << rand.N(8)
+	}
 	file, err := d.MemFS.Open(path)
 	requireNoError(err, "open "+path)
 	requireNoError(errors.Join(file.Sync(), file.Close()), "sync "+path)

@@ -72,9 +72,7 @@ func injectCorruption(m *machine) {
 	if !m.admitDamage(false) {
 		return
 	}
-	for range drawElement([]int{1, 1, 30}) {
-		trace.recordf(faultLevel, "corrupt %s: %v", m, m.disk.flipBits("", 0.3))
-	}
+	trace.recordf(faultLevel, "corrupt %s: %v", m, m.disk.flipBits("", drawElement([]float64{0.3, 1}), drawElement([]int{1, 1, 100})))
 	// A member reads its files only when it starts, and latent damage would add up over the rounds.
 	if m.role == rpc.RoleRing || drawBoolean(0.5) {
 		m.killProcess()

@@ -139,17 +139,20 @@ func injectPartialPartition(c *cluster, victims []*machine) {
 	waitForFaultDuration()
 }
 
-// isolateLeader cuts the leader off from the other members, while peers still reach it. A pause keeps it from
-// noticing before its successor commits.
+// isolateLeader cuts the leader and some peers off from the other members. A pause keeps the leader from noticing
+// before its successor commits.
 func isolateLeader(c *cluster, _ []*machine) {
 	leader := c.leader
 	if leader == nil || leader.isReserved {
 		return
 	}
 	defer reserveMachines(leader)()
-	defer c.separateMachines([]*machine{leader}, c.listMachines(rpc.RoleRing))()
-	if drawBoolean(0.5) {
-		injectPause(leader)
+	followers := c.selectMachines(func(m *machine) bool { return m.role == rpc.RoleRing && m != leader })
+	defer c.separateMachines(append(drawSubset(c.listMachines(rpc.RolePeer), rand.N(4)), leader), followers)()
+	if drawBoolean(0.7) {
+		leader.setPaused(true)
+		time.Sleep(drawDuration(500*time.Millisecond, 5*time.Second))
+		leader.setPaused(false)
 	}
 	waitForFaultDuration()
 }

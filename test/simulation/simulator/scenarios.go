@@ -11,7 +11,9 @@ import (
 )
 
 // scenarios start from a converged cluster, so unlike the random faults they can require answers while they last.
-var scenarios = []func(*workload){(*workload).checkTwoFailedHolders, (*workload).checkLostMajority, (*workload).cutAllPower}
+var scenarios = []func(*workload){
+	(*workload).checkTwoFailedHolders, (*workload).checkTwoCorruptPeers, (*workload).checkLostMajority, (*workload).cutAllPower,
+}
 
 // cutAllPower stops every machine at one instant, during saves.
 func (w *workload) cutAllPower() {
@@ -37,6 +39,17 @@ func (w *workload) checkTwoFailedHolders() {
 	}
 	reader := drawElement(w.selectMachines(func(m *machine) bool { return m.role == rpc.RolePeer && m.process != nil }))
 	requireNoError(w.readHistory(reader.restartWithEmptyCache(), w.views), fmt.Sprintf("P4: history is readable without %v", victims))
+}
+
+// checkTwoCorruptPeers is P3 and P4: a peer with an empty cache reads all history while two peers have many bad blocks.
+func (w *workload) checkTwoCorruptPeers() {
+	peers := w.listMachines(rpc.RolePeer)
+	reader, victims := drawElement(peers).restartWithEmptyCache(), drawSubset(peers, replication.CopyCount-1)
+	for _, victim := range victims {
+		victim.admitDamage(false)
+		victim.disk.flipBits("", 1, 3000)
+	}
+	requireNoError(w.readHistory(reader, w.views), fmt.Sprintf("P4: history is readable while %v are corrupt", victims))
 }
 
 // checkLostMajority is P5: writes are refused, reads of committed versions continue, and one restart resumes writes.
