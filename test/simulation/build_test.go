@@ -68,6 +68,11 @@ func buildSimulator(t *testing.T, productPatches []patch) string {
 		t.Skipf("go build -overlay cannot patch a toolchain in the module cache (%s); install Go directly", environment.GOROOT)
 	}
 
+	// go test reuses a cached result unless a directory that this process has listed changes.
+	for _, directory := range []string{"../../internal", "simulator"} {
+		require.NoError(t, filepath.WalkDir(directory, func(_ string, _ os.DirEntry, err error) error { return err }))
+	}
+
 	standardLibrary := filepath.Join(environment.GOROOT, "src")
 	sources := map[string]string{}
 	for _, name := range runtimeFileNames {

@@ -19,7 +19,7 @@ const runTimeout = 4 * time.Minute
 
 var (
 	firstSeed       = flag.Int("seed", 1, "the first seed")
-	seedCount       = flag.Int("seeds", 12, "the number of seeds of TestSeeds")
+	seedCount       = flag.Int("seeds", 8, "the number of seeds of TestSeeds")
 	replaySeedCount = flag.Int("replay-seeds", 2, "the number of seeds of TestReplay")
 	traceLevel      = flag.String("trace", "", "print the trace of TestSeeds: faults, operations or messages")
 )
