@@ -74,7 +74,9 @@ func openReplica(server *Server) (*replica, error) {
 		r.stop(err)
 		return nil, errors.Join(err, r.storage.close())
 	}
-	for _, task := range []func(){r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases} {
+	for _, task := range []func(){
+		r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.reviseFloor, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases,
+	} {
 		r.tasks.Go(task)
 	}
 	return r, nil

@@ -167,3 +167,37 @@ func TestDamagedMemberRecoversUnderALiveLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestFloorFromLostUncommittedEntriesDoesNotBlockElections(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		f.incrementCounter()
+		leader, followers := f.waitForLeader(), f.listFollowers()
+		oldDisk := leader.Disk.CrashClone(vfs.CrashCloneCfg{})
+		for _, member := range followers {
+			member.CutPower(vfs.CrashCloneCfg{})
+		}
+		time.Sleep(time.Second) // the leader appends ticks
+		leader.Kill()
+		leader.Disk = oldDisk
+		leader.Start()
+		for _, member := range followers {
+			member.Start()
+		}
+		f.incrementCounter()
+		f.waitUntilHealthy(5)
+	})
+}
+
+func TestPowerLossJustAfterARemoval(t *testing.T) {
+	runWithRing(t, ringtest.Options{MemberCount: 6}, func(f *fixture) {
+		f.incrementCounter()
+		require.NoError(f.t, f.client.RemoveMember(f.newContext(), "ring6"))
+		for _, member := range f.Members {
+			member.CutPower(vfs.CrashCloneCfg{})
+		}
+		for _, member := range f.Members[:5] {
+			member.Start()
+		}
+		f.incrementCounter()
+	})
+}

@@ -36,6 +36,8 @@ func (r *replica) getStatus() *ringpb.MemberStatus {
 		status.Problem = "is far behind, and downloads the leader's state"
 	case r.appender.writingTicks >= stalledWriteTicks:
 		status.Problem = "has a slow disk: one write of its log takes more than a second"
+	case r.isWaitingForFloorLocked():
+		status.Problem = "votes only for a member with a newer log than its own. Start the stopped members. " + r.describeTrustRemedy()
 	case r.status.leaderID == raft.None:
 		status.Problem = "knows no leader"
 	}

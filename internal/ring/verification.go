@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
@@ -38,14 +40,19 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 	}
 	r.unlockAndSend()
 
-	var stored mark
-	if err := r.runWithLog(ctx, func(log *raftlog.Log) { stored = newMark(log) }); err != nil {
+	var stored raftlog.State
+	var logEnd recovery.Position
+	if err := r.runWithLog(ctx, func(log *raftlog.Log) { stored, logEnd = log.GetState(), log.GetLast() }); err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.hasPendingMembershipChangeLocked() && r.applier.applied.Index < r.status.commit {
+		return nil, errkind.Unavailable.Errorf("ring member %s may have several membership changes to apply", r.config.Name)
+	}
 	return &ringpb.PollResponse{
-		MemberId: r.memberID, Term: stored.Term, LogTerm: stored.Last.Term, LogIndex: stored.Last.Index,
+		MemberId: r.memberID, Term: stored.Term, LogTerm: logEnd.Term, LogIndex: logEnd.Index,
+		FloorTerm: stored.Fence.Floor.Term, FloorIndex: stored.Fence.Floor.Index,
 		IsLeader: leaderTerm == stored.Term, IsVerified: isVerified, IsDamaged: r.isDamaged,
 		HasPendingMembershipChange: r.hasPendingMembershipChangeLocked(), Membership: r.store.GetMembership(),
 	}, nil
@@ -94,7 +101,11 @@ func (r *replica) pollVoters(membership *ringpb.Membership, minimumTerm uint64, 
 			})
 		}
 	}
-	responses[len(membership.Members)], _ = r.answerPoll(r.lifetime, request) // fails only if the replica has ended
+	own, err := r.answerPoll(r.lifetime, request)
+	for err != nil && sleep(r.lifetime, pollInterval) {
+		own, err = r.answerPoll(r.lifetime, request)
+	}
+	responses[len(membership.Members)] = own
 	calls.Wait()
 
 	round := recovery.Round{Voters: membership.ListVoters()}
@@ -102,8 +113,10 @@ func (r *replica) pollVoters(membership *ringpb.Membership, minimumTerm uint64, 
 		if response == nil {
 			continue
 		}
+		logEnd := recovery.Position{Term: response.LogTerm, Index: response.LogIndex}
 		report := recovery.Report{
-			MemberID: response.MemberId, Term: response.Term, Last: recovery.Position{Term: response.LogTerm, Index: response.LogIndex},
+			MemberID: response.MemberId, Term: response.Term,
+			LogEnd: logEnd, Last: recovery.SelectLater(logEnd, recovery.Position{Term: response.FloorTerm, Index: response.FloorIndex}),
 			IsLeader: response.IsLeader, IsVerified: response.IsVerified, IsDamaged: response.IsDamaged,
 			HasPendingMembershipChange: response.HasPendingMembershipChange,
 		}
@@ -131,6 +144,38 @@ func (r *replica) finishVerification(fence recovery.Fence) {
 	r.scheduleFirstCampaignLocked()
 }
 
+// isWaitingForFloorLocked reports whether the replica has no leader and refuses its vote to logs like its own.
+func (r *replica) isWaitingForFloorLocked() bool {
+	return r.isVerified && r.status.leaderID == raft.None && r.status.last.IsBefore(r.fence.Floor)
+}
+
+// reviseFloor looks for a floor that some log reaches, whenever the replica waits for its floor.
+func (r *replica) reviseFloor() {
+	membership := r.store.GetMembership()
+	for sleep(r.lifetime, maintenanceInterval) {
+		r.mutex.Lock()
+		isWaiting, floorTerm := r.isWaitingForFloorLocked(), r.fence.Floor.Term
+		r.mutex.Unlock()
+		if !isWaiting {
+			continue
+		}
+		round, newest := r.pollVoters(membership, floorTerm+1, maxPollTimeout)
+		if floor, isFound := round.FindLowerFloor(); isFound && newest == membership {
+			r.lowerFloor(floor)
+		}
+		membership = newest
+	}
+}
+
+func (r *replica) lowerFloor(floor recovery.Position) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if floor.IsBefore(r.fence.Floor) && r.lifetime.Err() == nil {
+		r.fence.Floor = floor
+		r.appender.wakeup.notify()
+	}
+}
+
 // handleRemoval deals with a directory whose Raft ID is not in membership.
 func (r *replica) handleRemoval(membership *ringpb.Membership) {
 	if successor := membership.FindByName(r.config.Name); successor.GetAddress() == r.config.Transport.Address() {
@@ -149,7 +194,7 @@ func (r *replica) explainIncompletePoll(membership *ringpb.Membership, round rec
 			absentNames = append(absentNames, membership.FindByID(voterID).Name)
 		}
 	}
-	remedy := fmt.Sprintf("If its disk was not restored from a copy, run `pumalo ring trust %s`", r.config.Name)
+	remedy := r.describeTrustRemedy()
 	if round.Own.IsDamaged {
 		remedy = "Its own log is lost; if a majority of the disks is lost, run `pumalo ring recover` on the member with the highest commit index"
 	}
@@ -158,14 +203,17 @@ func (r *replica) explainIncompletePoll(membership *ringpb.Membership, round rec
 	r.problem = fmt.Sprintf("cannot prove that its disk is current, and does not vote. Start the members that did not answer: %v. %s", absentNames, remedy)
 }
 
+func (r *replica) describeTrustRemedy() string {
+	return fmt.Sprintf("If its disk was not restored from a copy, run `pumalo ring trust %s`", r.config.Name)
+}
+
 // trustDisk is the operator's statement that this member's disk has lost nothing.
 func (r *replica) trustDisk(context.Context, *ringpb.Empty) (*ringpb.Empty, error) {
-	if current := r.role.Load(); !current.isVerified {
-		if current.isDamaged {
-			return nil, errkind.NotPermitted.Errorf("ring member %s is known to have lost data", r.config.Name)
-		}
-		r.config.Logger.Warn("ring member trusts its disk at the operator's request")
-		r.finishVerification(recovery.Fence{})
+	if r.role.Load().isDamaged {
+		return nil, errkind.NotPermitted.Errorf("ring member %s is known to have lost data", r.config.Name)
 	}
+	r.config.Logger.Warn("ring member trusts its disk at the operator's request")
+	r.lowerFloor(recovery.Position{})
+	r.finishVerification(recovery.Fence{})
 	return &ringpb.Empty{}, nil
 }

@@ -25,7 +25,7 @@ func newPosition(lastTerm uint8) Position { return Position{Term: uint64(lastTer
 
 type modelReport struct {
 	isPresent, isLeader, isVerified, isDamaged bool
-	term, lastTerm                             uint8
+	term, lastTerm, logEndTerm                 uint8
 }
 
 type modelMember struct {
@@ -62,6 +62,7 @@ type model struct {
 	maxTerm, maxCampaigns, maxRestarts, maxLosses uint8
 
 	isLossDetected bool // a member knows that it forgot, as with an empty disk
+	lowersFloors   bool
 	skipsPreVote   bool
 	advance        func(*Poll, Round) (Fence, bool)
 }
@@ -80,6 +81,13 @@ func (m *modelMember) raiseTerm(term uint8) {
 	if term > m.term {
 		m.term, m.highestTerm, m.hasVoted, m.campaign = term, max(term, m.highestTerm), false, 0
 	}
+}
+
+func (m *modelMember) getPollTerm() uint8 {
+	if m.isUnverified {
+		return m.pollMinimum
+	}
+	return m.floorTerm + 1
 }
 
 func (m *modelMember) mayVote(term uint8, log modelLog) bool {
@@ -107,15 +115,17 @@ func (m *model) visitSuccessors(state *modelState, i int, visit func(step string
 		visit("loses its disk", m.loseDisk(*state, i))
 	}
 	member := &state.members[i]
-	if member.isUnverified {
+	if member.isUnverified || m.lowersFloors && member.log.getLastTerm() < member.floorTerm {
 		for j := range m.memberCount {
 			if j != i && !state.reports[i][j].isPresent {
 				next := *state
-				next.reports[i][j] = takeReport(&next, j, member.pollMinimum)
+				next.reports[i][j] = takeReport(&next, j, member.getPollTerm())
 				visit("polls "+string(rune('0'+j)), next)
 			}
 		}
 		visit("ends a round", m.finishRound(*state, i))
+	}
+	if member.isUnverified {
 		return
 	}
 	hasPreVotes := m.skipsPreVote || m.hasMajority(state, func(other *modelMember) bool {
@@ -187,6 +197,7 @@ func appendEntry(state modelState, i, c int) modelState {
 	member.log = campaign.log | 1<<campaign.term
 	member.acknowledgements |= 1 << c
 	member.isDamaged = member.isDamaged && campaign.term < member.floorTerm
+	clear(state.reports[i][:]) // the log has reached its floor
 	return state
 }
 
@@ -195,7 +206,7 @@ func takeReport(state *modelState, i int, minimumTerm uint8) modelReport {
 	member.raiseTerm(minimumTerm)
 	report := modelReport{
 		isPresent: true, isVerified: !member.isUnverified, isDamaged: member.isDamaged,
-		term: member.term, lastTerm: max(member.log.getLastTerm(), member.floorTerm),
+		term: member.term, lastTerm: max(member.log.getLastTerm(), member.floorTerm), logEndTerm: member.log.getLastTerm(),
 	}
 	if member.campaign != 0 && state.campaigns[member.campaign-1].isElected {
 		report.isLeader, report.lastTerm = true, member.term // a leader syncs its log before it reports
@@ -205,12 +216,12 @@ func takeReport(state *modelState, i int, minimumTerm uint8) modelReport {
 
 func (m *model) finishRound(state modelState, i int) modelState {
 	member := &state.members[i]
-	state.reports[i][i] = takeReport(&state, i, member.pollMinimum)
+	state.reports[i][i] = takeReport(&state, i, member.getPollTerm())
 	var round Round
 	for j, taken := range state.reports[i][:m.memberCount] {
 		round.Voters = append(round.Voters, uint64(j))
 		report := Report{
-			MemberID: uint64(j), Term: uint64(taken.term), Last: newPosition(taken.lastTerm),
+			MemberID: uint64(j), Term: uint64(taken.term), Last: newPosition(taken.lastTerm), LogEnd: newPosition(taken.logEndTerm),
 			IsLeader: taken.isLeader, IsVerified: taken.isVerified, IsDamaged: taken.isDamaged,
 		}
 		if j == i {
@@ -220,6 +231,12 @@ func (m *model) finishRound(state modelState, i int) modelState {
 		}
 	}
 	clear(state.reports[i][:])
+	if !member.isUnverified {
+		if floor, isFound := round.FindLowerFloor(); isFound {
+			member.floorTerm, member.isDamaged = uint8(floor.Term), member.isDamaged && member.log.getLastTerm() < uint8(floor.Term)
+		}
+		return state
+	}
 	poll := Poll{MinimumTerm: uint64(member.pollMinimum), FenceTerm: uint64(member.pollFence)}
 	if fence, isDone := m.advance(&poll, round); isDone {
 		member.raiseTerm(uint8(fence.Term))

@@ -50,12 +50,13 @@ func GetTermBeforePreVote(term uint64) uint64 { return term - 1 }
 type Report struct {
 	MemberID   uint64
 	Term       uint64
-	Last       Position // the later of its log's end and its fence's floor
+	LogEnd     Position
+	Last       Position // the later of LogEnd and its fence's floor
 	IsLeader   bool
 	IsVerified bool // Term and Last cover everything that the member ever promised
 	IsDamaged  bool // its disk is known to have lost data
 
-	// HasPendingMembershipChange means that other voters than the known ones may form a majority.
+	// HasPendingMembershipChange means that its log adds or removes one voter, which may be committed.
 	HasPendingMembershipChange bool
 }
 
@@ -78,6 +79,9 @@ func (r Round) countOthers() (otherCount, requiredCount int) {
 		otherCount--
 	}
 	majority := (otherCount+1)/2 + 1
+	if r.Own.HasPendingMembershipChange || slices.ContainsFunc(r.Others, func(report Report) bool { return report.HasPendingMembershipChange }) {
+		majority = otherCount/2 + 1 // the known voters in a majority, after one voter is added or removed
+	}
 	return otherCount, otherCount - (majority - 1) + 1
 }
 
@@ -85,18 +89,16 @@ func (r Round) countOthers() (otherCount, requiredCount int) {
 func (r Round) isSufficient() bool {
 	otherCount, requiredCount := r.countOthers()
 	isComplete := len(r.Others) == otherCount
-	hasPendingChange := r.Own.HasPendingMembershipChange
 	witnessCount := 0
 	for _, report := range r.Others {
-		hasPendingChange = hasPendingChange || report.HasPendingMembershipChange
-		if report.IsVerified || !report.IsDamaged && (isComplete || r.AcceptsUnverified) {
+		if report.IsVerified || !report.IsDamaged && (isComplete || r.AcceptsUnverified && !r.Own.IsDamaged) {
 			witnessCount++
 		}
 	}
 	if isComplete && !r.Own.IsDamaged {
 		witnessCount++
 	}
-	return witnessCount >= requiredCount && (isComplete || !hasPendingChange)
+	return witnessCount >= requiredCount
 }
 
 // findUndisputedLeader returns a leader's report if no other voter can have begun a later term.
@@ -113,6 +115,22 @@ func (r Round) findUndisputedLeader() (leader Report, isFound bool) {
 		}
 	}
 	return leader, leader.IsLeader && leader.Term == highestTerm && len(r.Others) == otherCount
+}
+
+// FindLowerFloor returns a floor that some log reaches, for a verified member that finds no leader. Its floor may come
+// from uncommitted entries that have since been lost, and would then forbid every vote. The round must have been
+// requested with a minimum term above that floor's, so that none of those entries can still commit.
+func (r Round) FindLowerFloor() (floor Position, isFound bool) {
+	r.Others, r.AcceptsUnverified = slices.Clone(r.Others), false
+	for i, report := range r.Others {
+		r.Others[i].IsVerified = report.IsVerified && !report.IsDamaged && report.LogEnd == report.Last
+	}
+	for _, report := range append(r.Others, r.Own) {
+		if !report.IsDamaged {
+			floor = SelectLater(floor, report.LogEnd)
+		}
+	}
+	return floor, r.isSufficient() && floor.IsBefore(r.Own.Last)
 }
 
 // Poll is the progress of one restarted member toward its fence. The zero value is the start.

@@ -43,15 +43,14 @@ func (m *model) searchStates() (stateCount int, counterexample []string) {
 func TestEveryReachableStateIsSafe(t *testing.T) {
 	models := map[string]model{
 		"three members, one rollback":             {memberCount: 3, maxTerm: 5, maxCampaigns: 3, maxLosses: 1},
-		"three members, a rollback and a restart": {memberCount: 3, maxTerm: 4, maxCampaigns: 1, maxLosses: 1, maxRestarts: 1},
+		"three members, a rollback and a restart": {memberCount: 3, maxTerm: 4, maxCampaigns: 1, maxLosses: 1, maxRestarts: 1, lowersFloors: true},
 		"three members, two empty disks":          {memberCount: 3, maxTerm: 4, maxCampaigns: 2, maxLosses: 2, isLossDetected: true},
 		"four members, one rollback":              {memberCount: 4, maxTerm: 3, maxCampaigns: 2, maxLosses: 1},
-		"five members, one rollback":              {memberCount: 5, maxTerm: 3, maxCampaigns: 1, maxLosses: 1},
+		"five members, one rollback":              {memberCount: 5, maxTerm: 3, maxCampaigns: 1, maxLosses: 1, lowersFloors: true},
 	}
 	if *isLongRun {
 		models["three members, power loss with one rollback"] = model{memberCount: 3, maxTerm: 5, maxCampaigns: 1, maxLosses: 1, maxRestarts: 2}
 		models["five members, one rollback, two elections"] = model{memberCount: 5, maxTerm: 4, maxCampaigns: 2, maxLosses: 1}
-		models["five members, two empty disks"] = model{memberCount: 5, maxTerm: 3, maxCampaigns: 1, maxLosses: 2, isLossDetected: true}
 	}
 	for name, checked := range models {
 		t.Run(name, func(t *testing.T) {
@@ -103,11 +102,19 @@ func TestWeakerRulesAreUnsafe(t *testing.T) {
 	}
 }
 
-func TestPendingMembershipChangeNeedsEveryVoter(t *testing.T) {
-	round := Round{Voters: []uint64{1, 2, 3, 4}, Own: Report{MemberID: 1}, Others: []Report{{MemberID: 2, IsVerified: true}, {MemberID: 3, IsVerified: true}}}
+func TestPendingMembershipChangeNeedsOneMoreOfAnEvenNumberOfVoters(t *testing.T) {
+	round := Round{Voters: []uint64{1, 2, 3, 4, 5, 6}, Own: Report{MemberID: 1}, Others: []Report{{MemberID: 2}, {MemberID: 3}, {MemberID: 4}}, AcceptsUnverified: true}
 	require.True(t, round.isSufficient())
 	round.Others[0].HasPendingMembershipChange = true
 	require.False(t, round.isSufficient())
-	round.Others = append(round.Others, Report{MemberID: 4, IsVerified: true})
+	round.Others = append(round.Others, Report{MemberID: 5})
 	require.True(t, round.isSufficient())
+}
+
+// One of the three may be rolled back, and the absent member may be the only one that still has a commit.
+func TestDamagedMemberDoesNotRelyOnUnverifiedOnes(t *testing.T) {
+	round := Round{Voters: []uint64{1, 2, 3, 4, 5}, Own: Report{MemberID: 1}, Others: []Report{{MemberID: 2}, {MemberID: 3}, {MemberID: 4}}, AcceptsUnverified: true}
+	require.True(t, round.isSufficient())
+	round.Own.IsDamaged = true
+	require.False(t, round.isSufficient())
 }

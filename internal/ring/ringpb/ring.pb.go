@@ -1828,6 +1828,8 @@ type PollResponse struct {
 	Term                       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	LogTerm                    uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	LogIndex                   uint64                 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	FloorTerm                  uint64                 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex                 uint64                 `protobuf:"varint,11,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	IsLeader                   bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	IsVerified                 bool                   `protobuf:"varint,6,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	IsDamaged                  bool                   `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
@@ -1891,6 +1893,20 @@ func (x *PollResponse) GetLogTerm() uint64 {
 func (x *PollResponse) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *PollResponse) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *PollResponse) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
 	}
 	return 0
 }
@@ -2313,12 +2329,17 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fminimum_term\x18\x02 \x01(\x04R\vminimumTerm\"\xd0\x02\n" +
+	"\fminimum_term\x18\x02 \x01(\x04R\vminimumTerm\"\x90\x03\n" +
 	"\fPollResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\n" +
+	" \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\v \x01(\x04R\n" +
+	"floorIndex\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x1f\n" +
 	"\vis_verified\x18\x06 \x01(\bR\n" +
 	"isVerified\x12\x1d\n" +
