@@ -2,6 +2,8 @@ package mount
 
 import (
 	"maps"
+	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,7 +17,8 @@ const (
 	// this many of the names that it read last, and separately of as many scene files.
 	basesPerGeneration = 100_000
 	// baseSweepInterval is how often the tables of processes that have exited are dropped.
-	baseSweepInterval = 10 * time.Second
+	baseSweepInterval     = 10 * time.Second
+	maxWrittenDirectories = 1024
 )
 
 // entryKey is a name in a directory. Unlike a path, it survives the renaming of that directory.
@@ -32,8 +35,8 @@ type baseTable struct {
 	mu sync.Mutex
 	// generations are searched in order: recent names, older names, and scene files older than those.
 	generations [3]map[entryKey]namespace.Base
-	// lastWritten is the file that the process saved last.
-	lastWritten entryKey
+	// lastWritten has, for each recently used directory, the name that the process saved last.
+	lastWritten map[id.Identity]string
 }
 
 func (t *baseTable) get(key entryKey) namespace.Base {
@@ -77,27 +80,46 @@ func (t *baseTable) delete(key entryKey) {
 	for _, generation := range t.generations {
 		delete(generation, key)
 	}
+	if t.lastWritten[key.directory] == key.name {
+		delete(t.lastWritten, key.directory)
+	}
 }
 
 // advance records that the process has itself taken the file under key from the content previous to next.
-func (t *baseTable) advance(key entryKey, previous, next namespace.Base) {
+func (t *baseTable) advance(key entryKey, previous, next namespace.Base, hasOtherNames bool) {
 	if t == nil {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lastWritten = key
+	if t.lastWritten == nil || len(t.lastWritten) >= maxWrittenDirectories {
+		t.lastWritten = make(map[id.Identity]string)
+	}
+	t.lastWritten[key.directory] = key.name
 	for _, generation := range t.generations {
 		if generation[key] == previous {
 			generation[key] = next
 		}
+		if !hasOtherNames {
+			continue
+		}
+		for otherKey, base := range generation {
+			if base == previous {
+				generation[otherKey] = next
+			}
+		}
 	}
 }
 
-func (t *baseTable) getLastWritten() entryKey {
+// findTemporaryFile returns the file that the process saved last beside scene, if that is named after scene.
+func (t *baseTable) findTemporaryFile(scene entryKey) (temporary entryKey, isFound bool) {
+	if t == nil {
+		return entryKey{}, false
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.lastWritten
+	name, isFound := t.lastWritten[scene.directory]
+	return entryKey{scene.directory, name}, isFound && name != scene.name && strings.Contains(name, strings.TrimSuffix(scene.name, path.Ext(scene.name)))
 }
 
 // processKey distinguishes a process from a later one with the same ID.

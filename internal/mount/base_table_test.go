@@ -32,8 +32,8 @@ func TestBaseTableIsBoundedAndKeepsScenes(t *testing.T) {
 	require.Equal(t, base, table.get(scene))
 
 	saved := namespace.Base{Identity: base.Identity, ContentSequence: 2}
-	table.advance(scene, base, saved)
+	table.advance(scene, base, saved, false)
 	require.Equal(t, saved, table.get(scene))
-	table.advance(scene, base, namespace.Base{Identity: base.Identity, ContentSequence: 3})
+	table.advance(scene, base, namespace.Base{Identity: base.Identity, ContentSequence: 3}, false)
 	require.Equal(t, saved, table.get(scene), "a save that did not start from the base must not advance it")
 }

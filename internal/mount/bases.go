@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"path"
-	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -30,6 +29,10 @@ func (r *request) checkBaseOnOpen(handle *fileHandle, node tree.Node, intent ope
 	// A database reads through its read-write descriptor. A scene editor saves what it has in memory through one.
 	readsFirst := intent.reads && !intent.truncates && !intent.isNew && rule != namespace.RuleScene
 	switch {
+	case readsFirst && node.Root.Content.Size == 0:
+		// Two renderers can claim one frame by touching its empty file in this way. Either may then write it.
+		bases.delete(key)
+		return nil
 	case intent.isNew, readsFirst:
 	case rule == namespace.RuleDescriptorOnly, intent.appends && !intent.truncates:
 		return nil
@@ -45,11 +48,14 @@ func (r *request) checkBaseOnOpen(handle *fileHandle, node tree.Node, intent ope
 }
 
 // advanceBase records that the opener knows the present content of the file, because it saved or locked it.
-func (h *fileHandle) advanceBase() {
+func (h *fileHandle) advanceBase(inodes *inodeTable) {
+	entry := inodes.getDentry(h.inode)
+	isRenamed := entry.parent != nil && entry.getKey() != h.entry
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if next := namespace.GetBase(h.file.GetState().Node); next != h.base {
-		h.bases.advance(h.entry, h.base, next)
+	node := h.file.GetState().Node
+	if next := namespace.GetBase(node); next != h.base {
+		h.bases.advance(h.entry, h.base, next, node.Root.LinkCount > 1 || isRenamed)
 		h.base = next
 	}
 }
@@ -81,6 +87,14 @@ func (c baseCheck) getReplacedEntry(key entryKey) namespace.Entry {
 		entry.Base = c.bases.get(key)
 	}
 	return entry
+}
+
+// recordRemoval records that the caller has unlinked a name or renamed it away. A scene that makes way for its
+// temporary file keeps its base, which refuses the rest of that save if someone else takes the name first.
+func (c baseCheck) recordRemoval(key entryKey) {
+	if _, isSaving := c.bases.findTemporaryFile(key); !isSaving || c.rules.Classify(key.name) != namespace.RuleScene {
+		c.bases.delete(key)
+	}
 }
 
 // recordPlacement records that the caller has put node under a name.
@@ -119,11 +133,10 @@ func (r *request) keepRefusedFile(refusal error, temporary entryKey, saved dentr
 	return fmt.Errorf("%w; the refused content is kept as version %s", refusal, kept)
 }
 
-// keepRefusedScene is keepRefusedFile for a save that was refused as it moved the previous scene out of the way. Its
-// temporary file is the one that the process saved last, if that is named after the scene.
+// keepRefusedScene is keepRefusedFile for a save that was refused as it moved the previous scene out of the way.
 func (r *request) keepRefusedScene(refusal error, bases *baseTable, scene dentry) error {
-	temporary := bases.getLastWritten()
-	if temporary == scene.getKey() || !strings.Contains(temporary.name, strings.TrimSuffix(scene.name, path.Ext(scene.name))) {
+	temporary, isFound := bases.findTemporaryFile(scene.getKey())
+	if !isFound {
 		return refusal
 	}
 	return r.keepRefusedFile(refusal, temporary, scene)

@@ -11,8 +11,12 @@ import (
 	"github.com/pumalo/pumalo/internal/process"
 )
 
-// descriptorCheckTimeout bounds the search in /proc, which blocks if the opener itself is closing in execve.
-const descriptorCheckTimeout = time.Second
+const (
+	// descriptorCheckTimeout bounds the search in /proc, which blocks if the opener itself is closing in execve.
+	descriptorCheckTimeout = time.Second
+	// releaseTimeout is how long after a close its RELEASE is expected, if that close was the last.
+	releaseTimeout = time.Second
+)
 
 // Flush implements fuse.RawFileSystem. It arrives for each close of a writable descriptor, duplicates included, and
 // is the acknowledgement of a save. It ignores signals, because the caller cannot repeat a close.
@@ -20,18 +24,51 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	if fs.isPinned() {
 		return fuse.ENOSYS
 	}
-	return fs.serve(nil, &input.InHeader, "close", func(r *request) error {
+	return fs.serve(nil, &input.InHeader, "close", func(r *request) (err error) {
 		handle := fs.files.get(input.Fh)
 		owner := lockOwner{id: input.LockOwner}
 		r.inode.assignLockOwner(owner, nil)
-		if fs.Namespace.HoldsLock(r.inode.identity, owner.id) {
-			return r.releaseLocks(handle, owner)
-		}
-		if !handle.isWritable || r.mayDeferSave(handle) {
+		switch {
+		case fs.Namespace.HoldsLock(r.inode.identity, owner.id):
+			err = r.releaseLocks(handle, owner)
+		case !handle.isWritable, handle.isIdleDuringSave():
+		case r.mayDeferSave(handle):
 			return nil
+		default:
+			err = r.save(handle)
 		}
-		return r.save(handle)
+		handle.mu.Lock()
+		defer handle.mu.Unlock()
+		handle.releaseDeadline = time.Now().Add(releaseTimeout)
+		return err
 	})
+}
+
+// isIdleDuringSave reports that the file has uncommitted writes, all of which came through other handles.
+func (h *fileHandle) isIdleDuringSave() bool {
+	state := h.file.GetState()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return state.IsDirty && !h.hasModified && !h.inode.hasMappedWrites.Load()
+}
+
+// waitForReleases lets the writable handles whose last close has returned leave the inode, because their RELEASE
+// races with the requests that follow that close. The caller holds openMu, which is released during the wait.
+func (i *inode) waitForReleases(excluded *fileHandle) {
+	for _, handle := range slices.Clone(i.handles) {
+		handle.mu.Lock()
+		timeout := time.Until(handle.releaseDeadline)
+		handle.mu.Unlock()
+		if !handle.isWritable || handle == excluded || timeout <= 0 {
+			continue
+		}
+		i.openMu.Unlock()
+		select {
+		case <-handle.released:
+		case <-time.After(timeout):
+		}
+		i.openMu.Lock()
+	}
 }
 
 // mayDeferSave reports whether this close is of a mere duplicate, such as a shell's redirection or a child's
@@ -48,6 +85,7 @@ func (r *request) mayDeferSave(handle *fileHandle) bool {
 		return false
 	}
 	r.inode.openMu.Lock()
+	r.inode.waitForReleases(handle)
 	isAmbiguous := r.inode.hasWriter(func(other *fileHandle) bool { return other != handle && other.opener.processID == openerID })
 	r.inode.openMu.Unlock()
 	if isAmbiguous {
@@ -76,7 +114,7 @@ func (r *request) save(handle *fileHandle) error {
 		r.recordActivity(activity.Change, 0)
 	}
 	if handle.isWritable {
-		handle.advanceBase()
+		handle.advanceBase(&r.fs.inodes)
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 		removed := dentry{r.inode, name}
 		switch _, err = fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(removed.getKey())); errkind.Of(err) {
 		case errkind.None:
-			check.bases.delete(removed.getKey())
+			check.recordRemoval(removed.getKey())
 		case errkind.Stale:
 			return r.keepRefusedScene(err, check.bases, removed)
 		}
@@ -163,7 +163,7 @@ func (r *request) rename(source, target dentry, mode namespace.RenameMode) error
 	if isExchange {
 		check.recordPlacement(source.getKey(), outcome.Target)
 	} else {
-		check.bases.delete(source.getKey())
+		check.recordRemoval(source.getKey())
 		r.fs.inodes.dropHint(target, outcome.Target.Identity)
 	}
 	check.recordPlacement(target.getKey(), outcome.Node)

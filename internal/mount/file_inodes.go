@@ -142,6 +142,9 @@ func (fs *fileSystem) addHandle(handle *fileHandle, node tree.Node) {
 // removeHandle closes the inode of handle if it has no other. The caller holds openMu.
 func (fs *fileSystem) removeHandle(handle *fileHandle) {
 	closed := handle.inode
+	if handle.isWritable {
+		close(handle.released)
+	}
 	if closed.handles = deleteValue(closed.handles, handle); len(closed.handles) > 0 {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -52,6 +53,8 @@ type inode struct {
 	handles   []*fileHandle
 	wasOpened bool
 	readahead readahead
+	// hasMappedWrites reports writes from a mapping, which the kernel sends through any writable handle.
+	hasMappedWrites atomic.Bool
 }
 
 // inodeTable has every inode that the kernel knows.

@@ -30,7 +30,7 @@ type lockOwner struct {
 func decodeLock(input *fuse.LkIn) namespace.Lock {
 	return namespace.Lock{
 		Owner: input.Owner, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Type: namespace.LockType(slices.Index(lockTypes[:], input.Lk.Typ)),
-		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid,
+		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid, CacheID: input.NodeId,
 	}
 }
 
@@ -97,15 +97,22 @@ func (r *request) setLock(handle *fileHandle, lock namespace.Lock) error {
 			return err
 		}
 	}
+	if lock.Start == sqlitePendingByte && !r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+		return r.acquireDatabaseLock(handle, lock)
+	}
+	return r.acquireLock(handle, lock)
+}
+
+func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 	r.inode.assignLockOwner(lockOwner{lock.Owner, lock.IsFlock}, handle)
-	if err := r.fs.Namespace.SetLock(r, identity, lock); err != nil {
+	if err := r.fs.Namespace.SetLock(r, r.inode.identity, lock); err != nil {
 		return err
 	}
 	isChanged, err := handle.file.Refresh(r)
 	if err != nil {
 		return err
 	}
-	handle.advanceBase()
+	handle.advanceBase(&r.fs.inodes)
 	if !isChanged {
 		return nil
 	}

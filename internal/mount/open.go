@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -29,6 +30,8 @@ type fileHandle struct {
 	entry entryKey
 	// lockOwners are those whose locks end with the handle. They are guarded by the inode's openMu.
 	lockOwners []lockOwner
+	// released is closed when a writable handle leaves its inode.
+	released chan struct{}
 
 	mu sync.Mutex
 	// base is the content that the handle opened, or saved or locked last.
@@ -36,6 +39,10 @@ type fileHandle struct {
 	// writerProcessIDs are the processes that wrote since the last save, and lastWriterThreadID is one of their threads.
 	writerProcessIDs   []uint32
 	lastWriterThreadID uint32
+	// hasModified reports that the file was ever truncated or written through the handle.
+	hasModified bool
+	// releaseDeadline is set by a close that may have been the last, and cleared by a write.
+	releaseDeadline time.Time
 }
 
 // openIntent is what the flags of an open ask for.
@@ -126,8 +133,12 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 		return err
 	}
 	handle := r.newFileHandle(opened, intent.writes)
+	handle.hasModified = intent.truncates
 	opened.openMu.Lock()
 	defer opened.openMu.Unlock()
+	if intent.truncates && slices.ContainsFunc(opened.handles, func(other *fileHandle) bool { return !other.isWritable }) {
+		opened.waitForReleases(nil)
+	}
 	if !intent.isNew {
 		state, err := r.getFileState(opened)
 		if err != nil {
@@ -173,6 +184,7 @@ func (r *request) newFileHandle(opened *inode, isWritable bool) *fileHandle {
 	inodes := &r.fs.inodes
 	handle := &fileHandle{inode: opened, opener: r.getThread(), isWritable: isWritable}
 	if isWritable {
+		handle.released = make(chan struct{})
 		handle.writer = namespace.Writer{Credentials: &handle.opener.credentials, GetPath: func() string { return inodes.getPath(opened) }}
 	}
 	if opened.kind == currentFile {

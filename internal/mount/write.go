@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ const maxCopyBytes = 1 << 30
 func (r *request) noteWriter(handle *fileHandle) namespace.Writer {
 	handle.mu.Lock()
 	defer handle.mu.Unlock()
+	handle.hasModified, handle.releaseDeadline = true, time.Time{}
 	if r.caller.Pid != handle.lastWriterThreadID {
 		handle.lastWriterThreadID = r.caller.Pid
 		if processID := r.getThread().processID; !slices.Contains(handle.writerProcessIDs, processID) {
@@ -34,14 +36,18 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 	return uint32(len(data)), fs.serve(interrupt, &input.InHeader, "write", func(r *request) error {
 		r.recordActivity(activity.Write, len(data))
 		handle, offset := fs.files.get(input.Fh), int64(input.Offset)
-		isAppend := input.Flags&unix.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
-		if size := handle.file.GetState().Size; isAppend && offset != size {
-			// The kernel appends at the size from before a lock moved the file to a shorter version. It holds the
+		isMapped := input.WriteFlags&fuse.WRITE_CACHE != 0
+		if isMapped {
+			r.inode.hasMappedWrites.Store(true)
+		}
+		isAppend := input.Flags&unix.O_APPEND != 0 && !isMapped
+		err := handle.file.Write(r, r.noteWriter(handle), data, offset, isAppend)
+		if isAppend && handle.file.GetState().Size != offset+int64(len(data)) {
+			// The kernel appended at the size from before a lock moved the file to another version. It holds the
 			// misplaced pages locked until this request ends.
-			offset = size
 			go fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
 		}
-		return handle.file.Write(r, r.noteWriter(handle), data, offset, isAppend)
+		return err
 	})
 }
 

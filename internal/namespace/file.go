@@ -99,7 +99,7 @@ func (f *File) adopt(current tree.Node) (represents, isSaving bool) {
 	defer f.stateMu.Unlock()
 	own := f.state.Node.Root
 	if current.Root.ContentSequence == own.ContentSequence && current.Root.Sequence > own.Sequence {
-		f.state.Node = current
+		f.state.Node, f.state.ChangeTime = current, current.Root.ChangeTime
 	}
 	return !f.state.IsPrivate && current.Root.ContentSequence <= own.ContentSequence, f.state.isSaving
 }

@@ -33,10 +33,12 @@ type fileEdit struct {
 	failure error
 }
 
-// Write writes data at offset. isAppend states that the descriptor has O_APPEND.
+// Write writes data at offset, or at the end of the file if isAppend is set.
 func (f *File) Write(ctx context.Context, writer Writer, data []byte, offset int64, isAppend bool) error {
 	return f.modify(writer, func(edit *fileEdit) error {
-		edit.isAppendOnly = edit.isAppendOnly && isAppend && offset == edit.editor.Size()
+		if edit.isAppendOnly = edit.isAppendOnly && isAppend; isAppend {
+			offset = edit.editor.Size()
+		}
 		return edit.editor.WriteAt(ctx, data, offset)
 	})
 }
@@ -136,7 +138,7 @@ func (f *File) saveLocked(ctx context.Context) (isSaved bool, err error) {
 	}
 	saved, err := f.namespace.Save(ctx, edit.writer.Credentials, SaveRequest{
 		Replaces: state.Node, Content: content, Upload: edit.upload, SourceIndex: edit.sourceIndex,
-		ModifyTime: state.ModifyTime, AccessTime: state.AccessTime,
+		ModifyTime: state.ModifyTime, ChangeTime: state.ChangeTime, AccessTime: state.AccessTime,
 		IsAppend: edit.isAppendOnly, AppendOffset: edit.savedSize, Path: edit.writer.GetPath(),
 	})
 	if err != nil {

@@ -23,6 +23,10 @@ type Lock struct {
 	Type       LockType
 	Start, End uint64
 	PID        uint32
+	// CacheID identifies, on this workstation, the page cache through which the owner uses the file.
+	CacheID uint64
+	// ExcludesOtherCaches makes the request conflict with every lock of another page cache, whatever its range and type.
+	ExcludesOtherCaches bool
 }
 
 func (l Lock) overlaps(held *namespacepb.Lock) bool {
@@ -39,6 +43,9 @@ func findConflict(table *namespacepb.LockTable, session string, request Lock) *n
 		if request.Type != Unlock && request.overlaps(held) && !request.isOwnerOf(session, held) && (held.IsExclusive || request.Type == LockExclusive) {
 			return held
 		}
+		if request.ExcludesOtherCaches && held.IsFlock == request.IsFlock && (held.Session != session || held.CacheId != request.CacheID) {
+			return held
+		}
 	}
 	return nil
 }
@@ -49,6 +56,7 @@ func applyLock(table *namespacepb.LockTable, session string, request Lock) {
 	add := func(isExclusive bool, start, end uint64) {
 		added = append(added, &namespacepb.Lock{
 			Session: session, Owner: request.Owner, IsFlock: request.IsFlock, Pid: request.PID, IsExclusive: isExclusive, Start: start, End: end,
+			CacheId: request.CacheID,
 		})
 	}
 	table.Locks = slices.DeleteFunc(table.Locks, func(held *namespacepb.Lock) bool {

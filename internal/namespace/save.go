@@ -65,8 +65,8 @@ type SaveRequest struct {
 	// SourceIndex is as in pointer.Transaction.
 	SourceIndex id.CommitIndex
 
-	// ModifyTime defaults to the present, and AccessTime to no change.
-	ModifyTime, AccessTime time.Time
+	// ModifyTime and ChangeTime default to the present, and AccessTime to no change.
+	ModifyTime, ChangeTime, AccessTime time.Time
 
 	// IsAppend states that the only new data is Content from AppendOffset on. It is then appended to whatever
 	// version is current, and is never stale while the file exists.
@@ -96,6 +96,9 @@ func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request 
 		root.Content, root.ContentSequence, root.ModifyTime = content, root.Sequence, change.Time
 		if !request.ModifyTime.IsZero() {
 			root.ModifyTime = request.ModifyTime
+		}
+		if !request.ChangeTime.IsZero() {
+			root.ChangeTime = request.ChangeTime
 		}
 		if !request.AccessTime.IsZero() {
 			root.AccessTime = request.AccessTime

@@ -41,10 +41,14 @@ const (
 	RuleDescriptorOnly
 )
 
-var defaultSaveRules = SaveRules{ScenePatterns: []string{
-	"*.blend", "*.c4d", "*.hip", "*.hiplc", "*.hipnc", "*.katana", "*.kra", "*.ma", "*.max", "*.mb", "*.nk", "*.psd", "*.spp",
-	"*.usd", "*.usda", "*.usdc", "*.ztl",
-}}
+var defaultSaveRules = SaveRules{
+	ScenePatterns: []string{
+		"*.blend", "*.c4d", "*.hip", "*.hiplc", "*.hipnc", "*.katana", "*.kra", "*.ma", "*.max", "*.mb", "*.nk", "*.psd", "*.spp",
+		"*.usd", "*.usda", "*.usdc", "*.ztl",
+	},
+	// git locks its index, and deliberately overwrites a version in which another git only refreshed file times.
+	DescriptorOnlyPatterns: []string{"index"},
+}
 
 // Classify returns the rule for a file name.
 func (r *SaveRules) Classify(name string) SaveRule {

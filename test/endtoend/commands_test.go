@@ -158,7 +158,7 @@ func TestSaveRulesBelongToTheCluster(t *testing.T) {
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{})
 	sh.MustRun(`pumalo save-rules add '*.sbs'; pumalo save-rules add --descriptor-only '*.usd'; pumalo save-rules remove '*.PSD'`)
 	rules := testshell.DecodeOutput[map[string][]string](sh.WithSocket(cluster.GetNode("peer2").Socket), `pumalo save-rules list --json`)
-	assert.Equal(t, []string{"*.usd"}, rules["descriptor_only_patterns"])
+	assert.ElementsMatch(t, []string{"index", "*.usd"}, rules["descriptor_only_patterns"])
 	assert.Subset(t, rules["scene_patterns"], []string{"*.blend", "*.sbs"})
 	assert.NotContains(t, rules["scene_patterns"], "*.psd")
 	assert.NotContains(t, rules["scene_patterns"], "*.usd")

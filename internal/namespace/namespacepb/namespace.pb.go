@@ -518,6 +518,7 @@ type Lock struct {
 	Start         uint64                 `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
 	End           uint64                 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"` // inclusive
 	Pid           uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
+	CacheId       uint64                 `protobuf:"varint,8,opt,name=cache_id,json=cacheId,proto3" json:"cache_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *Lock) GetPid() uint32 {
 	return 0
 }
 
+func (x *Lock) GetCacheId() uint64 {
+	if x != nil {
+		return x.CacheId
+	}
+	return 0
+}
+
 var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
@@ -655,7 +663,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
 	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNano\"9\n" +
 	"\tLockTable\x12,\n" +
-	"\x05locks\x18\x01 \x03(\v2\x16.pumalo.namespace.LockR\x05locks\"\xae\x01\n" +
+	"\x05locks\x18\x01 \x03(\v2\x16.pumalo.namespace.LockR\x05locks\"\xc9\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x19\n" +
@@ -663,7 +671,8 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x10\n" +
-	"\x03pid\x18\a \x01(\rR\x03pidB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
+	"\x03pid\x18\a \x01(\rR\x03pid\x12\x19\n" +
+	"\bcache_id\x18\b \x01(\x04R\acacheIdB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
 
 var (
 	file_internal_namespace_namespacepb_namespace_proto_rawDescOnce sync.Once
