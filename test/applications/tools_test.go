@@ -1,0 +1,63 @@
+package applications
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+const createTree = `mkdir -p local/{a/b,empty,read-only}
+	for size in 0 1 5000 20000 3000000; do head -c $size /dev/urandom >local/a/$size; done
+	echo text >local/read-only/$'\xff\n'; chmod 444 local/read-only/*; chmod 750 local/a/1
+	ln local/a/5000 local/a/b/link; ln -s ../1 local/a/b/symlink; ln -s missing local/dangling
+	truncate -s 20M local/sparse; echo end >>local/sparse; setfattr -n user.k -v value local/a local/a/1
+	find local -exec touch -h -d @1000000000.123456789 {} +
+	describe_tree() (cd $1; find . -printf '%p %y %m %n %U %T@ %l\n' | sort; find . -type f -exec sha256sum {} + | sort; getfattr -d a a/1)
+	compare_trees() { diff -a <(describe_tree local) <(describe_tree $1); }
+`
+
+func TestArchivers(t *testing.T) {
+	testshell.RequirePrograms(t, "setfattr")
+	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
+		"rsync": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "rsync")
+			c.AssertOutput(createTree+`rsync() { command rsync --modify-window=-1 "$@"; } # compares nanoseconds
+				rsync -aHXS local/ $A/copy; compare_trees $B/copy
+				for option in --no-whole-file '--no-whole-file --inplace' --append --delay-updates; do
+					for directory in $B $A; do echo more >>local/a/3000000; rsync -aHX $option local/ $directory/copy; done
+					compare_trees $B/copy
+				done
+				rm local/a/0; rsync -aHX --delete local/ $B/copy; rsync -aHX $A/copy/ $B/second; compare_trees $A/second
+				rsync -aHX --itemize-changes local/ $A/second`, "")
+		},
+		"tar": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "tar")
+			c.MustRun(createTree + `tar --xattrs --sparse -C local -cf $A/first.tar .; mkdir $A/copy extracted
+				for directory in $A $B; do tar --xattrs -C $directory/copy -xpf $B/first.tar; done; compare_trees $A/copy
+				tar --xattrs --sparse -C $A/copy -cf $A/second.tar .; tar --xattrs -C extracted -xpf $B/second.tar; compare_trees extracted`)
+		},
+		"cp and mv": func(_ *testing.T, c testshell.Case) {
+			c.MustRun(createTree + `cp -a local $A/first; cp -a $B/first $B/second; mv $A/second $B/third; compare_trees $A/third`)
+		},
+	})
+}
+
+func TestEditors(t *testing.T) {
+	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
+		"sed": func(t *testing.T, c testshell.Case) {
+			c.MustRun(`echo a >$A/f; sed -i s/a/b/ $B/f; sed -i.backup s/b/c/ $A/f`)
+			assert.Equal(t, []string{"c", "b", "a", ""}, c.ReadHistory(c.B+"/f"))
+		},
+		"script that runs sed between its read and its write": func(_ *testing.T, c testshell.Case) {
+			c.AssertFailure(`echo a=1 >$A/f; source $A/f; sed -i s/1/2/ $A/f; echo a=$((a + 1)) >$A/f`, 1, "Stale file handle")
+			c.AssertOutput(`source $A/f; sed -i s/2/3/ $A/f; source $A/f; echo a=$((a + 1)) >$A/f; cat $B/f`, "a=4")
+		},
+		"vim": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "vim")
+			c.AssertOutput(`echo 0 >$A/f; for method in yes no; do for path in $A/f $B/f; do
+				vim -Nes -u NONE -c "set backupskip= backupcopy=$method" -c 's/$/a/ | w | s/$/b/ | wq' $path; done; done; ls -A $A; cat $A/f`, "f\n0abababab")
+		},
+	})
+}

@@ -1,0 +1,59 @@
+package posix
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/testcluster"
+)
+
+func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
+	cluster, c := startCluster(t, testcluster.Options{})
+	writeFile(t, c.A+"/f", "saved")
+	inodeNumber := statPath(t, c.A+"/f").Ino
+	file := openFile(t, c.A+"/f", os.O_WRONLY|os.O_TRUNC)
+	writeString(t, file, "unsaved")
+	cluster.Kill("peer1")
+	cluster.Restart("peer1")
+	c.AssertOutput(`ls $A; cat $A/f`, "f\nsaved")
+	assert.Equal(t, inodeNumber, statPath(t, c.A+"/f").Ino)
+	assert.ErrorIs(t, file.Close(), unix.ENOTCONN)
+}
+
+func TestOpenFilesAndPinnedTreesNeedNoMajority(t *testing.T) {
+	cluster, c := startCluster(t, testcluster.Options{})
+	c.MustRun(`mkdir -p local/d; head -c 3000000 /dev/urandom >local/d/f; ln -s d/f local/link; cp -a local $B/shot`)
+	file := openFile(t, c.A+"/shot/d/f", os.O_RDONLY)
+	c.MustRun(`pumalo mount --at now pinned`)
+	defer c.MustRun(`pumalo unmount pinned`)
+	status, err := cluster.Connect("peer1").GetStatus(t.Context())
+	require.NoError(t, err)
+	for _, member := range status.Ring.Members {
+		if member.Name != status.Ring.Leader {
+			cluster.Kill(member.Name)
+		}
+	}
+	c.AssertFailure(`mkdir $A/new`, 1, "Input/output error")
+	c.AssertFailure(`while stat $A/shot/d/f; do sleep 0.1; done; cat $A/shot/d/f`, 1, "Input/output error")
+	assert.True(t, readFile(t, c.Directory+"/local/d/f") == readDescriptor(t, file), "content of the open file")
+	c.MustRun(`diff -r local pinned/shot; cd $A/.pumalo/at/last-known; diff -r ~/local shot`)
+}
+
+func TestCtrlCEndsAWaitingCall(t *testing.T) {
+	cluster, c := startCluster(t, testcluster.Options{Configure: func(_ string, config *node.Config) {
+		if config.Peer != nil {
+			config.Peer.Timeout = node.Duration(10 * testcluster.Timeout)
+		}
+	}})
+	c.MustRun(`echo text >$B/f; mkdir $A/d`)
+	cluster.Pause("ring1", "ring2", "ring3")
+	c.AssertOutput(`for command in "cat $A/f" "mkdir $A/d/e" "chmod 700 $A/d"; do
+		(timeout -s INT 0.5 env --default-signal $command || echo $?) & done; wait`, "124\n124\n124")
+	cluster.Resume("ring1", "ring2", "ring3")
+	c.AssertOutput(`until mkdir -p $A/d/e; do sleep 0.1; done; cat $A/f`, "text")
+}

@@ -1,0 +1,139 @@
+package posix
+
+import (
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+func lockFile(file *os.File, operation int) error {
+	for {
+		// The Go runtime's preemption signals interrupt a waiting lock.
+		if err := unix.Flock(int(file.Fd()), operation); err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+func TestLocks(t *testing.T) {
+	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
+		"flock modes": func(t *testing.T, c testshell.Case) {
+			writeFile(t, c.A+"/f", "")
+			first, second := openFile(t, c.A+"/f", os.O_RDONLY), openFile(t, c.B+"/f", os.O_RDONLY)
+			require.NoError(t, lockFile(first, unix.LOCK_SH))
+			require.NoError(t, lockFile(second, unix.LOCK_SH|unix.LOCK_NB))
+			require.ErrorIs(t, lockFile(second, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+			require.NoError(t, first.Close())
+			require.NoError(t, lockFile(second, unix.LOCK_EX))
+			for _, directory := range []string{c.A, c.B} {
+				assert.ErrorIs(t, lockFile(openFile(t, directory+"/f", os.O_RDONLY), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+			}
+		},
+		"flock protects a counter": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "flock")
+			c.AssertOutput(`echo 0 >$A/f; for path in {$A,$B}/f{,}; do
+				for round in {1..20}; do flock $path sh -c 'read count <$0; echo $((count + 1)) >$0' $path; done & done; wait; cat $B/f`, "80")
+		},
+		"lock moves to the current version and unlock saves": func(t *testing.T, c testshell.Case) {
+			const flags = os.O_RDWR | os.O_CREATE | os.O_APPEND
+			files, expected := []*os.File{openFile(t, c.A+"/f", flags), openFile(t, c.B+"/f", flags)}, ""
+			for round, size := range []int{10, 3 * blockSize, 5000, 5000, 0, 70, 1} {
+				file := files[round%2]
+				require.NoError(t, lockFile(file, unix.LOCK_EX))
+				writeString(t, file, "appended")
+				require.True(t, expected+"appended" == readDescriptor(t, file), "content in round %d", round)
+				require.NoError(t, file.Truncate(0))
+				expected = generateContent(size)
+				writeString(t, file, expected)
+				require.NoError(t, lockFile(file, unix.LOCK_UN))
+			}
+		},
+		"append races with the lock of another process": func(t *testing.T, c testshell.Case) {
+			runPython(t, c, `
+for directory, takes_lock in (A, True), (A, False), (A, False), (B, False):
+    if os.fork() == 0:
+        for _ in range(100):
+            with open(directory + "/log", "ab", buffering=0) as file:
+                if takes_lock: fcntl.flock(file, fcntl.LOCK_EX)
+                file.write(b"line\n")
+        os._exit(0)
+assert [os.wait()[1] for _ in range(4)] == [0] * 4
+assert read_file(B + "/log") == b"line\n" * 400`)
+		},
+		"fcntl ranges": func(t *testing.T, c testshell.Case) {
+			first, second := openFile(t, c.A+"/f", os.O_RDWR|os.O_CREATE), openFile(t, c.B+"/f", os.O_RDWR)
+			lockRange := func(file *os.File, lockType int16, start, length int64) error {
+				return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: start, Len: length})
+			}
+			require.NoError(t, lockRange(first, unix.F_WRLCK, 0, 100))
+			require.ErrorIs(t, lockRange(second, unix.F_RDLCK, 40, 20), unix.EAGAIN)
+			require.NoError(t, lockRange(first, unix.F_UNLCK, 40, 20))
+			require.NoError(t, lockRange(second, unix.F_WRLCK, 40, 20))
+			require.NoError(t, lockFile(second, unix.LOCK_EX|unix.LOCK_NB), "flock ignores fcntl locks")
+			conflict := unix.Flock_t{Type: unix.F_RDLCK, Start: 50}
+			require.NoError(t, unix.FcntlFlock(second.Fd(), unix.F_GETLK, &conflict))
+			assert.Equal(t, unix.Flock_t{Type: unix.F_WRLCK, Start: 60, Len: 40}, conflict)
+			require.NoError(t, openFile(t, c.A+"/f", os.O_WRONLY).Close())
+			assert.NoError(t, lockRange(second, unix.F_WRLCK, 0, 0), "closing another descriptor releases the locks")
+		},
+		"open file description locks": func(t *testing.T, c testshell.Case) {
+			first, second := openFile(t, c.A+"/f", os.O_RDWR|os.O_CREATE), openFile(t, c.B+"/f", os.O_RDWR)
+			tryLock := func(file *os.File) error {
+				return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+			}
+			require.NoError(t, tryLock(first))
+			require.NoError(t, openFile(t, c.A+"/f", os.O_WRONLY).Close())
+			require.ErrorIs(t, tryLock(second), unix.EAGAIN)
+			require.NoError(t, first.Close())
+			testcluster.WaitUntil(t, func() error { return tryLock(second) })
+		},
+		"fcntl protects a counter": func(t *testing.T, c testshell.Case) {
+			runPython(t, c, `
+write_file(A + "/f", b"0")
+for directory in A, B, A, B:
+    if os.fork() == 0:
+        descriptor = os.open(directory + "/f", os.O_RDWR)
+        for _ in range(25):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            os.pwrite(descriptor, b"%d" % (int(os.pread(descriptor, 10, 0)) + 1), 0)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
+        os._exit(0)
+assert [os.wait()[1] for _ in range(4)] == [0] * 4
+assert read_file(B + "/f") == b"100"`)
+		},
+		"signal ends a waiting lock": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "flock")
+			c.AssertFailure(`flock $A/f timeout -s INT 0.5 flock $B/f true`, 124, "")
+			c.AssertFailure(`flock $A/f flock --timeout 0.5 --conflict-exit-code 7 $B/f true`, 7, "")
+			c.MustRun(`flock $A/f true`)
+		},
+	})
+}
+
+func TestLockOfAPausedPeerExpiresAndItsSaveIsRefused(t *testing.T) {
+	cluster, c := startCluster(t, testcluster.Options{})
+	processID, err := cluster.GetNode("peer1").FindPID()
+	require.NoError(t, err)
+	c.Shell = c.WithVariable("PEER_PID", strconv.Itoa(processID))
+	runPython(t, c, `
+import signal
+holder = open(A + "/f", "wb", buffering=0)
+fcntl.flock(holder, fcntl.LOCK_EX)
+holder.write(b"refused")
+os.kill(int(os.environ["PEER_PID"]), signal.SIGSTOP)
+try:
+    with open(B + "/f", "r+b") as successor:
+        fcntl.flock(successor, fcntl.LOCK_EX)
+        successor.write(b"winner")
+finally:
+    os.kill(int(os.environ["PEER_PID"]), signal.SIGCONT)
+assert_errno(errno.ESTALE, holder.close)
+assert read_file(A + "/f") == b"winner"`)
+}
