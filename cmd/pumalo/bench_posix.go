@@ -29,6 +29,8 @@ func init() {
 			workload.RunSharedDirectory, workload.Config{ThreadCount: 500, Duration: duration}, false},
 		{"saves", "Save existing 4 KiB files of Zipf popularity",
 			workload.RunSaves, workload.Config{ThreadCount: 64, Duration: duration}, true},
+		{"peak", "Save 4 KiB files while every mount reads uncached 4 MiB files at a fixed rate",
+			workload.RunSaves, workload.Config{ThreadCount: 512, Duration: duration, ReadRate: 2 << 30}, true},
 		{"metadata", "Stat, read and save in a large tree of small files, which --keep leaves for later runs",
 			workload.RunMetadata, workload.Config{ThreadCount: 16, Duration: duration, FileCount: 200_000}, true},
 		{"large-file", "Write one large file on the first mount, and read it on the second",
@@ -52,6 +54,10 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 	if config.FileCount != 0 {
 		flags.IntVar(&config.FileCount, "files", config.FileCount, "number of files")
 	}
+	if config.ReadRate != 0 {
+		flags.Var((*byteCountFlag)(&config.ReadRate), "read-rate", "bytes read per second on all mounts together")
+		addMetricsFlag(command, &config.Options)
+	}
 	if config.FileSize != 0 {
 		flags.Var((*byteCountFlag)(&config.FileSize), "size", "size of the file")
 	}
@@ -62,6 +68,10 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 		return w.run(ctx, config, mounts)
 	})
 	return command
+}
+
+func addMetricsFlag(command *cobra.Command, options *bench.Options) {
+	command.Flags().StringSliceVar(&options.MetricsAddresses, "metrics", nil, "metrics `addresses` of this machine's Pumalo peers, to report their traffic")
 }
 
 // byteCountFlag is a flag whose value is a size such as 64MiB.

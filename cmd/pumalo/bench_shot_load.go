@@ -75,7 +75,7 @@ func addShotFlags(command *cobra.Command, config *shotload.Config) {
 	flags := command.Flags()
 	flags.IntVar(&config.FilesPerShot, "files-per-shot", config.FilesPerShot, "files of each shot, library assets included")
 	flags.Var((*byteCountFlag)(&config.MaxFileSize), "max-file-size", "size of the largest file")
-	flags.StringSliceVar(&config.MetricsAddresses, "metrics", nil, "metrics `addresses` of this machine's Pumalo peers, to report their traffic")
+	addMetricsFlag(command, &config.Options)
 }
 
 // pinnedMounts are the pinned mounts that a run has made.

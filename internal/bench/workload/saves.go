@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bench"
@@ -16,11 +18,10 @@ const (
 
 // RunSaves measures acknowledged saves of existing 4 KiB files. Each thread has its own files, of
 // Zipf popularity. Every mount reads some meanwhile, and all are read at the end.
-// It uses ThreadCount, Duration and SaveByRename.
+// It uses ThreadCount, Duration, SaveByRename and ReadRate.
 func RunSaves(ctx context.Context, config Config, mounts []bench.Mount) (*bench.Report, error) {
 	return runJob(ctx, "saves", config, mounts, func(j *job) error {
 		files := make([][filesPerSaver]bench.File, config.ThreadCount)
-		generations := make([][filesPerSaver]uint64, config.ThreadCount)
 		for threadIndex := range files {
 			directory := fmt.Sprintf("%s/writer%04d", j.GetDirectory(), threadIndex)
 			j.removablePaths = append(j.removablePaths, directory)
@@ -34,25 +35,11 @@ func RunSaves(ctx context.Context, config Config, mounts []bench.Mount) (*bench.
 		if err != nil {
 			return err
 		}
-
-		readContext, stopReads := context.WithCancel(ctx)
-		readsDone := make(chan struct{})
-		go func() {
-			defer close(readsDone)
-			j.runLocalThreads(j.GetMountCount(), func(t *thread) {
-				for bench.SleepUntil(readContext, time.Now().Add(readInterval)) == nil {
-					t.observeFile(&files[t.random.IntN(len(files))][bench.DrawZipf(t.random, filesPerSaver)])
-				}
-			})
-		}()
-		err = j.runClosedLoop(ctx, "save", func(t *thread) error {
-			index := bench.DrawZipf(t.random, filesPerSaver)
-			generations[t.index][index]++
-			return t.saveFile(&files[t.index][index], generations[t.index][index])
-		})
-		stopReads()
-		<-readsDone
-		if err != nil {
+		if err := j.runThreads(ctx, j.GetMountCount(), (*thread).writeColdFiles); err != nil {
+			return err
+		}
+		counterErr := j.MeasureCounters(ctx, func() { err = j.runSaveTraffic(ctx, files) })
+		if err := cmp.Or(err, counterErr); err != nil {
 			return err
 		}
 		return j.runVerifiers(ctx, func(t *thread, writerIndex int) {
@@ -60,6 +47,28 @@ func RunSaves(ctx context.Context, config Config, mounts []bench.Mount) (*bench.
 				t.observeFile(&files[writerIndex][index])
 			}
 		})
+	})
+}
+
+// runSaveTraffic is the measured phase of RunSaves. files has the files of each thread.
+func (j *job) runSaveTraffic(ctx context.Context, files [][filesPerSaver]bench.File) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	readContext, stopReads := context.WithCancel(ctx)
+	defer stopReads()
+	readers.Go(func() {
+		j.runLocalThreads(j.GetMountCount(), func(t *thread) {
+			for bench.SleepUntil(readContext, time.Now().Add(readInterval)) == nil {
+				t.observeFile(&files[t.random.IntN(len(files))][bench.DrawZipf(t.random, filesPerSaver)])
+			}
+		})
+	})
+	readers.Go(func() { j.runLocalThreads(j.GetMountCount(), func(t *thread) { t.readColdFiles(ctx) }) })
+	generations := make([][filesPerSaver]uint64, len(files))
+	return j.runClosedLoop(ctx, "save", func(t *thread) error {
+		index := bench.DrawZipf(t.random, filesPerSaver)
+		generations[t.index][index]++
+		return t.saveFile(&files[t.index][index], generations[t.index][index])
 	})
 }
 

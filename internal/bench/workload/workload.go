@@ -31,6 +31,8 @@ type Config struct {
 	FileSize  int64
 	// SaveByRename saves through a temporary file instead of in place.
 	SaveByRename bool
+	// ReadRate is the bytes per second of uncached files that all mounts together read during the saves.
+	ReadRate int64
 }
 
 type job struct {

@@ -18,7 +18,7 @@ var workloads = map[string]func(context.Context, Config, []bench.Mount) (*bench.
 	"large-file": RunLargeFile, "search-path": RunSearchPath, "metadata": RunMetadata,
 }
 
-var smallConfig = Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: 10 << 20}
+var smallConfig = Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: 10 << 20, ReadRate: 1 << 30}
 
 func TestWorkloadsPassOnOneDirectoryAndRemoveTheirData(t *testing.T) {
 	for name, run := range workloads {
