@@ -49,7 +49,7 @@ func (h *fileHandle) isIdleDuringSave() bool {
 	state := h.file.GetState()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return state.IsDirty && !h.hasModified && !h.inode.hasMappedWrites.Load()
+	return state.IsDirty && !h.isTruncating && !h.hasModified && !h.inode.hasMappedWrites.Load()
 }
 
 // waitForReleases lets the writable handles whose last close has returned leave the inode, because their RELEASE

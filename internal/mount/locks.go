@@ -97,16 +97,36 @@ func (r *request) setLock(handle *fileHandle, lock namespace.Lock) error {
 			return err
 		}
 	}
-	if lock.Start == sqlitePendingByte && !r.fs.Namespace.HoldsLock(identity, lock.Owner) {
-		return r.acquireDatabaseLock(handle, lock)
+	if r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+		return r.acquireLock(handle, lock)
 	}
-	return r.acquireLock(handle, lock)
+	return r.acquireFirstLock(handle, lock)
+}
+
+// acquireFirstLock is acquireLock for an owner that holds no lock on the file, and must hold none after an error.
+func (r *request) acquireFirstLock(handle *fileHandle, lock namespace.Lock) error {
+	acquire := r.acquireLock
+	if lock.Start == sqlitePendingByte {
+		acquire = r.acquireDatabaseLock
+	}
+	err := acquire(handle, lock)
+	if err != nil && r.fs.Namespace.HoldsLock(r.inode.identity, lock.Owner) {
+		lock.Type = namespace.Unlock
+		_ = r.fs.Namespace.SetLock(r, r.inode.identity, lock) // A failed unlock is repeated in the background.
+	}
+	return err
 }
 
 func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 	r.inode.assignLockOwner(lockOwner{lock.Owner, lock.IsFlock}, handle)
 	if err := r.fs.Namespace.SetLock(r, r.inode.identity, lock); err != nil {
 		return err
+	}
+	// A process that truncated the file without having read it, as in (flock 9) 9>file, names the current version.
+	if handle.isTruncating && handle.bases.get(handle.entry) == (namespace.Base{}) {
+		if isRebased, err := handle.file.RebaseTruncation(r); isRebased || err != nil {
+			return err
+		}
 	}
 	isChanged, err := handle.file.Refresh(r)
 	if err != nil {

@@ -20,11 +20,12 @@ const openForExecution = 0x20
 
 // fileHandle is an open file description. All handles of an inode share one namespace.File.
 type fileHandle struct {
-	inode      *inode
-	file       *namespace.File
-	opener     *thread
-	isWritable bool
-	writer     namespace.Writer
+	inode        *inode
+	file         *namespace.File
+	opener       *thread
+	isWritable   bool
+	isTruncating bool // opened with O_TRUNC
+	writer       namespace.Writer
 	// bases and entry locate the opener's base version for the name that it opened.
 	bases *baseTable
 	entry entryKey
@@ -39,7 +40,7 @@ type fileHandle struct {
 	// writerProcessIDs are the processes that wrote since the last save, and lastWriterThreadID is one of their threads.
 	writerProcessIDs   []uint32
 	lastWriterThreadID uint32
-	// hasModified reports that the file was ever truncated or written through the handle.
+	// hasModified reports that the file was ever written through the handle.
 	hasModified bool
 	// releaseDeadline is set by a close that may have been the last, and cleared by a write.
 	releaseDeadline time.Time
@@ -133,7 +134,7 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 		return err
 	}
 	handle := r.newFileHandle(opened, intent.writes)
-	handle.hasModified = intent.truncates
+	handle.isTruncating = intent.truncates
 	opened.openMu.Lock()
 	defer opened.openMu.Unlock()
 	if intent.truncates && slices.ContainsFunc(opened.handles, func(other *fileHandle) bool { return !other.isWritable }) {

@@ -2,10 +2,8 @@ package mount
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -33,10 +31,7 @@ func (r *request) acquireDatabaseLock(handle *fileHandle, lock namespace.Lock) (
 	if lock.ExcludesOtherCaches, err = r.isWALDatabase(handle.file); !lock.ExcludesOtherCaches {
 		return err
 	}
-	if err = r.acquireLock(handle, lock); errkind.Of(err) == errkind.WouldBlock {
-		return cmp.Or(r.releaseLocks(handle, lockOwner{id: lock.Owner}), err)
-	}
-	return err
+	return r.acquireLock(handle, lock)
 }
 
 func (r *request) isWALDatabase(file *namespace.File) (bool, error) {

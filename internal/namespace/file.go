@@ -142,12 +142,7 @@ func (f *File) Refresh(ctx context.Context) (isChanged bool, err error) {
 	if _, err := f.saveLocked(ctx); err != nil || f.isImmutable {
 		return false, err
 	}
-	state := f.GetState()
-	var current tree.Node
-	err = f.namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
-		current, err = snapshot.Load(ctx, state.Node.Identity)
-		return err
-	})
+	current, err := f.loadCurrent(ctx)
 	if err != nil || !current.Exists() {
 		return false, err
 	}
@@ -157,6 +152,30 @@ func (f *File) Refresh(ctx context.Context) (isChanged bool, err error) {
 	f.updateState(func(state *FileState) { *state = FileState{Node: current, Size: current.Root.Content.Size} })
 	f.discardEdit()
 	return true, nil
+}
+
+// RebaseTruncation makes the file replace the current version, if its uncommitted content is empty. It reports
+// whether that is the case.
+func (f *File) RebaseTruncation(ctx context.Context) (isRebased bool, err error) {
+	f.editMu.Lock()
+	defer f.editMu.Unlock()
+	if state := f.GetState(); !state.IsDirty || state.IsPrivate || state.Size > 0 {
+		return false, nil
+	}
+	current, err := f.loadCurrent(ctx)
+	if err != nil || !current.Exists() {
+		return false, err
+	}
+	f.updateState(func(state *FileState) { state.Node = current })
+	return true, nil
+}
+
+func (f *File) loadCurrent(ctx context.Context) (current tree.Node, err error) {
+	err = f.namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+		current, err = snapshot.Load(ctx, f.GetState().Node.Identity)
+		return err
+	})
+	return current, err
 }
 
 // EditAttributes commits edit to the current version of the file, and shows its effect in the file's own state.

@@ -93,7 +93,11 @@ func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request 
 		change.RequireUpload(request.Upload)
 		change.RequireSource(request.SourceIndex)
 		root := change.Modify(current)
-		root.Content, root.ContentSequence, root.ModifyTime = content, root.Sequence, change.Time
+		// Truncating an empty file, as each user of a lock file does, makes no other save stale.
+		if content.Size > 0 || root.Content.Size > 0 {
+			root.Content, root.ContentSequence = content, root.Sequence
+		}
+		root.ModifyTime = change.Time
 		if !request.ModifyTime.IsZero() {
 			root.ModifyTime = request.ModifyTime
 		}

@@ -41,6 +41,22 @@ func TestLocks(t *testing.T) {
 			c.AssertOutput(`echo 0 >$A/f; for path in {$A,$B}/f{,}; do
 				for round in {1..20}; do flock $path sh -c 'read count <$0; echo $((count + 1)) >$0' $path; done & done; wait; cat $B/f`, "80")
 		},
+		"lock file that is opened with truncation": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "flock")
+			for _, command := range []string{`:`, `echo $BASHPID >&9`} {
+				c.AssertOutput(`echo 0 >$A/count; for directory in {$A,$B}{,}; do for round in {1..10}; do
+					(flock 9; `+command+`; read count <$directory/count; echo $((count + 1)) >$directory/count) 9>$directory/lock
+				done & done; wait; cat $B/count`, "40")
+			}
+		},
+		"lock does not excuse an outdated base": func(t *testing.T, c testshell.Case) {
+			writeFile(t, c.A+"/f", "original")
+			readFile(t, c.B+"/f")
+			file := openFile(t, c.B+"/f", os.O_WRONLY|os.O_TRUNC)
+			writeFile(t, c.A+"/f", "winner")
+			assert.ErrorIs(t, lockFile(file, unix.LOCK_EX), unix.ESTALE)
+			assert.NoError(t, lockFile(openFile(t, c.A+"/f", os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB), "a failed call holds no lock")
+		},
 		"lock moves to the current version and unlock saves": func(t *testing.T, c testshell.Case) {
 			const flags = os.O_RDWR | os.O_CREATE | os.O_APPEND
 			files, expected := []*os.File{openFile(t, c.A+"/f", flags), openFile(t, c.B+"/f", flags)}, ""
