@@ -31,7 +31,7 @@ func (p *process) startMember() error {
 		seeds = append(seeds, enrollment.RingMember{Address: address})
 	}
 	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
-	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics = p.endpoint, p.logger, p.metrics
+	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = p.endpoint, p.logger, p.metrics, p.readWallClock
 	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
 		return err
 	}

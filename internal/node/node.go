@@ -41,6 +41,8 @@ type process struct {
 	routes      *http.ServeMux // of the metrics address
 	phase       atomic.Pointer[string]
 
+	readWallClock func() time.Time
+
 	endpoint  *rpc.Endpoint
 	identity  *enrollment.Identity
 	addresses *addressBook
@@ -59,6 +61,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	slog.SetDefault(logger)
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
+	p.readWallClock = installFaultHook(config.DataDirectory)
 	startHeapTuner()
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {

@@ -1,0 +1,154 @@
+package robustness
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/localcluster"
+	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/test/robustness/faults"
+	"github.com/pumalo/pumalo/test/robustness/history"
+	"github.com/pumalo/pumalo/test/robustness/verdict"
+)
+
+const (
+	buildTag       = "faultinjection"
+	commandPackage = "github.com/pumalo/pumalo/test/robustness/cmd/robustness"
+
+	// retention is short so that garbage collection runs throughout.
+	retention = 40 * time.Second
+	// shortTimeout makes calls end with an unknown outcome during a fault, rather than wait for its end.
+	shortTimeout = time.Second
+)
+
+var (
+	durationFlag = flag.Duration("duration", 30*time.Second, "how long to inject faults")
+	seedFlag     = flag.Uint64("seed", 0, "seed of the fault schedule; 0: a random one")
+	faultsFlag   = flag.String("faults", "", "regular expression that selects faults by name")
+	intervalFlag = flag.Duration("interval", 50*time.Millisecond, "mean pause between the calls of a workload")
+	noLeasesFlag = flag.Bool("disable-read-leases", false, "use only linearizable reads")
+)
+
+// run is one cluster, with the directory of its history.
+type run struct {
+	t                 *testing.T
+	cluster           *testcluster.Cluster
+	program           string
+	evidenceDirectory string
+}
+
+func TestRandomFaults(t *testing.T) {
+	r := startRun(t)
+	recorder, err := history.NewRecorder(r.evidenceDirectory, "faults", new(history.Clock))
+	require.NoError(t, err)
+	seed := cmp.Or(*seedFlag, rand.Uint64())
+	t.Logf("-seed %d; evidence in %s", seed, r.evidenceDirectory)
+	injector := faults.Injector{Cluster: r.cluster.Cluster, Recorder: recorder, Random: rand.New(rand.NewPCG(seed, 0)), Logf: t.Logf}
+
+	clientPIDs, stopTraffic := r.startTraffic()
+	injector.ClientPIDs = clientPIDs
+	assert.NoError(t, injector.Run(t.Context(), selectFaults(t, injector.Random), time.Now().Add(*durationFlag)))
+	assert.NoError(t, recorder.Close())
+	stopTraffic()
+
+	_, err = r.cluster.Connect("peer1").CollectGarbage(t.Context(), client.CollectOptions{})
+	assert.NoError(t, err)
+	assert.NoError(t, r.newCommand(t.Context(), "audit", r.cluster.AddPeer()).Run(), "audit on a peer with an empty cache")
+
+	operations, err := history.Load(r.evidenceDirectory)
+	require.NoError(t, err)
+	report := verdict.Check(operations, r.evidenceDirectory)
+	t.Logf("\n%s", report)
+	assert.Zero(t, len(report.Violations), "violation count")
+}
+
+func startRun(t *testing.T) *run {
+	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags="+buildTag)
+	r := &run{t: t, program: filepath.Join(t.TempDir(), "robustness")}
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", r.program, commandPackage).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	r.evidenceDirectory, err = os.MkdirTemp("", "pumalo-robustness-")
+	require.NoError(t, err)
+	t.Cleanup(func() { // runs after the cluster's cleanup, which fails the test if a node crashed
+		if !t.Failed() {
+			assert.NoError(t, os.RemoveAll(r.evidenceDirectory))
+		}
+	})
+	options := testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Retention: retention, Configure: configureNode}
+	if err := mount.CheckAvailable(); err != nil {
+		t.Logf("using only the Go client: %v", err)
+		options.Mounts = 0
+	}
+	r.cluster = testcluster.Start(t, options)
+	for _, described := range r.cluster.Nodes {
+		require.NoError(t, os.Link(described.LogPath, filepath.Join(r.evidenceDirectory, described.Name+".log")))
+	}
+	return r
+}
+
+// configureNode makes the caches too small to hide a lost block.
+func configureNode(_ string, config *node.Config) {
+	if config.Peer != nil {
+		config.Peer.MemoryCache, config.Peer.DiskCache = 8<<20, 8<<20
+		config.Peer.RepairGracePeriod, config.Peer.DisableReadLeases = node.Duration(3*time.Second), *noLeasesFlag
+	}
+}
+
+func selectFaults(t *testing.T, random *rand.Rand) []faults.Fault {
+	pattern, err := regexp.Compile(*faultsFlag)
+	require.NoError(t, err)
+	if firewallErr != nil {
+		t.Logf("leaving out partitions: %v", firewallErr)
+	}
+	selected := slices.DeleteFunc(faults.List(random), func(fault faults.Fault) bool {
+		return !pattern.MatchString(fault.Name) || fault.NeedsFirewall() && firewallErr != nil
+	})
+	require.NotEmpty(t, selected, "faults that match -faults %q", *faultsFlag)
+	return selected
+}
+
+// startTraffic starts two clients on each of the first four peers.
+func (r *run) startTraffic() (pidsByPeer map[string][]int, stop func()) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	pidsByPeer = map[string][]int{}
+	var commands []*exec.Cmd
+	for _, peer := range r.cluster.GetPeers()[:4] {
+		for _, argument := range []string{fmt.Sprint("--write-mount=", peer.Mount != ""), fmt.Sprint("--timeout=", shortTimeout)} {
+			command := r.newCommand(ctx, "traffic", peer, argument, "--interval", intervalFlag.String(), "--retention", retention.String())
+			require.NoError(r.t, command.Start())
+			commands, pidsByPeer[peer.Name] = append(commands, command), append(pidsByPeer[peer.Name], command.Process.Pid)
+		}
+	}
+	return pidsByPeer, func() {
+		cancel()
+		for _, command := range commands {
+			assert.ErrorIs(r.t, command.Wait(), context.Canceled, "result of %s", command)
+		}
+	}
+}
+
+func (r *run) newCommand(ctx context.Context, name string, peer *localcluster.Node, arguments ...string) *exec.Cmd {
+	arguments = append([]string{name, "--history", r.evidenceDirectory, "--peer", peer.Name, "--socket", peer.Socket, "--mount", peer.Mount}, arguments...)
+	command := exec.CommandContext(ctx, r.program, arguments...)
+	command.Stderr, command.WaitDelay = r.t.Output(), testcluster.Timeout
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}

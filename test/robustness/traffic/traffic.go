@@ -1,0 +1,171 @@
+// Package traffic loads one peer through its mount and its socket, and records every call. It judges nothing.
+//
+// A key is the path ROOT/WORKLOAD/GENERATION/NAME. All clients move to a new generation at the same times, which keeps
+// each key's history short enough for the linearizability check.
+package traffic
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/test/robustness/history"
+)
+
+const (
+	generationLength = 10 * time.Second
+	errorBackoff     = 100 * time.Millisecond
+	temporaryPrefix  = "tmp-"
+)
+
+// Config describes one client process.
+type Config struct {
+	Recorder *history.Recorder
+	Socket   string
+	Mount    string // absolute; empty: use only the socket
+	// WritesMount may be set for only one process of each mount, because they would see each other's uncommitted writes.
+	WritesMount bool
+	Root        string        // the name of the directory at the tree's root that holds all keys
+	Retention   time.Duration // at most the cluster's
+	Timeout     time.Duration // of the client's calls on the current tree
+	Interval    time.Duration // the mean pause between the steps of the fastest workloads
+}
+
+type worker struct {
+	Config
+	ctx context.Context // of each call; it does not end with the run, so that calls complete
+	// pastClient has the default timeout, because its reads are required to succeed.
+	client, pastClient *client.Client
+
+	versions  catalog[observedVersion]
+	publishes catalog[observedPublish]
+	snapshots catalog[observedSnapshot]
+	openFiles catalog[openFile]
+}
+
+// workload is a loop of steps on the keys in one directory.
+type workload struct {
+	directory      string // empty if runStep needs none
+	intervalFactor time.Duration
+	runStep        func(directory string)
+}
+
+// The directories of the workloads.
+const (
+	renamedDirectory   = "renamed"
+	inPlaceDirectory   = "in-place"
+	lockedDirectory    = "locked"
+	parentsDirectory   = "parents"
+	entriesDirectory   = "entries"
+	createdDirectory   = "created"
+	logsDirectory      = "logs"
+	publishedDirectory = "published"
+)
+
+func (w *worker) listWorkloads() []workload {
+	workloads := []workload{
+		{renamedDirectory, 1, w.stepRenamedFile}, {inPlaceDirectory, 1, w.stepInPlaceFile}, {parentsDirectory, 1, w.stepParent},
+		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
+		{publishedDirectory, 20, w.stepPublish}, {"", 2, w.stepVersionRead}, {"", 4, w.stepPinnedRead}, {"", 4, w.stepLastKnownRead},
+		{"", 10, w.stepSnapshotRead},
+	}
+	if w.WritesMount {
+		return append(workloads, workload{lockedDirectory, 3, w.stepLockedFile})
+	}
+	// The mount checks a save against its process's last read, so only other processes may read one key concurrently.
+	workloads = append(workloads, workload{renamedDirectory, 1, func(directory string) { w.observeFile(drawKey(directory), w.Mount != "") }})
+	if w.Mount != "" {
+		workloads = append(workloads, workload{renamedDirectory, 10, w.stepOpen}, workload{"", 4, w.stepDescriptorRead})
+	}
+	return workloads
+}
+
+// Run generates traffic until ctx ends. It changes the working directory of the process.
+func Run(ctx context.Context, config Config) error {
+	w, err := newWorker(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer w.closeClients()
+	var group sync.WaitGroup
+	for _, load := range w.listWorkloads() {
+		group.Go(func() { w.runWorkload(ctx, load) })
+	}
+	group.Wait()
+	return nil
+}
+
+func newWorker(ctx context.Context, config Config) (w *worker, err error) {
+	w = &worker{Config: config, ctx: context.WithoutCancel(ctx)}
+	if w.Mount != "" {
+		if err := enterMount(w.Mount); err != nil {
+			return nil, err
+		}
+	}
+	if w.client, err = client.Dial(ctx, w.Socket, client.WithTimeout(w.Timeout)); err != nil {
+		return nil, err
+	}
+	w.pastClient, err = client.Dial(ctx, w.Socket)
+	return w, err
+}
+
+func (w *worker) closeClients() {
+	_ = w.client.Close()
+	_ = w.pastClient.Close()
+}
+
+func (w *worker) runWorkload(ctx context.Context, load workload) {
+	for directory := ""; ctx.Err() == nil; time.Sleep(mathrand.N(2 * w.Interval * load.intervalFactor)) {
+		if next := fmt.Sprintf("%s/%s/%d", w.Root, load.directory, w.getTime()/generationLength); load.directory != "" && next != directory {
+			// After a failure the previous generation stays in use, so that calls continue during an outage.
+			if err := w.client.MkdirAll(w.ctx, "/"+next, 0o755); err == nil {
+				directory = next
+			} else if directory == "" {
+				continue
+			}
+		}
+		load.runStep(directory)
+	}
+}
+
+// getTime returns a lower bound of the present time.
+func (w *worker) getTime() time.Duration {
+	earliest, _ := w.Recorder.Clock.GetBounds()
+	return earliest
+}
+
+// recordCall records operation around call, which stores its results in it.
+func (w *worker) recordCall(operation history.Operation, call func(*history.Operation) error) *history.Operation {
+	begun := w.Recorder.Begin(operation)
+	w.Recorder.End(begun, classifyError(begun, call(begun)))
+	if begun.Outcome == history.Failed || begun.Outcome == history.Unknown {
+		time.Sleep(errorBackoff)
+	}
+	if begun.ErrorCode == "ENOTCONN" {
+		_ = enterMount(w.Mount) // repeated after the next failure
+	}
+	return begun
+}
+
+// recordChange records a change of key from expected to value.
+func (w *worker) recordChange(kind history.Kind, method, key string, expected, value history.Value, call func(*history.Operation) error) *history.Operation {
+	return w.recordCall(history.Operation{Kind: kind, Method: method, Key: key, Expected: expected, Value: value, Size: getSize(value)}, call)
+}
+
+// drawKey returns one of four keys, with uneven probabilities. The busiest changes too often for a read lease, and the
+// others are mostly leased.
+func drawKey(directory string) string {
+	return history.FormatEntryKey(directory, mathrand.N(1+mathrand.N(4)))
+}
+
+func drawTemporaryPath(key string) string {
+	return path.Join(path.Dir(key), temporaryPrefix+rand.Text())
+}
+
+// drawPercent returns true with the given probability.
+func drawPercent(percent int) bool { return mathrand.N(100) < percent }
