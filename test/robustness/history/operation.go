@@ -32,6 +32,7 @@ const (
 	List   Kind = "list"   // bit i of Value is set if FormatEntryKey(Key, i) exists
 
 	Swap   Kind = "swap"   // replaces Expected with Value, which has Size bytes
+	Rename Kind = "rename" // is Swap, but also succeeds if Key is Absent, since it then overwrites nothing
 	Write  Kind = "write"  // replaces any value with Value, which has Size bytes
 	Remove Kind = "remove" // Refused if Key is Absent
 
@@ -98,7 +99,7 @@ type Operation struct {
 
 // IsChange reports whether the operation may modify its key.
 func (o *Operation) IsChange() bool {
-	return o.Kind == Swap || o.Kind == Write || o.Kind == Remove || o.Kind == Append
+	return o.Kind == Swap || o.Kind == Rename || o.Kind == Write || o.Kind == Remove || o.Kind == Append
 }
 
 func (o *Operation) String() string {

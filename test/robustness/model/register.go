@@ -35,6 +35,8 @@ func applyOperation(current state, operation *history.Operation) (isLegal bool, 
 		holds = current.value != history.Absent
 	case history.Probe, history.Swap:
 		holds = current.value == operation.Expected
+	case history.Rename:
+		holds = current.value == operation.Expected || current.value == history.Absent
 	case history.Write:
 		holds = true
 	}

@@ -20,6 +20,7 @@ var errorCodes = map[error]string{
 // refusalCodes are the errors that state that the precondition of an operation was false.
 var refusalCodes = map[history.Kind][]string{
 	history.Swap:   {"ESTALE", "ErrStale", "EEXIST", "ErrExists", "ENOENT", "ErrNotFound"},
+	history.Rename: {"ESTALE"},
 	history.Remove: {"ENOENT", "ErrNotFound"},
 	history.Probe:  {"ENOENT", "ErrNotFound"},
 }

@@ -76,12 +76,11 @@ func (w *worker) saveByRename(key string, base history.Value) {
 	if writeFile(temporaryPath, unix.O_CREAT, encodeContent(value)) != nil {
 		return
 	}
-	rename := w.recordChange(history.Swap, "mount rename", key, base, value, func(*history.Operation) error {
-		if base == history.Absent {
-			return renameWithFlags(temporaryPath, key, unix.RENAME_NOREPLACE)
-		}
-		return unix.Rename(temporaryPath, key)
-	})
+	kind, flags := history.Rename, uint(0)
+	if base == history.Absent {
+		kind, flags = history.Swap, unix.RENAME_NOREPLACE
+	}
+	rename := w.recordChange(kind, "mount rename", key, base, value, func(*history.Operation) error { return renameWithFlags(temporaryPath, key, flags) })
 	if rename.Outcome == history.Refused {
 		_ = unix.Unlink(temporaryPath) // only saves space
 	}

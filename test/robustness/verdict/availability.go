@@ -12,10 +12,6 @@ import (
 // toleratedFailureCount is the number of peers, and of five ring members, whose failure no read may notice.
 const toleratedFailureCount = 2
 
-// outageCodes are the errors that the manual allows for any call during a fault. The mount of a killed peer returns
-// ECONNABORTED and then ENOTCONN.
-var outageCodes = []string{"EIO", "ENOSPC", "ECONNABORTED", "ENOTCONN", "ErrUnavailable", "ErrOutcomeUnknown", "ErrOverloaded", "ErrNoSpace"}
-
 // pastReadKinds need no ring majority.
 var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadLastKnown}
 
@@ -42,21 +38,6 @@ func (t timeline) hasRestarted(peer string, start, end time.Duration) bool {
 	return slices.ContainsFunc(t, func(fault *history.Operation) bool {
 		return fault.Restarts && fault.Call <= end && fault.Return >= start && slices.Contains(fault.Nodes, peer)
 	})
-}
-
-// checkErrors rejects invalid content, and every error that the manual does not name for the call.
-func checkErrors(operations []*history.Operation) (details []string) {
-	for _, operation := range operations {
-		code := operation.ErrorCode
-		switch {
-		case code == "", operation.Outcome == history.Refused, slices.Contains(outageCodes, code):
-		case operation.Kind == history.Write && code == "ErrStale": // a publish that overlaps another
-		case slices.Contains(pastReadKinds, operation.Kind) && (isNotFound(operation) || code == "ErrExpired" || code == "EFAULT"): // see checkRetainedReads
-		default:
-			details = append(details, code+": "+operation.String())
-		}
-	}
-	return details
 }
 
 // checkRetainedReads requires that a read of a retained version succeeds, unless its own peer or too many other nodes

@@ -21,7 +21,7 @@ const searchTimeout = time.Minute
 
 // collectRegisters returns the operations on each path, with those that listings and audits imply.
 func collectRegisters(operations []*history.Operation) map[string][]*history.Operation {
-	registers := groupByKey(operations, history.Read, history.Stat, history.Exists, history.Probe, history.Swap, history.Write, history.Remove)
+	registers := groupByKey(operations, history.Read, history.Stat, history.Exists, history.Probe, history.Swap, history.Rename, history.Write, history.Remove)
 	addRead := func(source history.Operation, key string, exists bool) {
 		source.Kind, source.Key, source.Value = history.Read, key, history.Absent
 		if exists {

@@ -1,0 +1,46 @@
+package verdict
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/test/robustness/history"
+)
+
+// directoryEntryLifetime is how long the kernel may use the entry of a replaced directory.
+const directoryEntryLifetime = 3 * time.Second
+
+// outageCodes are the errors that the manual allows for any call during a fault. The mount of a killed peer returns
+// ECONNABORTED and then ENOTCONN.
+var outageCodes = []string{"EIO", "ENOSPC", "ECONNABORTED", "ENOTCONN", "ErrUnavailable", "ErrOutcomeUnknown", "ErrOverloaded", "ErrNoSpace"}
+
+// checkErrors rejects invalid content, and every error that the manual does not name for the call.
+func checkErrors(operations []*history.Operation) (details []string) {
+	removalsByKey := groupByKey(operations, history.Remove)
+	for _, operation := range operations {
+		code := operation.ErrorCode
+		switch {
+		case code == "", operation.Outcome == history.Refused, slices.Contains(outageCodes, code):
+		case operation.Kind == history.Write && code == "ErrStale": // a publish that overlaps another
+		case slices.Contains(pastReadKinds, operation.Kind) && (isNotFound(operation) || code == "ErrExpired" || code == "EFAULT"): // see checkRetainedReads
+		case code == "ESTALE" && isReplacedTwice(operation, removalsByKey[operation.Key]):
+		default:
+			details = append(details, code+": "+operation.String())
+		}
+	}
+	return details
+}
+
+// isReplacedTwice reports whether a directory on the path of read was renamed during it, for the second time in quick
+// succession. The kernel repeats a path walk only once.
+func isReplacedTwice(read *history.Operation, removals []*history.Operation) bool {
+	recentCount, isConcurrent := 0, false
+	for _, removal := range removals {
+		mayHaveRenamed := strings.HasSuffix(removal.Method, "rename directory") && (removal.Outcome == history.Succeeded || removal.Outcome == history.Unknown)
+		if mayHaveRenamed && removal.Call <= read.Return && removal.Return >= read.Call-directoryEntryLifetime {
+			recentCount, isConcurrent = recentCount+1, isConcurrent || removal.Return >= read.Call
+		}
+	}
+	return recentCount >= 2 && isConcurrent
+}

@@ -1,0 +1,136 @@
+package verdict
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/test/robustness/history"
+)
+
+type operation = history.Operation
+
+const first, second, third history.Value = 11, 12, 13
+
+var (
+	create     = operation{Kind: history.Swap, Value: first, Size: 1}
+	replace    = operation{Kind: history.Swap, Expected: first, Value: second, Size: 2}
+	readFirst  = operation{Kind: history.Read, Value: first}
+	readSecond = operation{Kind: history.Read, Value: second}
+
+	appendFirst, appendSecond = operation{Kind: history.Append, Value: first}, operation{Kind: history.Append, Value: second}
+
+	publishFirst  = operation{Kind: history.Write, Value: first, CommitIndex: 10}
+	publishSecond = operation{Kind: history.Write, Value: second, CommitIndex: 20}
+	readPinned    = operation{Kind: history.ReadPinned, Value: first, CommitIndex: 19, RetainedUntil: time.Hour}
+
+	failedVersionRead = operation{Kind: history.ReadVersion, Outcome: history.Failed, ErrorCode: "EIO", RetainedUntil: time.Hour}
+	renameDirectory   = operation{Kind: history.Remove, Method: "mount rename directory"}
+)
+
+func withOutcome(o operation, outcome history.Outcome) operation {
+	o.Outcome = outcome
+	return o
+}
+
+// withLateReturn makes o concurrent with all later operations.
+func withLateReturn(o operation) operation {
+	o.Return = time.Minute
+	return o
+}
+
+func newFault(nodes ...string) operation {
+	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes, Restarts: true})
+}
+
+func newLogRead(values ...history.Value) operation {
+	return operation{Kind: history.ReadLog, Value: history.HashValues(0, values...), Values: values}
+}
+
+// violationCases are legal histories, each of which violates rule once the operation at index is replaced.
+var violationCases = []struct {
+	name, rule  string
+	legal       []operation
+	index       int
+	replacement operation
+}{
+	{"stale read", "linearizable", []operation{create, withLateReturn(replace), readFirst}, 1, replace},
+	{"stale size", "linearizable", []operation{create, replace, {Kind: history.Stat, Size: 2}}, 2, operation{Kind: history.Stat, Size: 1}},
+	{"stale missing name", "linearizable", []operation{create, {Kind: history.Exists}}, 1, operation{Kind: history.Read}},
+	{"stale probe", "linearizable", []operation{create, replace, {Kind: history.Probe, Expected: first, Outcome: history.Refused}}, 2, operation{Kind: history.Probe, Expected: first}},
+	{"stale listing", "linearizable", []operation{create, {Kind: history.List, Key: "directory", Value: 1}}, 1, operation{Kind: history.List, Key: "directory"}},
+	{"read of an older version than before", "linearizable", []operation{create, withLateReturn(replace), readSecond, readSecond}, 3, readFirst},
+	{"lost update", "linearizable", []operation{create, replace, withOutcome(replace, history.Refused)}, 2, replace},
+	{"lost update by rename", "linearizable", []operation{create, {Kind: history.Remove}, {Kind: history.Rename, Expected: first, Value: third}}, 1, replace},
+	{"refusal without a conflict", "linearizable", []operation{create, replace}, 1, withOutcome(replace, history.Refused)},
+	{"second exclusive create", "linearizable", []operation{create, withOutcome(create, history.Refused)}, 1, create},
+	{"failed save that took effect", "linearizable", []operation{create, withOutcome(replace, history.Unknown), readFirst, readSecond}, 1, withOutcome(replace, history.Failed)},
+	{"lost save", "linearizable", []operation{withOutcome(create, history.Unknown), {Kind: history.Audit, Client: "auditor"}}, 0, create},
+
+	{"lost append", "appends", []operation{appendFirst, withOutcome(appendSecond, history.Unknown), newLogRead(first)}, 1, appendSecond},
+	{"repeated append", "appends", []operation{appendFirst, newLogRead(first)}, 1, newLogRead(first, first)},
+	{"reordered appends", "appends", []operation{withLateReturn(appendFirst), appendSecond, newLogRead(second, first)}, 0, appendFirst},
+	{"failed append that took effect", "appends", []operation{appendFirst, newLogRead(first)}, 0, withOutcome(appendFirst, history.Failed)},
+	{"stale log", "appends", []operation{appendFirst, newLogRead(first), newLogRead(first)}, 1, newLogRead()},
+
+	{"forked file", "one line", []operation{{Kind: history.Write, Identity: "i", Sequence: 1, Version: "a", CommitIndex: 1}, {Kind: history.Write, Identity: "i", Sequence: 2, Version: "b", CommitIndex: 2}},
+		1, operation{Kind: history.Write, Identity: "i", Sequence: 1, Version: "b", CommitIndex: 2}},
+	{"mutable version", "one line", []operation{{Kind: history.Write, Version: "a", Value: first}, {Kind: history.ReadVersion, Version: "a", Value: first}},
+		1, operation{Kind: history.ReadVersion, Version: "a", Value: second}},
+
+	{"mixed blocks", "valid content", []operation{{Kind: history.Read, Outcome: history.Failed, ErrorCode: "EIO"}}, 0, operation{Kind: history.Read, Outcome: history.Failed, ErrorCode: "invalid content"}},
+	{"ESTALE after one rename", "documented errors", []operation{create, renameDirectory, publishFirst, withLateReturn(renameDirectory), {Kind: history.Read, Outcome: history.Failed, ErrorCode: "ESTALE"}}, 1, readFirst},
+	{"descriptor at another version", "descriptors", []operation{{Kind: history.ReadDescriptor, Expected: first, Value: first}}, 0, operation{Kind: history.ReadDescriptor, Expected: first, Value: second}},
+	{"pinned read that is too old", "pinned", []operation{publishFirst, publishSecond, readPinned}, 2, operation{Kind: history.ReadPinned, Value: first, CommitIndex: 20}},
+	{"pinned read that is too new", "pinned", []operation{publishFirst, publishSecond, readPinned}, 2, operation{Kind: history.ReadPinned, Value: second, CommitIndex: 19}},
+	{"pinned read that changes", "pinned", []operation{publishFirst, withOutcome(publishSecond, history.Unknown), readPinned, readPinned}, 3, operation{Kind: history.ReadPinned, Value: second, CommitIndex: 19}},
+	{"last-known older than seen", "last-known", []operation{newFault("peer1"), {Kind: history.ReadLastKnown, SeenIndex: 2, CommitIndex: 1}}, 0, newFault("peer2")},
+
+	{"unreadable with two failed peers", "P4", []operation{newFault("peer2", "peer3", "peer4"), failedVersionRead}, 0, newFault("peer2", "peer3", "ring1", "ring2", "ring3")},
+	{"collected too early", "P4", []operation{newFault(), {Kind: history.ReadVersion, Outcome: history.Failed, ErrorCode: "ENOENT"}}, 1, failedVersionRead},
+	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
+	{"no read without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), {Kind: history.ReadVersion}}, 1, withLateReturn(operation{Kind: history.ReadVersion})},
+	{"two lock holders", "locks", []operation{{Kind: history.Lock}, {Kind: history.Lock}}, 0, withLateReturn(operation{Kind: history.Lock})},
+}
+
+// checkSequence checks operations that run one after another, followed by an unrelated change and an audit.
+func checkSequence(t *testing.T, sequence []operation) []Violation {
+	var operations []*operation
+	for index, o := range append(sequence, operation{Kind: history.Write, Key: "other", Call: time.Hour}, operation{Kind: history.Audit, Call: 2 * time.Hour}) {
+		o.Call = cmp.Or(o.Call, time.Duration(2*index)*time.Millisecond)
+		o.Return, o.Outcome = cmp.Or(o.Return, o.Call+time.Millisecond), cmp.Or(o.Outcome, history.Succeeded)
+		o.Key, o.Client, o.Peer = cmp.Or(o.Key, history.FormatEntryKey("directory", 0)), cmp.Or(o.Client, "client"), "peer1"
+		operations = append(operations, &o)
+	}
+	return Check(operations, t.TempDir()).Violations
+}
+
+func TestEachViolationIsDetected(t *testing.T) {
+	for _, testCase := range violationCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			require.Empty(t, checkSequence(t, testCase.legal))
+			illegal := slices.Clone(testCase.legal)
+			illegal[testCase.index] = testCase.replacement
+			violations := checkSequence(t, illegal)
+			require.Len(t, violations, 1)
+			require.Contains(t, violations[0].Rule, testCase.rule)
+		})
+	}
+}
+
+func TestIncompleteHistoryIsRejected(t *testing.T) {
+	require.Contains(t, Check(nil, t.TempDir()).String(), "no change was acknowledged")
+	require.Contains(t, Check([]*operation{new(withOutcome(create, history.Succeeded))}, t.TempDir()).String(), "no audit")
+}
+
+func TestViolationLeavesDiagram(t *testing.T) {
+	directory := t.TempDir()
+	Check([]*operation{new(withOutcome(readFirst, history.Succeeded))}, directory)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
