@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,7 +28,14 @@ func (l databaseLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("ring database error", "detail", fmt.Sprintf(format, arguments...))
 }
 
-func (databaseLogger) Fatalf(format string, arguments ...any) {
+// Fatalf must not return. Pebble also calls it when it cannot write its manifest, which on a full disk is not a bug.
+func (l databaseLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError && errors.Is(err, syscall.ENOSPC) {
+			l.logger.Error("ring member exits because its disk is full: free space and start it again", "detail", fmt.Sprintf(format, arguments...))
+			os.Exit(1)
+		}
+	}
 	panic("ring database: " + fmt.Sprintf(format, arguments...))
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/pumalo/pumalo/test/robustness/history"
 )
 
-// directoryEntryLifetime is how long the kernel may use the entry of a replaced directory.
-const directoryEntryLifetime = 3 * time.Second
+// directoryEntryLifetime bounds how long the kernel may use the entry of a replaced directory.
+const directoryEntryLifetime = time.Second
 
 // outageCodes are the errors that the manual allows for any call during a fault. The mount of a killed peer returns
 // ECONNABORTED and then ENOTCONN.
