@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 
@@ -40,9 +41,15 @@ var (
 // peerError is an error that a request returned.
 type peerError struct{ error }
 
-func (e peerError) Unwrap() error { return e.error }
+// Is matches the errors of package fs by the kind alone, so that a missing socket does not pass for a missing file.
+func (e peerError) Is(target error) bool {
+	if target == fs.ErrNotExist || target == fs.ErrExist || target == fs.ErrPermission {
+		return errkind.Of(e.error).Errno().Is(target)
+	}
+	return errors.Is(e.error, target)
+}
 
-func (e peerError) Is(target error) bool { return errkind.Of(e.error).Errno().Is(target) }
+func (e peerError) As(target any) bool { return errors.As(e.error, target) }
 
 // addPath prefixes err, which may be nil, with the path that it concerns, unless the peer has done so.
 func addPath(err error, path string) error {
