@@ -149,13 +149,7 @@ func (n *Namespace) drainQueue(directory id.Identity, batch []*pendingOperation)
 // runBatch finishes every operation of batch.
 func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch []*pendingOperation) {
 	if len(batch) > 1 {
-		// One operation's failed upload must not fail the others.
-		batch = finishWhere(batch, func(pending *pendingOperation) error {
-			if pending.upload == nil {
-				return nil
-			}
-			return pending.upload.Wait(ctx)
-		})
+		batch = finishFailedUploads(ctx, batch)
 	}
 	for attempt := 0; ; attempt++ {
 		batch = finishWhere(batch, func(pending *pendingOperation) error {
@@ -178,6 +172,12 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 		if duplicate, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
 			batch = n.finishDuplicates(ctx, batch, duplicate)
 			continue
+		}
+		if errkind.Of(err) == errkind.Canceled { // a caller that times out closes its upload
+			previousCount := len(batch)
+			if batch = finishFailedUploads(ctx, batch); len(batch) < previousCount {
+				continue
+			}
 		}
 		if errors.Is(err, tree.ErrRetry) {
 			if err = tree.WaitBeforeRetry(ctx, attempt); err == nil {
@@ -230,6 +230,16 @@ func preloadTargets(ctx context.Context, change *tree.Change, batch []*pendingOp
 		}
 	}
 	_ = change.Preload(ctx, identities)
+}
+
+// finishFailedUploads fails the operations whose uploads have failed, and returns the others.
+func finishFailedUploads(ctx context.Context, batch []*pendingOperation) []*pendingOperation {
+	return finishWhere(batch, func(pending *pendingOperation) error {
+		if pending.upload == nil {
+			return nil
+		}
+		return pending.upload.Wait(ctx)
+	})
 }
 
 // finishWhere fails the operations for which check returns an error, and returns the others.
