@@ -80,6 +80,10 @@ func (i *Injector) Run(ctx context.Context, faults []Fault, deadline time.Time) 
 		if i.Random.IntN(2) == 0 && second.resources&round[0].resources == 0 && !second.losesMajority && !round[0].losesMajority {
 			round = append(round, second)
 		}
+		if slices.ContainsFunc(round, func(fault Fault) bool { return fault.minDuration > time.Until(deadline)+majorityLossDuration }) {
+			time.Sleep(time.Millisecond)
+			continue
+		}
 		if err := i.runRound(round); err != nil {
 			return err
 		}
