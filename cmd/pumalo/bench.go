@@ -38,6 +38,9 @@ func newBenchCommand(env *environment) *cobra.Command {
 call failed. A workload that takes --mounts uses only POSIX calls, so it runs on any file system. It works in a
 new directory, bench-NAME, and removes it afterwards.
 
+On Pumalo, metadata creates its tree by import, from 10,000 files at a time in TMPDIR. A run with
+"--files 20000000 --size 16 --keep" thus builds a studio-sized tree, and resumes if it was interrupted.
+
 To spread one run over several machines, start the same command on each, with the same --run-name and
 --machine-count, equally many --mounts, and its own --machine-index. The machines synchronize through files in the
 run's directory, and machine 0 prints the merged result.`,

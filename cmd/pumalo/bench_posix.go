@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/workload"
 )
@@ -32,7 +33,7 @@ func init() {
 		{"peak", "Save 4 KiB files while every mount reads uncached 4 MiB files at a fixed rate",
 			workload.RunSaves, workload.Config{ThreadCount: 512, Duration: duration, ReadRate: 2 << 30}, true},
 		{"metadata", "Stat, read and save in a large tree of small files, which --keep leaves for later runs",
-			workload.RunMetadata, workload.Config{ThreadCount: 16, Duration: duration, FileCount: 200_000}, true},
+			workload.RunMetadata, workload.Config{ThreadCount: 16, Duration: duration, FileCount: 200_000, FileSize: 4096}, true},
 		{"large-file", "Write one large file on the first mount, and read it on the second",
 			workload.RunLargeFile, workload.Config{FileSize: 2 << 30}, false},
 		{"search-path", "Import modules along 200 search directories, as an interpreter does at start-up",
@@ -59,12 +60,15 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 		addMetricsFlag(command, &config.Options)
 	}
 	if config.FileSize != 0 {
-		flags.Var((*byteCountFlag)(&config.FileSize), "size", "size of the file")
+		flags.Var((*byteCountFlag)(&config.FileSize), "size", "size of each file")
 	}
 	if w.savesFiles {
 		flags.BoolVar(&config.SaveByRename, "rename", false, "save by temporary file and rename instead of in place")
 	}
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
+		if isInPumaloMount(mounts[0]) {
+			config.ImportDirectory = env.importIntoMount
+		}
 		return w.run(ctx, config, mounts)
 	})
 	return command
@@ -72,6 +76,21 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 
 func addMetricsFlag(command *cobra.Command, options *bench.Options) {
 	command.Flags().StringSliceVar(&options.MetricsAddresses, "metrics", nil, "metrics `addresses` of this machine's Pumalo peers, to report their traffic")
+}
+
+// importIntoMount imports localDirectory through the peer that serves mount.
+func (e *environment) importIntoMount(ctx context.Context, localDirectory string, mount bench.Mount, path string) error {
+	treePaths, socketPath, err := translatePaths([]string{string(mount) + "/" + path})
+	if err != nil {
+		return err
+	}
+	peer, err := client.Dial(ctx, socketPath, client.WithTimeout(e.timeout))
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	_, err = peer.Import(ctx, localDirectory, treePaths[0], client.TransferOptions{Overwrite: true})
+	return err
 }
 
 // byteCountFlag is a flag whose value is a size such as 64MiB.

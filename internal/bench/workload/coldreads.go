@@ -38,7 +38,7 @@ func (t *thread) writeColdFiles() error {
 	for index := 0; index*t.getOtherMountCount() < t.getColdReadCount(); index++ {
 		files = append(files, t.getColdFile(t.mountIndex, index))
 	}
-	return t.createFiles(t.getColdDirectory(t.mountIndex), files)
+	return createFiles(t.mount, t.getColdDirectory(t.mountIndex), files)
 }
 
 // readColdFiles reads the files of the other mounts at a fixed rate, each once, so that no local cache has them.

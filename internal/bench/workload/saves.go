@@ -30,7 +30,7 @@ func RunSaves(ctx context.Context, config Config, mounts []bench.Mount) (*bench.
 			}
 		}
 		err := j.runThreads(ctx, config.ThreadCount, func(t *thread) error {
-			return t.createFiles(j.removablePaths[t.index], files[t.index][:])
+			return createFiles(t.mount, j.removablePaths[t.index], files[t.index][:])
 		})
 		if err != nil {
 			return err
@@ -76,12 +76,12 @@ func (t *thread) saveFile(f *bench.File, generation uint64) error {
 	return f.SaveGeneration(t.mount, bench.Save{MountIndex: t.mountIndex, IsInPlace: !t.config.SaveByRename}, generation, &t.History)
 }
 
-func (t *thread) createFiles(directory string, files []bench.File) error {
-	if err := t.mount.MakeDirectories(directory); err != nil {
+func createFiles(mount bench.Mount, directory string, files []bench.File) error {
+	if err := mount.MakeDirectories(directory); err != nil {
 		return err
 	}
 	for _, f := range files {
-		if err := t.mount.WriteFile(f.Path, f.BuildContent(0)); err != nil {
+		if err := mount.WriteFile(f.Path, f.BuildContent(0)); err != nil {
 			return fmt.Errorf("create %s: %w", f.Path, err)
 		}
 	}

@@ -40,13 +40,13 @@ func RunSearchPath(ctx context.Context, config Config, mounts []bench.Mount) (*b
 			}
 			modules[directoryIndex] = append(modules[directoryIndex], bench.NewFile(candidates[moduleIndex][directoryIndex], smallFileSize))
 		}
-		err := j.runThreads(ctx, searchDirectoryCount, func(t *thread) error { return t.createFiles(directories[t.index], modules[t.index]) })
+		err := j.runThreads(ctx, searchDirectoryCount, func(t *thread) error { return createFiles(t.mount, directories[t.index], modules[t.index]) })
 		for round := 0; round < startUpCount && err == nil; round++ {
 			name := "start-up-cold"
 			if round > 0 {
 				name, candidates[round] = "start-up-warm", candidates[round][:1]
 				shadow := []bench.File{bench.NewFile(candidates[round][0], smallFileSize)}
-				err = j.runThreads(ctx, 1, func(t *thread) error { return t.createFiles(directories[0], shadow) })
+				err = j.runThreads(ctx, 1, func(t *thread) error { return createFiles(t.mount, directories[0], shadow) })
 			}
 			err = errors.Join(err, j.runThreads(ctx, config.ThreadCount, func(t *thread) error {
 				start := time.Now()

@@ -18,7 +18,13 @@ var workloads = map[string]func(context.Context, Config, []bench.Mount) (*bench.
 	"large-file": RunLargeFile, "search-path": RunSearchPath, "metadata": RunMetadata,
 }
 
-var smallConfig = Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: 10 << 20, ReadRate: 1 << 30}
+func getSmallConfig(workloadName string) Config {
+	config := Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: minTreeFileSize, ReadRate: 1 << 30}
+	if workloadName == "large-file" {
+		config.FileSize = 10 << 20
+	}
+	return config
+}
 
 func TestWorkloadsPassOnOneDirectoryAndRemoveTheirData(t *testing.T) {
 	for name, run := range workloads {
@@ -28,7 +34,7 @@ func TestWorkloadsPassOnOneDirectoryAndRemoveTheirData(t *testing.T) {
 				reports := make([]*bench.Report, machineCount)
 				var machines errgroup.Group
 				for index := range reports {
-					config := smallConfig
+					config := getSmallConfig(name)
 					config.Options = bench.Options{RunName: "test", MachineCount: machineCount, MachineIndex: index}
 					machines.Go(func() (err error) {
 						reports[index], err = run(t.Context(), config, []bench.Mount{mount, mount})
@@ -49,7 +55,7 @@ func TestWorkloadsPassOnOneDirectoryAndRemoveTheirData(t *testing.T) {
 func TestWorkloadsFailOnMountsThatShareNothing(t *testing.T) {
 	for name, run := range workloads {
 		t.Run(name, func(t *testing.T) {
-			config := smallConfig
+			config := getSmallConfig(name)
 			config.FileCount = 210
 			report, err := run(t.Context(), config, []bench.Mount{bench.Mount(t.TempDir()), bench.Mount(t.TempDir())})
 			require.NoError(t, err)
@@ -61,7 +67,7 @@ func TestWorkloadsFailOnMountsThatShareNothing(t *testing.T) {
 
 func TestMetadataReusesAKeptTreeAndDetectsItsCorruption(t *testing.T) {
 	mounts := []bench.Mount{bench.Mount(t.TempDir())}
-	config := smallConfig
+	config := getSmallConfig("metadata")
 	config.KeepData = true
 	for range 2 {
 		report, err := RunMetadata(t.Context(), config, mounts)
@@ -69,11 +75,33 @@ func TestMetadataReusesAKeptTreeAndDetectsItsCorruption(t *testing.T) {
 		require.NoError(t, report.Err(), report.Examples)
 	}
 	for index := range config.FileCount {
-		require.NoError(t, mounts[0].WriteFile(tree{"bench-tree-21", 21}.getFile(index).Path, make([]byte, smallFileSize)))
+		require.NoError(t, mounts[0].WriteFile(newTree(config.FileCount, config.FileSize).getFile(index).Path, make([]byte, config.FileSize)))
 	}
 	report, err := RunMetadata(t.Context(), config, mounts)
 	require.NoError(t, err)
 	require.Equal(t, report.GetMeasurement("open").Count, report.Failures[bench.Corrupt])
+}
+
+func TestMetadataResumesAnInterruptedImport(t *testing.T) {
+	mounts := []bench.Mount{bench.Mount(t.TempDir())}
+	config := getSmallConfig("metadata")
+	config.FileCount, config.KeepData = 10_150, true
+	var failingPath string
+	config.ImportDirectory = func(_ context.Context, localDirectory string, mount bench.Mount, path string) error {
+		if path == failingPath {
+			return errkind.Unavailable.Errorf("injected failure at %s", path)
+		}
+		return os.CopyFS(string(mount)+"/"+path, os.DirFS(localDirectory))
+	}
+	failingPath = "bench-tree-10150-16/0/1"
+	_, err := RunMetadata(t.Context(), config, mounts)
+	require.ErrorIs(t, err, errkind.Unavailable)
+
+	failingPath = "bench-tree-10150-16/0/0" // complete, so it must not be imported again
+	report, err := RunMetadata(t.Context(), config, mounts)
+	require.NoError(t, err)
+	require.NoError(t, report.Err(), report.Examples)
+	require.FileExists(t, string(mounts[0])+"/bench-tree-10150-16/0/1/1/file10149")
 }
 
 func TestWorkloadsRefuseAZeroConfig(t *testing.T) {
