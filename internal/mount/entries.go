@@ -26,7 +26,7 @@ func (r *request) beginChange() error {
 
 // create needs no verification of hints, because the kernel has just looked up the missing name.
 func (r *request) create(name string, node namespace.NewNode) (tree.Node, error) {
-	if err := r.beginChange(); err != nil {
+	if err := cmp.Or(r.beginChange(), r.takeStaleCreation()); err != nil {
 		return tree.Node{}, err
 	}
 	return r.fs.Namespace.Create(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, node)
@@ -63,7 +63,7 @@ func (fs *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, 
 // Link implements fuse.RawFileSystem.
 func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "link", func(r *request) error {
-		if err := r.beginChange(); err != nil {
+		if err := cmp.Or(r.beginChange(), r.takeStaleCreation()); err != nil {
 			return err
 		}
 		source := fs.inodes.get(input.Oldnodeid)

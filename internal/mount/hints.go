@@ -89,6 +89,35 @@ func (t *inodeTable) countStaleAnswer(directory *inode, threadID uint32, lookup 
 	return true
 }
 
+// restartWalk returns the answer that makes the kernel walk again without the hint of wrong. The kernel repeats mkdir,
+// mknod, symlink and link after an ESTALE from their own request, but not from the lookup of the new name.
+func (r *request) restartWalk(wrong *inode, lookupName string) error {
+	if lookupName == "" || !process.IsCreating(r.caller.Pid, lookupName) {
+		return syscall.ESTALE
+	}
+	t := &r.fs.inodes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.staleCreations[r.caller.Pid] = wrong
+	return syscall.ENOENT
+}
+
+// takeStaleCreation returns the ESTALE that restartWalk has deferred to this request, if any.
+func (r *request) takeStaleCreation() error {
+	t := &r.fs.inodes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wrong := t.staleCreations[r.caller.Pid]
+	if wrong == nil {
+		return nil
+	}
+	delete(t.staleCreations, r.caller.Pid)
+	if remaining := wrong.hint.remainingStaleAnswers; remaining != nil {
+		remaining[r.caller.Pid] = 0
+	}
+	return syscall.ESTALE
+}
+
 // readDirectory calls read with the request's directory, which may no longer exist, once the hints that led to it
 // are verified. As in tree.Read, read may run more than once. lookupName is the name of a LOOKUP, else empty.
 func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snapshot, directory tree.Node) error) error {
@@ -112,7 +141,7 @@ func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snap
 		case lookupName == "" && process.IsInDescriptorCall(r.caller.Pid):
 			hints = nil
 		case inodes.countStaleAnswer(wrong, r.caller.Pid, dentry{r.inode, lookupName}):
-			return syscall.ESTALE
+			return r.restartWalk(wrong, lookupName)
 		default:
 			time.Sleep(hintPollInterval)
 			hints = inodes.appendLiveHints(buffer[:0], r.inode)

@@ -69,6 +69,8 @@ type inodeTable struct {
 	pastFiles    map[id.Version]*inode
 	// truncations has the identity that a thread is about to truncate, for which its lookups get a new inode.
 	truncations map[uint32]id.Identity
+	// staleCreations has the directory whose wrong hint a thread used on its way to create a name.
+	staleCreations map[uint32]*inode
 }
 
 func (t *inodeTable) initialize(root *inode) {
@@ -76,6 +78,7 @@ func (t *inodeTable) initialize(root *inode) {
 	t.currentFiles = make(map[id.Identity]*inode)
 	t.pastFiles = make(map[id.Version]*inode)
 	t.truncations = make(map[uint32]id.Identity)
+	t.staleCreations = make(map[uint32]*inode)
 	t.addLocked(root).lookupCount = 1
 }
 

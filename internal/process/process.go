@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +18,6 @@ type Status struct {
 	// IsTerminating reports a pending, unblocked signal with which users end a program.
 	IsTerminating bool
 }
-
-const maxBlockingPolls = 100
 
 const terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGKILL-1) | 1<<(unix.SIGTERM-1)
 
@@ -74,33 +71,6 @@ func HoldsWritableDescriptor(processID uint32, inodeNumber uint64) bool {
 		if parseField(text, "ino", 10) == inodeNumber && parseField(text, "flags", 8)&unix.O_ACCMODE != unix.O_RDONLY {
 			return true
 		}
-	}
-	return false
-}
-
-// IsInDescriptorCall reports whether the thread is provably blocked in a system call that walks no path.
-func IsInDescriptorCall(threadID uint32) bool {
-	text, _ := readFile(threadID, "syscall")
-	// A thread that has just sent its request may not have blocked yet.
-	for attempt := 0; text == "running\n" && attempt < maxBlockingPolls; attempt++ {
-		time.Sleep(time.Millisecond)
-		text, _ = readFile(threadID, "syscall")
-	}
-	var number int
-	var arguments [4]uint64
-	if _, err := fmt.Sscan(text, &number, &arguments[0], &arguments[1], &arguments[2], &arguments[3]); err != nil {
-		return false
-	}
-	switch number {
-	case unix.SYS_FSTAT, unix.SYS_FCHDIR, unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_GETDENTS64,
-		unix.SYS_FGETXATTR, unix.SYS_FLISTXATTR, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR:
-		return true
-	case unix.SYS_NEWFSTATAT:
-		return arguments[3]&unix.AT_EMPTY_PATH != 0
-	case unix.SYS_STATX:
-		return arguments[2]&unix.AT_EMPTY_PATH != 0
-	case unix.SYS_UTIMENSAT:
-		return arguments[1] == 0
 	}
 	return false
 }

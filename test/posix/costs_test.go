@@ -75,11 +75,7 @@ func TestCopyFileRangeSharesBlocks(t *testing.T) {
 // PUMALO_DIRECTORY_SIZE=500000 gives the full size.
 func TestHugeDirectoryStreamsInBoundedMemory(t *testing.T) {
 	fileCount := cmp.Or(os.Getenv("PUMALO_DIRECTORY_SIZE"), "2500")
-	cluster, c := startCluster(t, testcluster.Options{Configure: func(_ string, config *node.Config) {
-		if config.Peer != nil {
-			config.Peer.MemoryCache = 64 << 20
-		}
-	}})
+	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.MemoryCache = 64 << 20 }))
 	c.Timeout *= 100
 	c.MustRun(`mkdir local; seq -f local/frame.%07g.exr ` + fileCount + ` | xargs touch; pumalo import local $A/d`)
 	measureReads := func(action func()) int {

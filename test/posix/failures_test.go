@@ -45,11 +45,7 @@ func TestOpenFilesAndPinnedTreesNeedNoMajority(t *testing.T) {
 }
 
 func TestCtrlCEndsAWaitingCall(t *testing.T) {
-	cluster, c := startCluster(t, testcluster.Options{Configure: func(_ string, config *node.Config) {
-		if config.Peer != nil {
-			config.Peer.Timeout = node.Duration(10 * testcluster.Timeout)
-		}
-	}})
+	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.Timeout = node.Duration(10 * testcluster.Timeout) }))
 	c.MustRun(`echo text >$B/f; mkdir $A/d`)
 	cluster.Pause("ring1", "ring2", "ring3")
 	c.AssertOutput(`for command in "cat $A/f" "mkdir $A/d/e" "chmod 700 $A/d"; do

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
 	"github.com/pumalo/pumalo/internal/version"
@@ -35,6 +36,14 @@ func startCluster(t *testing.T, options testcluster.Options) (*testcluster.Clust
 	options.Mounts = 2
 	cluster, shell := testshell.StartCluster(t, options)
 	return cluster, testshell.Case{Shell: shell, A: cluster.Mounts[0], B: cluster.Mounts[1]}
+}
+
+func configurePeers(configure func(*node.PeerConfig)) testcluster.Options {
+	return testcluster.Options{Configure: func(_ string, config *node.Config) {
+		if config.Peer != nil {
+			configure(config.Peer)
+		}
+	}}
 }
 
 func runPython(t *testing.T, c testshell.Case, script string) {

@@ -81,7 +81,8 @@ func (w stressWorker) pickTreePath() string {
 	return path
 }
 
-var treeRaceErrors = []error{unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.EINVAL}
+// treeRaceErrors has ESTALE because the kernel repeats a path walk only once, and its directories can move twice.
+var treeRaceErrors = []error{unix.ESTALE, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.EINVAL}
 
 var stressOperations = map[string]func(w stressWorker, content []byte) error{
 	"read": func(w stressWorker, _ []byte) error { return checkUniformFile(w.pickSharedFile()) },
@@ -127,7 +128,7 @@ var stressOperations = map[string]func(w stressWorker, content []byte) error{
 	},
 	"list": func(w stressWorker, _ []byte) error {
 		_, err := os.ReadDir(w.pickTreePath())
-		return ignoreErrors(err, unix.ENOENT)
+		return ignoreErrors(err, unix.ENOENT, unix.ESTALE)
 	},
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -111,4 +112,26 @@ for by_rename in False, True:
 			assert.NotContains(t, c.MustRun(`pumalo ls $B; pumalo ls --json $B; for path in $B/*; do pumalo log "$path"; done`), "\x1b")
 		},
 	})
+}
+
+// Without read leases a rename does not wait until other kernels forget the directory, so each call starts with an
+// outdated entry.
+func TestCallsReachADirectoryThatWasJustReplaced(t *testing.T) {
+	_, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.DisableReadLeases = true }))
+	runPython(t, c, `
+write_file(B + "/source", b"")
+calls = [
+    os.mkdir, os.mkfifo, lambda path: os.symlink("source", path), lambda path: os.link(B + "/source", path),
+    lambda path: write_file(path, b""), lambda path: (os.link(B + "/source", B + "/link"), os.rename(B + "/link", path)),
+]
+for index, create in enumerate(calls):
+    for form in "unused name", "used name", "working directory":
+        name = f"/{index} {form}"
+        for suffix in "", ".new": os.mkdir(A + name + suffix)
+        if form == "used name": write_file(B + name + "/entry", b"")
+        os.chdir(B + name)
+        os.rename(A + name, A + name + ".old")
+        os.rename(A + name + ".new", A + name)
+        create("entry" if form == "working directory" else B + name + "/entry")
+        assert os.listdir(A + name + (".old" if form == "working directory" else "")) == ["entry"], name`)
 }
