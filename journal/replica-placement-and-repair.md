@@ -1,0 +1,63 @@
+# Replica placement and repair
+
+## Problem
+
+5% of the workstations leave each hour. Each block must return to three copies without the ring or a member list, at
+under 1.5 times the lost bytes (T14), and with few distinct holder sets (copysets). With 4,096 independent triples, 30
+of 600 peers that switch off together make some bucket unreachable 37% of the time.
+
+The figures are from `go test ./internal/replication -run 'Churn|Growth|NewCluster' -v -full-scale`: the real overlay,
+store and replication code on a fake clock, network and disk. They are single runs unless two values are given.
+
+## Who repairs
+
+The first plan had a bucket's overlay root recruit replacements. A root knows only soft-state pointers, which outlive
+their publisher by up to 12 minutes, and roots move under churn. It would have had to probe every holder itself. The
+members must exchange digests anyway, so that exchange (the survey, every 5 s) became the failure detector, and the
+oldest complete member recruits. The root only creates buckets that have no member. Repair by the root was not built.
+
+## Copysets
+
+Buckets with the same members move together. A group is halved only while it exceeds one peer's share of the buckets.
+
+| Cluster | Buckets per peer, relative to the mean | Copysets |
+|---|---|---|
+| 600 new peers | 0.78 to 1.27 | 861 |
+| Grown from 3 to 100 peers | 0.77 to 1.24 | 106 |
+| 200 peers, each replaced once | at most 1.31; 1.29 | 354; 350 |
+
+By calculation, 861 copysets lower the 37% to 9%. Growth from 3 to 100 peers copied each stored byte 2.8 times, where
+0.97 would suffice, because each exchange halves a load. In return, the three first peers send only part of the data.
+Groups never merge, so a cluster that shrinks keeps its copysets.
+
+## Repair traffic
+
+When a peer fails and an empty one joins, repair copies the lost bytes to some peer, and rebalancing then fills the
+empty one. Two changes avoid the second copy, and each is nearly useless alone. With 200 peers, one replaced every 18 s:
+
+| Variant | Copied / lost bytes |
+|---|---|
+| Underloaded peers publish a key, under which repair finds them | 1.98 |
+| Rebalancing leaves a new peer empty for two grace periods | 1.79 |
+| Both | 1.20; 1.10 |
+
+Three copies existed again within 72 s, of which 60 s are the grace period. At 5% an hour, on 24 peers, the ratio was
+1.12. A member that returns after it was replaced leaves the bucket with four members for a day, so that its next
+absence costs nothing.
+
+## What failed
+
+- **The replacement resigned.** A donor first assigned the bucket and then marked itself as leaving. The recipient could
+  survey in between, count four members, and resign as the newest. The donor now changes its state first.
+- **Two copies in one zone.** A new member donated a bucket while its two known partners were one member and the peer
+  that it was replacing. Only buckets whose last survey found exactly three complete members are donated now.
+- **A false two-minute deficit.** The churn test counted copies only after each failure, so it joined two deficits when
+  a repair finished between two samples. It now also counts just before each failure; the limit is unchanged.
+- **Release without the releasing mark.** With that check disabled, five peers that release one block concurrently left
+  one copy. `TestConcurrentReleasesLeaveThreeCopies` detects it.
+
+## Limits
+
+If all members of a bucket stay away and something is written to it, new members take the bucket over. `status` then
+counts it as healthy, and only `fsck` reports the older blocks as missing. They are merged again when a former member
+returns. A bucket that was placed while a zone was absent moves into that zone only through ordinary rebalancing.
