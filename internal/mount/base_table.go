@@ -19,6 +19,7 @@ const (
 	// baseSweepInterval is how often the tables of processes that have exited are dropped.
 	baseSweepInterval     = 10 * time.Second
 	maxWrittenDirectories = 1024
+	maxSaveTimes          = 4096
 )
 
 // entryKey is a name in a directory. Unlike a path, it survives the renaming of that directory.
@@ -37,6 +38,8 @@ type baseTable struct {
 	generations [3]map[entryKey]namespace.Base
 	// lastWritten has, for each recently used directory, the name that the process saved last.
 	lastWritten map[id.Identity]string
+	// saveTimes has the time at which each of the process's recent saves changed a base.
+	saveTimes map[entryKey]time.Time
 }
 
 func (t *baseTable) get(key entryKey) namespace.Base {
@@ -59,6 +62,31 @@ func (t *baseTable) set(key entryKey, base namespace.Base, rules *namespace.Save
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.recordSaveLocked(key)
+	t.setLocked(key, base, rules)
+}
+
+// recordRead is set for content that a lookup which began at lookupTime found. It is ignored if another thread has
+// saved since then, because the base would move backward and the process would conflict with itself.
+func (t *baseTable) recordRead(key entryKey, base namespace.Base, lookupTime time.Time, rules *namespace.SaveRules) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !lookupTime.Before(t.saveTimes[key]) {
+		t.setLocked(key, base, rules)
+	}
+}
+
+func (t *baseTable) recordSaveLocked(key entryKey) {
+	if t.saveTimes == nil || len(t.saveTimes) >= maxSaveTimes {
+		t.saveTimes = make(map[entryKey]time.Time)
+	}
+	t.saveTimes[key] = time.Now()
+}
+
+func (t *baseTable) setLocked(key entryKey, base namespace.Base, rules *namespace.SaveRules) {
 	if recent, older, scenes := t.generations[0], t.generations[1], t.generations[2]; len(recent) >= basesPerGeneration {
 		for key, base := range older {
 			if delete(scenes, key); len(scenes) < basesPerGeneration && rules.Classify(key.name) == namespace.RuleScene {
@@ -80,6 +108,7 @@ func (t *baseTable) delete(key entryKey) {
 	for _, generation := range t.generations {
 		delete(generation, key)
 	}
+	delete(t.saveTimes, key)
 	if t.lastWritten[key.directory] == key.name {
 		delete(t.lastWritten, key.directory)
 	}
@@ -99,6 +128,7 @@ func (t *baseTable) advance(key entryKey, previous, next namespace.Base, hasOthe
 	for _, generation := range t.generations {
 		if generation[key] == previous {
 			generation[key] = next
+			t.recordSaveLocked(key)
 		}
 		if !hasOtherNames {
 			continue

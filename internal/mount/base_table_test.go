@@ -4,6 +4,7 @@ import (
 	"os"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +37,16 @@ func TestBaseTableIsBoundedAndKeepsScenes(t *testing.T) {
 	require.Equal(t, saved, table.get(scene))
 	table.advance(scene, base, namespace.Base{Identity: base.Identity, ContentSequence: 3}, false)
 	require.Equal(t, saved, table.get(scene), "a save that did not start from the base must not advance it")
+}
+
+func TestReadThatBeganBeforeAnOwnSaveKeepsTheSavedBase(t *testing.T) {
+	table := &baseTable{generations: [3]map[entryKey]namespace.Base{{}, {}, {}}}
+	key := entryKey{id.RootIdentity, "shot.usda"}
+	replaced, saved := namespace.Base{ContentSequence: 1}, namespace.Base{ContentSequence: 2}
+	table.set(key, saved, nil)
+
+	table.recordRead(key, replaced, time.Now().Add(-time.Hour), nil)
+	require.Equal(t, saved, table.get(key))
+	table.recordRead(key, replaced, time.Now(), nil) // The replaced file has been renamed back.
+	require.Equal(t, replaced, table.get(key))
 }

@@ -18,7 +18,7 @@ func (r *request) checkBaseOnOpen(handle *fileHandle, node tree.Node, intent ope
 	bases, key := handle.bases, handle.entry
 	handle.base = namespace.GetBase(node)
 	if !intent.writes {
-		bases.set(key, handle.base, r.fs.Namespace.GetCachedSaveRules())
+		bases.recordRead(key, handle.base, r.fs.inodes.getContent(handle.inode).lookupTime, r.fs.Namespace.GetCachedSaveRules())
 		return nil
 	}
 	rules, err := r.fs.Namespace.GetSaveRules(r)

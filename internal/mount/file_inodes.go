@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -20,6 +22,8 @@ type contentState struct {
 	hasPrivatePages bool
 	// sourceIndex is, for a file from history, the newest commit index at which it was found, or zero.
 	sourceIndex id.CommitIndex
+	// lookupTime is when the latest request began that found the file current.
+	lookupTime time.Time
 }
 
 // advance moves the state to node if that is newer, and reports whether it was.
@@ -54,6 +58,9 @@ func (r *request) attachCurrentFile(entry dentry, node tree.Node) (*inode, conte
 		}
 	}
 	isNewer := attached.content.advance(node)
+	if startTime := r.deadline.Add(-r.fs.Timeout); startTime.After(attached.content.lookupTime) {
+		attached.content.lookupTime = startTime
+	}
 	content := attached.content
 	t.attachLocked(entry, attached)
 	t.mu.Unlock()
