@@ -151,12 +151,16 @@ func (s *Store) getLiveBytes(segment *segment) int64 {
 func (s *Store) listIndexedRecords(segment *segment) (records []record) {
 	for entry := range s.index.iterateRange(id.Hash{}, lastHash) {
 		if entry.segment == segment.number {
-			records = append(records, record{kind: blockRecord, hash: entry.Hash, argument: entry.Size, offset: entry.offset})
+			records = append(records, entry.getRecord())
 		} else if entry.stampSegment == segment.number {
 			records = append(records, record{kind: stampRecord, hash: entry.Hash, epoch: entry.Epoch})
 		}
 	}
 	return records
+}
+
+func (e indexEntry) getRecord() record {
+	return record{kind: blockRecord, hash: e.Hash, argument: e.Size, offset: e.offset}
 }
 
 // getReplacement returns the record that replaces r, a record of victim, or false if r is garbage.
@@ -180,7 +184,6 @@ func (s *Store) moveRecords(victim *segment, records []record) error {
 	for len(records) > 0 {
 		start := time.Now()
 		var batch []plannedRecord
-		var hashes []id.Hash
 		for batchBytes := int64(0); len(records) > 0 && batchBytes < compactionBatchBytes; records = records[1:] {
 			r := plannedRecord{record: records[0]}
 			if _, isLive := s.getReplacement(victim, r.record); !isLive {
@@ -194,18 +197,10 @@ func (s *Store) moveRecords(victim *segment, records []record) error {
 					return err
 				}
 			}
-			batch, hashes = append(batch, r), append(hashes, r.hash)
+			batch = append(batch, r)
 			batchBytes += r.getSize()
 		}
-		err := s.change(s.lifetime, hashes, func() (planned []plannedRecord, _ error) {
-			for _, r := range batch {
-				if replacement, isLive := s.getReplacement(victim, r.record); isLive {
-					planned = append(planned, plannedRecord{record: replacement, data: r.data})
-				}
-			}
-			return planned, nil
-		})
-		if err != nil {
+		if err := s.replaceRecords(victim, batch); err != nil {
 			return err
 		}
 		if len(records) > 0 {
@@ -213,6 +208,22 @@ func (s *Store) moveRecords(victim *segment, records []record) error {
 		}
 	}
 	return nil
+}
+
+// replaceRecords appends those records of victim in batch that are still live.
+func (s *Store) replaceRecords(victim *segment, batch []plannedRecord) error {
+	hashes := make([]id.Hash, len(batch))
+	for index, r := range batch {
+		hashes[index] = r.hash
+	}
+	return s.change(s.lifetime, hashes, func() (planned []plannedRecord, _ error) {
+		for _, r := range batch {
+			if replacement, isLive := s.getReplacement(victim, r.record); isLive {
+				planned = append(planned, plannedRecord{record: replacement, data: r.data})
+			}
+		}
+		return planned, nil
+	})
 }
 
 // removeSegment removes a segment that the index no longer refers to. The deletion records that target it become

@@ -24,13 +24,17 @@ func (s *Store) Get(hash id.Hash) ([]byte, error) {
 		return nil, err
 	}
 	defer segment.release()
-	data := make([]byte, entry.Size)
+	stored := make([]byte, recordHeaderSize+entry.Size)
+	data := stored[recordHeaderSize:]
 	for range readAttempts {
 		var length int
-		if length, err = segment.file.ReadAt(data, int64(entry.offset)+recordHeaderSize); length < len(data) {
+		if length, err = segment.file.ReadAt(stored, int64(entry.offset)); length < len(stored) {
 			continue
 		}
 		if id.HashBlock(data) == hash {
+			if _, isValid := decodeHeader(stored, segment.salt, entry.offset); !isValid {
+				s.rewriteBlock(segment, entry, data)
+			}
 			return data, nil
 		}
 		err = errors.New("the data does not match the hash")
@@ -61,6 +65,12 @@ func (s *Store) acquireSegment(hash id.Hash) (indexEntry, *segment, error) {
 		}
 		// Compaction moved the block and removed the segment after the index lookup.
 	}
+}
+
+// rewriteBlock appends an intact block whose record header is damaged, since a scan of its segment would skip it.
+func (s *Store) rewriteBlock(source *segment, entry indexEntry, data []byte) {
+	err := s.replaceRecords(source, []plannedRecord{{record: entry.getRecord(), data: data}})
+	s.config.Logger.Warn("rewrote a block with a damaged record header", "block", entry.Hash, "segment", source.getName(), "error", err)
 }
 
 // quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file.

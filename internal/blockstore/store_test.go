@@ -176,6 +176,17 @@ func TestCorruptBlockIsQuarantinedByGetAndScrub(t *testing.T) {
 	})
 }
 
+func TestScrubRewritesBlockWithDamagedHeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		store := openStore(t, Config{FS: disk})
+		blocks := putBlocks(t, store, 0, 10, 1000)
+		damageRecord(t, store, blocks[3].Hash, 20)
+		time.Sleep(2 * maxFirstScrubDelay)
+		requireBlocks(t, openStore(t, Config{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), blocks)
+	})
+}
+
 func TestCompactionKeepsBlocksThatDamageHidesFromScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
