@@ -39,6 +39,11 @@ var runtimePatches = []patch{
 	{"runtime/hash64.go", "\ta := r8(p)\n", "a := replaceHeapAddress(r8(p))\n"},
 	{"runtime/mheap.go", "case _KindSpecialBubble:", "case _KindSpecialBubble, kindSpecialSerialNumber:"},
 
+	// The order in which select waits on its channels, which decides between two cases with the same channel.
+	{"runtime/chan.go", "type hchan struct {\n", "var lastChannelNumber uintptr\n$0 number uintptr\n"},
+	{"runtime/chan.go", "\tc.elemtype = elem\n", "$0 lastChannelNumber++; c.number = lastChannelNumber\n"},
+	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.number"},
+
 	// Dependencies on real time: a mutex's starvation mode, and the garbage collector emptying a sync.Pool.
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn time_runtimeNano()"},
 	{"sync/pool.go", "runtime_registerPoolCleanup(poolCleanup)", ""},

@@ -29,7 +29,7 @@ func newRun(t *testing.T, binaryPath string, seed int, arguments ...string) *exe
 	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, binaryPath, append(arguments, "-seed", fmt.Sprint(seed))...)
-	command.Env = []string{"GOMAXPROCS=1", "TZ=UTC"}
+	command.Env = []string{"GOMAXPROCS=1", "GOGC=400", "TZ=UTC"}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	return command
 }
@@ -63,7 +63,7 @@ func TestReplay(t *testing.T) {
 				require.Contains(t, string(output), "trace hash")
 				return string(output)
 			}
-			require.Equal(t, getReport("GOGC=50"), getReport("GOGC=200"))
+			require.Equal(t, getReport("GOGC=50"), getReport("GOGC=400"))
 		})
 	}
 }
