@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -18,6 +19,8 @@ const (
 	// releaseDelay is how long a non-blocking flock is retried. The kernel reports the close that ends an flock
 	// only after that close has returned, so a holder may appear to outlive its process.
 	releaseDelay = 100 * time.Millisecond
+	// unlockedReaderTimeout is how long a lock waits for the readers that keep its file at an old version.
+	unlockedReaderTimeout = 10 * time.Second
 )
 
 var lockTypes = [...]uint32{namespace.Unlock: syscall.F_UNLCK, namespace.LockShared: syscall.F_RDLCK, namespace.LockExclusive: syscall.F_WRLCK}
@@ -128,6 +131,9 @@ func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 			return err
 		}
 	}
+	if err := r.waitForUnlockedReaders(handle); err != nil {
+		return err
+	}
 	isChanged, err := handle.file.Refresh(r)
 	if err != nil {
 		return err
@@ -137,6 +143,37 @@ func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 		return nil
 	}
 	return r.replaceCachedContent(handle.file)
+}
+
+// waitForUnlockedReaders returns once the file of handle can move to the current version without mixing two versions
+// for another process, which shares its pages.
+func (r *request) waitForUnlockedReaders(handle *fileHandle) error {
+	if !handle.hasUnlockedReader() {
+		return nil
+	}
+	if isOutdated, err := handle.file.IsOutdated(r); !isOutdated {
+		return err
+	}
+	for timeout := time.After(unlockedReaderTimeout); handle.hasUnlockedReader(); {
+		select {
+		case <-time.After(minLockPollInterval):
+		case <-r.Done():
+			return r.Err()
+		case <-timeout:
+			return errkind.Stale.Errorf("the locked descriptor has an old version that another process is reading; open the file again")
+		}
+	}
+	return nil
+}
+
+// hasUnlockedReader reports whether another process reads the handle's inode without locks. The readers of an inode
+// that is open for writing do not count, since they follow its writer.
+func (h *fileHandle) hasUnlockedReader() bool {
+	h.inode.openMu.Lock()
+	defer h.inode.openMu.Unlock()
+	return !h.inode.hasWriter(func(*fileHandle) bool { return true }) && slices.ContainsFunc(h.inode.handles, func(other *fileHandle) bool {
+		return !other.usesLocks && other.opener.processID != h.opener.processID
+	})
 }
 
 // replaceCachedContent makes the kernel forget the previous version of the request's file.
@@ -166,7 +203,7 @@ func (i *inode) assignLockOwner(owner lockOwner, assigned *fileHandle) {
 	defer i.openMu.Unlock()
 	for _, handle := range i.handles {
 		if handle.lockOwners = deleteValue(handle.lockOwners, owner); handle == assigned {
-			handle.lockOwners = append(handle.lockOwners, owner)
+			handle.lockOwners, handle.usesLocks = append(handle.lockOwners, owner), true
 		}
 	}
 }

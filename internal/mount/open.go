@@ -31,6 +31,8 @@ type fileHandle struct {
 	entry entryKey
 	// lockOwners are those whose locks end with the handle. They are guarded by the inode's openMu.
 	lockOwners []lockOwner
+	// usesLocks reports that a lock was ever requested through the handle. It is guarded by openMu too.
+	usesLocks bool
 	// released is closed when a writable handle leaves its inode.
 	released chan struct{}
 

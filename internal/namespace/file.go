@@ -170,6 +170,12 @@ func (f *File) RebaseTruncation(ctx context.Context) (isRebased bool, err error)
 	return true, nil
 }
 
+// IsOutdated reports whether the current version has newer content than the file.
+func (f *File) IsOutdated(ctx context.Context) (bool, error) {
+	current, err := f.loadCurrent(ctx)
+	return err == nil && current.Exists() && !f.Represents(current), err
+}
+
 func (f *File) loadCurrent(ctx context.Context) (current tree.Node, err error) {
 	err = f.namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
 		current, err = snapshot.Load(ctx, f.GetState().Node.Identity)

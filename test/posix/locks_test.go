@@ -83,6 +83,14 @@ for directory, takes_lock in (A, True), (A, False), (A, False), (B, False):
 assert [os.wait()[1] for _ in range(4)] == [0] * 4
 assert read_file(B + "/log") == b"line\n" * 400`)
 		},
+		"reader without a lock keeps its version": func(t *testing.T, c testshell.Case) {
+			testshell.RequirePrograms(t, "flock")
+			writeFile(t, c.A+"/f", "old")
+			reader := openFile(t, c.B+"/f", os.O_RDONLY)
+			c.AssertFailure(`exec 3<$B/f; /bin/echo new >$A/f; flock --shared 3 || exit 1`, 1, "Stale file handle")
+			c.AssertOutput(`flock --shared $B/f cat $B/f`, "new")
+			assert.Equal(t, "old", readDescriptor(t, reader))
+		},
 		"fcntl ranges": func(t *testing.T, c testshell.Case) {
 			first, second := openFile(t, c.A+"/f", os.O_RDWR|os.O_CREATE), openFile(t, c.B+"/f", os.O_RDWR)
 			lockRange := func(file *os.File, lockType int16, start, length int64) error {
