@@ -220,7 +220,28 @@ func (f *File) SetAttributes(ctx context.Context, credentials *Credentials, attr
 			}
 		}
 	}
+	if f.GetState().IsDirty && f.hasAttributes(ctx, credentials, attributes) {
+		// Only the change time is new. Archivers set the owner of each file, usually to the one that it has.
+		if isDeferred, err := f.deferTimes(credentials, attributes); isDeferred || err != nil {
+			return err
+		}
+	}
 	return f.EditAttributes(ctx, credentials, attributes.Apply)
+}
+
+// hasAttributes reports whether attributes is permitted, and leaves the mode and owner of the current version as they are.
+func (f *File) hasAttributes(ctx context.Context, credentials *Credentials, attributes Attributes) bool {
+	opened := f.GetState().Node
+	edited := *opened.Root
+	if attributes.Apply(credentials, &edited) != nil || !edited.HasSameAttributes(opened.Root) {
+		return false
+	}
+	var current tree.Node
+	err := f.namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+		current, err = snapshot.Load(ctx, opened.Identity)
+		return err
+	})
+	return err == nil && current.Exists() && edited.HasSameAttributes(current.Root)
 }
 
 func (f *File) deferTimes(credentials *Credentials, attributes Attributes) (isDeferred bool, err error) {

@@ -120,3 +120,22 @@ func TestLockLastsUntilItsPeerDies(t *testing.T) {
 		require.NoError(t, other.SetLock(ctx, identity, newLock(namespace.LockExclusive, 0, 99)))
 	})
 }
+
+func TestSettingAnUnchangedModeOnUnsavedWritesCommitsOnlyAfterARemoteChange(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		ctx, peers := t.Context(), cluster.Namespaces
+		node := createNode(t, peers[0], "file", newFile)
+		file := peers[0].OpenFile(node)
+		defer file.Close()
+		require.NoError(t, file.Write(ctx, writer, []byte("data"), 0, false))
+		unchanged := namespace.Attributes{Mode: &newFile.Mode}
+		require.NoError(t, file.SetAttributes(ctx, superuser, unchanged))
+		require.Equal(t, node.Pointer.Version, resolveNode(t, peers[1], "file").Pointer.Version)
+		require.ErrorIs(t, file.SetAttributes(ctx, &namespace.Credentials{UID: 1000}, unchanged), errkind.NotPermitted)
+
+		_, err := peers[1].EditAttributes(ctx, superuser, node.Identity, namespace.Attributes{Mode: new(uint32(0o600))}.Apply)
+		require.NoError(t, err)
+		require.NoError(t, file.SetAttributes(ctx, superuser, unchanged))
+		require.Equal(t, newFile.Mode, resolveNode(t, peers[1], "file").Root.Mode)
+	})
+}
