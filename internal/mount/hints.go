@@ -121,6 +121,17 @@ func (r *request) takeStaleCreation() error {
 // readDirectory calls read with the request's directory, which may no longer exist, once the hints that led to it
 // are verified. As in tree.Read, read may run more than once. lookupName is the name of a LOOKUP, else empty.
 func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snapshot, directory tree.Node) error) error {
+	return r.readAfterHints(lookupName, func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(r, r.inode.identity)
+		if err != nil {
+			return err
+		}
+		return read(snapshot, directory)
+	})
+}
+
+// readAfterHints is readDirectory without loading the directory.
+func (r *request) readAfterHints(lookupName string, read func(*tree.Snapshot) error) error {
 	inodes, credentials := &r.fs.inodes, r.getCredentials()
 	var buffer [12]hint
 	for hints := inodes.appendLiveHints(buffer[:0], r.inode); ; {
@@ -129,11 +140,7 @@ func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snap
 			if wrong, err = r.findWrongHintCached(snapshot, credentials, hints); err != nil || wrong != nil {
 				return err
 			}
-			directory, err := snapshot.Load(r, r.inode.identity)
-			if err != nil {
-				return err
-			}
-			return read(snapshot, directory)
+			return read(snapshot)
 		})
 		switch {
 		case err != nil || wrong == nil:

@@ -24,6 +24,10 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return errkind.NameTooLong
 		case r.inode.isSynthetic(), r.inode.isCurrentRoot() && name == namespace.ControlDirectoryName:
 			return r.lookupSynthetic(name, out)
+		case r.inode.kind == currentDirectory && fs.Namespace.IsContended(r.inode.identity):
+			if err := r.lookupAtBatcher(name); err != nil {
+				return err
+			}
 		}
 		child, isCacheable, err := r.findChild(name)
 		switch {
@@ -38,6 +42,19 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		_, err = r.replyWithCurrentEntry(name, child, isCacheable, out)
 		return err
 	})
+}
+
+// lookupAtBatcher returns errkind.NotFound if the directory's batcher confirms that name is unused, and nil if the
+// directory must be read.
+func (r *request) lookupAtBatcher(name string) error {
+	if !r.fs.inodes.findIdentity(dentry{r.inode, name}).IsZero() {
+		return nil
+	}
+	err := r.readAfterHints(name, func(*tree.Snapshot) error { return nil })
+	if err == nil && r.fs.Namespace.ConfirmAbsence(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}) {
+		return errkind.NotFound
+	}
+	return err
 }
 
 // findChild returns the node that name has in the request's directory, and whether the kernel may keep the entry.

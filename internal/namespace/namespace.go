@@ -60,6 +60,7 @@ func New(config Config) *Namespace {
 	n.openFiles.initialize()
 	n.locks.initialize()
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
+	rpc.Handle(config.Transport, confirmAbsenceMethod, n.handleAbsenceRequest)
 	return n
 }
 

@@ -396,6 +396,127 @@ func (x *OperationReply) GetIsContended() bool {
 	return false
 }
 
+// AbsenceRequest asks a directory's batcher whether a name is unused.
+type AbsenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Groups        []uint32               `protobuf:"varint,5,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsenceRequest) Reset() {
+	*x = AbsenceRequest{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsenceRequest) ProtoMessage() {}
+
+func (x *AbsenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsenceRequest.ProtoReflect.Descriptor instead.
+func (*AbsenceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AbsenceRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *AbsenceRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *AbsenceRequest) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *AbsenceRequest) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *AbsenceRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type AbsenceReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsAbsent      bool                   `protobuf:"varint,1,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsenceReply) Reset() {
+	*x = AbsenceReply{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsenceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsenceReply) ProtoMessage() {}
+
+func (x *AbsenceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsenceReply.ProtoReflect.Descriptor instead.
+func (*AbsenceReply) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AbsenceReply) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
+}
+
 type Node struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Identity       []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -408,7 +529,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +541,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +554,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -474,7 +595,7 @@ type LockTable struct {
 
 func (x *LockTable) Reset() {
 	*x = LockTable{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +607,7 @@ func (x *LockTable) String() string {
 func (*LockTable) ProtoMessage() {}
 
 func (x *LockTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +620,7 @@ func (x *LockTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockTable.ProtoReflect.Descriptor instead.
 func (*LockTable) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LockTable) GetLocks() []*Lock {
@@ -525,7 +646,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +658,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +671,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lock) GetSession() string {
@@ -656,7 +777,15 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"error_text\x18\x02 \x01(\tR\terrorText\x12*\n" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
-	"\fis_contended\x18\x05 \x01(\bR\visContended\"\x83\x01\n" +
+	"\fis_contended\x18\x05 \x01(\bR\visContended\"~\n" +
+	"\x0eAbsenceRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x16\n" +
+	"\x06groups\x18\x05 \x03(\rR\x06groups\"+\n" +
+	"\fAbsenceReply\x12\x1b\n" +
+	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\"\x83\x01\n" +
 	"\x04Node\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
@@ -687,23 +816,25 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),    // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),      // 1: pumalo.namespace.Operation
 	(*Base)(nil),           // 2: pumalo.namespace.Base
 	(*OperationReply)(nil), // 3: pumalo.namespace.OperationReply
-	(*Node)(nil),           // 4: pumalo.namespace.Node
-	(*LockTable)(nil),      // 5: pumalo.namespace.LockTable
-	(*Lock)(nil),           // 6: pumalo.namespace.Lock
+	(*AbsenceRequest)(nil), // 4: pumalo.namespace.AbsenceRequest
+	(*AbsenceReply)(nil),   // 5: pumalo.namespace.AbsenceReply
+	(*Node)(nil),           // 6: pumalo.namespace.Node
+	(*LockTable)(nil),      // 7: pumalo.namespace.LockTable
+	(*Lock)(nil),           // 8: pumalo.namespace.Lock
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
 	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
 	2, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
 	2, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	4, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	4, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	6, // 5: pumalo.namespace.LockTable.locks:type_name -> pumalo.namespace.Lock
+	6, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	6, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	8, // 5: pumalo.namespace.LockTable.locks:type_name -> pumalo.namespace.Lock
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -722,7 +853,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
