@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -24,11 +25,12 @@ const (
 	// A request or response takes no further block once it has maxBatchBytes.
 	maxBatchBytes = 1 << 20
 
-	// maxSendersPerLane limits the concurrent requests to one peer. Blocks that arrive beyond it form batches.
-	maxSendersPerLane = 8
-
 	storeTimeout = 30 * time.Second
 )
+
+// maxSenderCounts limits, by lane, the concurrent requests to one peer. Blocks that arrive beyond it form batches. A
+// second request with small blocks would only wait for the first one's sync (journal/save-path.md).
+var maxSenderCounts = [laneCount]int{smallLane: 1, largeLane: 8}
 
 func getLane(data []byte) int {
 	if len(data) <= smallBlockLimit {
@@ -55,7 +57,7 @@ func (s *Service) enqueueBlock(target *peer, block *outgoingBlock) {
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
 	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
-	if lane.senderCount < maxSendersPerLane {
+	if lane.senderCount < maxSenderCounts[block.lane] {
 		lane.senderCount++
 		go s.runSender(target, lane)
 	}
@@ -88,6 +90,7 @@ func (l *sendLane) takeAll() []queuedBlock {
 }
 
 func (s *Service) runSender(target *peer, lane *sendLane) {
+	goroutine.GrowStack()
 	for batch := lane.takeBatch(); len(batch) > 0; batch = lane.takeBatch() {
 		blocks := make([]blockstore.Block, 0, len(batch))
 		for _, queued := range batch {

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -114,6 +116,7 @@ func (s *server) submitTask(next *task) {
 }
 
 func (s *server) runWorker(next *task) {
+	goroutine.GrowStack()
 	for next != nil {
 		next.run()
 		next = nil

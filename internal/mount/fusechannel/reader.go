@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 // A reader is a goroutine that receives a request and runs its handler. Normally there is only one, because a second
@@ -66,6 +68,7 @@ func (c *Channel) EnsureReader() {
 }
 
 func (c *Channel) runReader() {
+	goroutine.GrowStack()
 	r := idleReaders.Get().(*reader)
 	r.Channel, r.backlogCount = c, 0
 	for r.serveRequest() {

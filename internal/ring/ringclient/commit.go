@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -130,6 +131,7 @@ func newOutcomeUnknownError(cause error) error {
 }
 
 func (c *Client) sendQueuedBatches(commits []*pendingCommit) {
+	goroutine.GrowStack()
 	for ; commits != nil; commits = c.commits.takeNext() {
 		c.sendBatch(context.Background(), commits)
 	}
