@@ -1,0 +1,59 @@
+# Prefetching for cold loads
+
+## Problem
+
+A render task opens its files one at a time. Each file that the peer has not seen costs a ring read for its pointer, a fetch of its root,
+and for the 30% above 16 KiB a fetch of data, all in sequence. Such a wait takes 0.8 to 1.4 ms on the test machine, mostly in thread
+wake-ups, and a cold load of 300 files had about 450 of them.
+
+## Design
+
+Prefetching only fills caches. Every answer is still confirmed by the ring or a lease.
+
+1. **Neighbours.** A lookup that misses loads up to 32 neighbouring entries in the background: one ring read, one batch of fetches.
+2. **First blocks.** It then fetches the first block of each of those files.
+3. **Small subtrees.** The first lookup of a directory loads whole levels below it, up to 512 entries.
+4. **Small files into the page cache.** The first OPEN of an inline file stores its bytes in the kernel, which saves its READ.
+
+`shot-load` reads every file of each directory that it enters, which is the best case. Random access to a large tree is the worst, where
+each miss would cost 32 fetches. So each prefetched item adds one to a debt, its use repays four, and a miss repays an eighth. Prefetching
+continues while a quarter of it is used. Otherwise it stops after 1,024 roots or 128 blocks, and then adds at most one fetch in eight.
+
+## Measurements
+
+Idle 32-core virtual machine, 5 ring members, 64 peers, 8 mounts, three runs in turn, p50/p99 in ms. Each row adds one change to the row above.
+
+Before read leases existed, on first loads through pinned mounts (which need no confirmation), all 8 mounts loading at once:
+
+| | First pinned load | MB that one peer fetched |
+|---|---|---|
+| No prefetching | 527/719, 468/579, 474/566 | 126, 126, 128 |
+| 1. Neighbours | 319/391, 300/366, 317/371 | 126, 125, 125 |
+| 2. First blocks | 270/314, 260/309, 275/327 | 125, 127, 125 |
+
+With leases, at 10 loads/s and 20 saves/s:
+
+| | Cold | Just published | First pinned load | Lookups that waited | READs from cache |
+|---|---|---|---|---|---|
+| 1 and 2 | 366/490, 336/521, 322/537 | 411/575, 402/527, 394/559 | 269/330, 241/313, 245/301 | 5,800 | 27,000 |
+| 3. Small subtrees | 363/501, 300/468, 288/437 | 417/582, 403/535, 384/507 | 212/306, 199/291, 179/276 | 5,200 | 27,000 |
+| Reuse of verified hints (fuse-round-trip.md) | 317/500, 297/438, 278/488 | 381/539, 380/485, 365/490 | 199/297, 191/292, 184/309 | 5,100 | 27,000 |
+| 4. Page cache | 296/440, 260/468, 237/429 | 380/504, 362/483, 345/437 | 211/288, 193/297, 172/258 | 5,200 | 12,900 |
+
+The waiting lookups include those of saves and publishes. Step 4 raises the mean OPEN from 10 to 15 us, and does nothing on a pinned
+mount, which gets no OPEN. Step 3 gained nothing measurable on just-published shots, against expectation; the cause was not found.
+
+## Block size and inline limit
+
+Same cluster, with steps 1 and 2. The large file has 2 GiB. Each first run was on a fresh virtual machine, whose first touch of any
+memory is several times slower, so the large-file columns show the second and third.
+
+| | First pinned load | MB fetched | Write, MB/s | Cold read, MB/s | First run's write and read |
+|---|---|---|---|---|---|
+| 256 KiB blocks, 16 KiB inline | 270/314, 260/309, 275/327 | 125 | 585, 581 | 1230, 1292 | 287, 405 |
+| 64 KiB blocks | 279/330, 290/356, 282/335 | 95 | 401, 447 | 1200, 1175 | 415, 534 |
+| 1 MiB blocks | 258/306, 277/348, 265/316 | 179 | 609, 615 | 1001, 1252 | 645, 849 |
+| 64 KiB inline | 248/291, 287/342, 256/301 | 126 | 534, 618 | 1174, 1366 | 628, 1394 |
+
+Load time follows the number of waits, not the bytes, so none of them changes it. Smaller blocks save a quarter of the traffic and cost a
+quarter of the write rate. A larger inline limit would make a cold `stat` fetch up to 64 KiB. The defaults stay.
