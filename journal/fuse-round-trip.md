@@ -1,0 +1,58 @@
+# The FUSE round trip
+
+## Problem and roofline
+
+In the current tree each file of a shot costs six round trips that the caller waits for (three failed lookups, a lookup each for `stat`
+and `open`, and OPEN) and a RELEASE that it does not. A warm load of 300 files is therefore 1,800 sequential round trips and almost
+nothing else: the same load takes 10 ms on a pinned mount, where the kernel asks nothing. The count cannot fall, because the kernel
+cannot hold a lease (kernel-caching.md).
+
+A server of 20 lines of C gives the cost of one failed lookup. Medians of 21 x 1,000 calls, in us, on two 32-core virtual machines:
+
+| Server | Idle machine, Linux 6.18, 3 runs | Shared machine, Linux 7.3, 2 runs |
+|---|---|---|
+| Blocking read | 22, 14, 20 (batches from 11 to 137) | 83, 84 |
+| Spinning on a non-blocking read | 31, 25, 52 | 30, 30 |
+| Caller and server pinned to one core | 15, 12, 12 | 14, 14 |
+| Server pinned to the caller's last core | | 80, 122 |
+| The same, with the server in `SCHED_IDLE` | 14, 12, 15 | 20, 19 |
+| The same, in `SCHED_IDLE` only while it replies | 22, 17, 17 | 28, 26 |
+| `SCHED_IDLE`, not pinned | 29, 17, 31 | 27, 29 |
+
+So a round trip takes 12 us on one core, about 30 us if one idle core must wake, and over 80 us if two must. The roofline of a warm load is
+10 + 1,800 x those: **32, 64 and 155 ms**. Which one applies is the kernel scheduler's choice. A cold load adds about 150 READs, and at
+least one ring read and one fetch per level of the tree and per sparse block, at about 1 ms each.
+
+## Options
+
+- **go-fuse's server** keeps up to 17 threads in `read`, and the kernel wakes them in rotation, so each request wakes a core that has long
+  been idle. It has no setting for that number other than `GOMAXPROCS`.
+- **One reader**, with go-fuse's `ProtocolServer` behind our own loop. Chosen. A handler that is about to block starts another reader, a
+  watchdog covers one that blocks without notice, and a backlog adds readers.
+- **Following the caller's core** fails, because the reply then wakes the caller on another, idle core. `SCHED_IDLE` cures that, since such
+  a core counts as idle. It was rejected: on a render node with every core busy, that thread would starve while it holds the daemon's locks.
+- **Cloned descriptors** share one queue of pending requests, so they do not change who is woken. Not measured.
+- **FUSE over io_uring** has a queue per core, and should reach the one-core figure. It is off in the test kernel (`fuse.enable_uring`), so
+  it was neither built nor measured.
+
+## The channel on the in-memory file system
+
+Warm shot loads on `pumalo bench fuse-limit`, idle 32-core virtual machine, median p50/p99 of three runs in ms, and the range of p50.
+Commit 1718df0 has the go-fuse server.
+
+| | 8 mounts, 20 loads/s | 1 mount, 60 loads/s | 2 cores, 8 loads/s | 4 cores, each with a busy loop |
+|---|---|---|---|---|
+| go-fuse's server | 153/204 (133-239) | 458/561 (394-674) | 71/129 (66-77) | 218/324 (201-228) |
+| The same, `GOMAXPROCS=2` | 164/355 (101-251) | 332/492 (196-342) | 73/133 (69-80) | 192/314 (172-273) |
+| One reader, no spinning | 46/115 (44-68) | 252/292 (224-282) | 43/119 (37-49) | 171/300 (151-187) |
+| Spinning for 50 us | 54/140 (43-91) | 219/264 (205-231) | 43/116 (36-54) | 160/182 (126-166) |
+| Spinning for 100 us | 47/126 (47-52) | 227/251 (196-231) | 45/118 (41-47) | 146/213 (138-150) |
+| 100 us, no added readers | 49/132 (47-57) | 435/642 (402-443) | 44/118 (38-55) | 135/224 (117-157) |
+| 100 us, `sched_yield` in the loop | 46/106 (43-62) | 202/228 (193-240) | 37/80 (33-38) | 655/2151 (546-759) |
+| 100 us, added readers spin for 30 us | 46 and 54 (one run failed) | 139/182 (130-142) | 50/124 (37-51) | 157/188 (131-179) |
+
+- The expected gain was from spinning. Nearly all of it came from having one reader, which the scheduler often places on the caller's core.
+- `sched_yield` is best on an idle machine and a disaster on a busy one, where each yield gives away a whole time slice.
+- The failed run was a real bug. The last reader could end between a new reader's being counted as available and its being started, which
+  closed the device. A mutex now covers both counts, and a test provokes the race.
+- At 20 loads/s the server used 4 s of CPU instead of 7 to 11 s, and on the one busy mount 7 s instead of 37 s. An idle mount has no timer.
