@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"maps"
 	"path"
 	"strings"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// basesPerGeneration bounds the memory of a process that reads the whole tree. It keeps the bases of at least
-	// this many of the names that it read last, and separately of as many scene files.
-	basesPerGeneration = 100_000
+	// basesPerGeneration bounds the memory of a process that reads the whole tree. A name takes two entries, so it
+	// keeps the bases of at least half this many of the names that it used last, and separately of as many scene files.
+	basesPerGeneration = 200_000
 	// baseSweepInterval is how often the tables of processes that have exited are dropped.
 	baseSweepInterval     = 10 * time.Second
 	maxWrittenDirectories = 1024
@@ -48,6 +49,29 @@ func (t *baseTable) get(key entryKey) namespace.Base {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.getLocked(key)
+}
+
+// followPath records that the process uses key by a path whose directory has pathHash. If that path led to another
+// directory before, key inherits the base from there, so that replacing a whole directory does not evade the check.
+func (t *baseTable) followPath(key entryKey, pathHash uint64, rules *namespace.SaveRules) {
+	if t == nil {
+		return
+	}
+	// The directory of a path is stored like a base, so that it is kept for as long as one.
+	pathKey := entryKey{name: key.name}
+	binary.BigEndian.PutUint64(pathKey.directory[8:], pathHash)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if previous := t.getLocked(pathKey).Identity; previous != key.directory && t.getLocked(key) == (namespace.Base{}) {
+		if inherited := t.getLocked(entryKey{previous, key.name}); inherited != (namespace.Base{}) {
+			t.setLocked(key, inherited, rules)
+		}
+	}
+	t.setLocked(pathKey, namespace.Base{Identity: key.directory}, rules)
+}
+
+func (t *baseTable) getLocked(key entryKey) namespace.Base {
 	for _, generation := range t.generations {
 		if base, isKnown := generation[key]; isKnown {
 			return base

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"hash/maphash"
 	"path"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -12,6 +13,15 @@ import (
 
 // Applications read a file, close it, and save much later, often by temporary file and rename. So a save names the
 // content that its process read last under that name, its base, rather than only what its descriptor opened.
+
+var pathSeed = maphash.MakeSeed()
+
+// getBaseKey returns the key of the caller's base for entry.
+func (r *request) getBaseKey(entry dentry) entryKey {
+	pathHash := maphash.String(pathSeed, r.fs.inodes.getPath(entry.parent))
+	r.getThread().getBases().followPath(entry.getKey(), pathHash, r.fs.Namespace.GetCachedSaveRules())
+	return entry.getKey()
+}
 
 // checkBaseOnOpen refuses an open for writing if the caller's base is outdated, and records the base of a reader.
 func (r *request) checkBaseOnOpen(handle *fileHandle, node tree.Node, intent openIntent) error {

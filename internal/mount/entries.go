@@ -93,7 +93,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return err
 		}
 		removed := dentry{r.inode, name}
-		switch _, err = fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(removed.getKey())); errkind.Of(err) {
+		switch _, err = fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(r.getBaseKey(removed))); errkind.Of(err) {
 		case errkind.None:
 			check.recordRemoval(removed.getKey())
 		case errkind.Stale:
@@ -149,7 +149,7 @@ func (r *request) rename(source, target dentry, mode namespace.RenameMode) error
 	if err != nil {
 		return err
 	}
-	sourceEntry, targetEntry := check.getRemovedEntry(source.getKey()), check.getReplacedEntry(target.getKey())
+	sourceEntry, targetEntry := check.getRemovedEntry(r.getBaseKey(source)), check.getReplacedEntry(r.getBaseKey(target))
 	outcome, err := r.fs.Namespace.Rename(r, r.getCredentials(), sourceEntry, targetEntry, mode)
 	switch isRefused := errkind.Of(err) == errkind.Stale; {
 	case isRefused && targetEntry.Base != namespace.Base{}:

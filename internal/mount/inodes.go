@@ -216,7 +216,7 @@ func (i *inode) getDentryLocked() dentry {
 func (t *inodeTable) getPath(child *inode) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var names []string
+	names := make([]string, 0, 16)
 	for entry := child.getDentryLocked(); entry.parent != nil && len(names) < maxDepth; entry = entry.parent.getDentryLocked() {
 		names = append(names, entry.name)
 	}

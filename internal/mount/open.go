@@ -191,7 +191,7 @@ func (r *request) newFileHandle(opened *inode, isWritable bool) *fileHandle {
 		handle.writer = namespace.Writer{Credentials: &handle.opener.credentials, GetPath: func() string { return inodes.getPath(opened) }}
 	}
 	if opened.kind == currentFile {
-		handle.bases, handle.entry = handle.opener.getBases(), inodes.getDentry(opened).getKey()
+		handle.bases, handle.entry = handle.opener.getBases(), r.getBaseKey(inodes.getDentry(opened))
 	}
 	return handle
 }

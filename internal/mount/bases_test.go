@@ -1,0 +1,26 @@
+package mount_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
+)
+
+func TestSaveIntoReplacedDirectoryIsStale(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 2})
+	publisher, saved := cluster.Mounts[0], cluster.Mounts[1]+"/shot/a/b/file"
+	writeFile(t, publisher+"/shot/a/b/file", "old")
+	assertContent(t, saved, "old")
+	replaceShot(t, publisher, "published")
+
+	require.ErrorIs(t, os.WriteFile(saved, []byte("edited"), 0o644), syscall.ESTALE)
+	writeFile(t, saved+".tmp", "edited")
+	require.ErrorIs(t, os.Rename(saved+".tmp", saved), syscall.ESTALE)
+
+	assertContent(t, saved, "published")
+	require.NoError(t, os.Rename(saved+".tmp", saved))
+}
