@@ -100,6 +100,9 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 	for _, drafted := range change.order {
 		drafted.result.Pointer.Index, drafted.result.Pointer.UnixNano = commit.Index, commit.Time.UnixNano()
 		t.Remember(drafted.result.Identity, drafted.result.Pointer)
+		if drafted.base.Exists() && drafted.root != nil {
+			t.Versions.EvictReplaced(drafted.base.Pointer.Version, drafted.base.Root.Content, drafted.root.Content)
+		}
 	}
 	return commit, nil
 }
