@@ -45,6 +45,10 @@ Three copies existed again within 72 s, of which 60 s are the grace period. At 5
 1.12. A member that returns after it was replaced leaves the bucket with four members for a day, so that its next
 absence costs nothing.
 
+On 200 real processes (`go test ./test/churn -v -timeout 2h -peers 200`, one run of 62 minutes on a shared machine), no
+save or read failed, all 6,805 files were intact, the 300 tracked files had three copies again within 86 s, and the
+ratio was 1.17.
+
 ## What failed
 
 - **The replacement resigned.** A donor first assigned the bucket and then marked itself as leaving. The recipient could
