@@ -21,6 +21,8 @@ const (
 
 	// prunesPerRetention is how often the history is swept during one retention period.
 	prunesPerRetention = 4
+	// prunedBytesPerSecond is how fast a sweep moves through the database, unless the next is due before it would end.
+	prunedBytesPerSecond = 16 << 20
 )
 
 // runPeriodically ends the replica if step fails.
@@ -79,12 +81,13 @@ func (r *replica) truncateLog() {
 func (r *replica) pruneHistory() {
 	lastPruneTime := time.Now()
 	r.runPeriodically(maintenanceInterval, "prune the history", func() error {
-		if time.Since(lastPruneTime) < r.store.GetSummary().Retention/prunesPerRetention {
+		interval := r.store.GetSummary().Retention / prunesPerRetention
+		if time.Since(lastPruneTime) < interval {
 			return nil
 		}
-		rowCount, err := r.store.Prune(r.lifetime)
-		r.metrics.prunedRows.Add(float64(rowCount))
 		lastPruneTime = time.Now()
+		rowCount, err := r.store.Prune(r.lifetime, min(interval, time.Duration(r.store.GetDiskSize()/prunedBytesPerSecond)*time.Second))
+		r.metrics.prunedRows.Add(float64(rowCount))
 		return err
 	})
 }

@@ -20,7 +20,7 @@ const (
 	// A small write that extends the file is followed by paddingSize zeros. The next writes then change no file
 	// metadata, which makes their syncs faster (journal/ring-log.md).
 	paddingSize        = 128 << 10
-	maxPaddedWriteSize = paddingSize / 8
+	maxPaddedWriteSize = 2 << 10
 
 	// entryOverhead approximates the memory that an entry takes besides its data.
 	entryOverhead = 160

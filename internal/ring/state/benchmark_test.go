@@ -72,7 +72,7 @@ func BenchmarkHistory(b *testing.B) {
 	reportDuration("s/restart", time.Second, s.reopen)
 	s.expireHistory()
 	reportDuration("s/prune", time.Second, func() {
-		_, err := s.Prune(b.Context())
+		_, err := s.Prune(b.Context(), 0)
 		require.NoError(b, err)
 	})
 }

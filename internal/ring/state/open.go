@@ -53,9 +53,9 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       20, // ten flushes at a time, which writes fewer bytes (journal/ring-state.md)
-		L0StopWritesThreshold:       64,
+		L0StopWritesThreshold:       256,
 		LBaseMaxBytes:               512 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {

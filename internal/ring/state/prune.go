@@ -3,8 +3,10 @@ package state
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -17,8 +19,9 @@ const (
 )
 
 // Prune deletes the history that no retained index needs, and returns the number of deleted rows. Each member prunes
-// by itself; answers do not depend on how far it got.
-func (s *Store) Prune(ctx context.Context) (rowCount int, err error) {
+// by itself; answers do not depend on how far it got. The work is spread over duration, because a burst of deletions
+// causes a burst of compactions on the log's disk.
+func (s *Store) Prune(ctx context.Context, duration time.Duration) (rowCount int, err error) {
 	s.mutex.RLock()
 	stored, horizonUnixNano := s.getStoredLocked(), s.metadata.Samples[0].UnixNano
 	s.mutex.RUnlock()
@@ -28,10 +31,11 @@ func (s *Store) Prune(ctx context.Context) (rowCount int, err error) {
 	}
 	sweep := &pruneSweep{store: s, stored: stored, batch: s.database.NewBatch()}
 	defer func() { _ = sweep.batch.Close() }()
+	pacer := rate.NewLimiter(rate.Every(duration/prunePartitionCount), 1)
 	for partition := range uint32(prunePartitionCount) {
 		start, end := getPartitionStart(partition, prunePartitionCount), getPartitionStart(partition+1, prunePartitionCount)
 		err := s.scanHistory(0, start, end, sweep.visitRow)
-		if err := errors.Join(err, sweep.err, ctx.Err()); err != nil {
+		if err := errors.Join(err, sweep.err, pacer.Wait(ctx)); err != nil {
 			return sweep.rowCount, err
 		}
 		sweep.finishIdentity()

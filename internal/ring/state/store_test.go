@@ -163,7 +163,7 @@ func TestHistoryAgreesWithAModel(t *testing.T) {
 				m.applyBatch(m.newBatch())
 			},
 			"prune": func(t *rapid.T) {
-				_, err := m.Prune(t.Context())
+				_, err := m.Prune(t.Context(), 0)
 				require.NoError(t, err)
 				if rapid.Bool().Draw(t, "shouldReopen") {
 					m.reopen()
@@ -190,7 +190,7 @@ func TestLongHistoryIsPagedLoadedAndPruned(t *testing.T) {
 	require.Equal(t, 2, s.CountPointers())
 
 	s.expireHistory()
-	rowCount, err := s.Prune(t.Context())
+	rowCount, err := s.Prune(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, versionCount+1, rowCount)
 	require.Equal(t, 1, s.CountPointers())

@@ -13,7 +13,7 @@ import (
 )
 
 // maxPendingRows is the number of unwritten history rows at which Apply waits for the database.
-const maxPendingRows = 1 << 19
+const maxPendingRows = 1 << 21
 
 type timeRow struct {
 	unixNano    int64
