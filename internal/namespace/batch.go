@@ -88,8 +88,24 @@ func (t *batchTable) takeBatch(directory id.Identity) []*pendingOperation {
 		return nil
 	}
 	size := min(len(queue), maxBatchSize)
-	t.queues[directory] = slices.Clone(queue[size:])
-	return queue[:size]
+	batch, deferred := splitBatch(queue[:size])
+	t.queues[directory] = append(deferred, queue[size:]...)
+	return batch
+}
+
+// splitBatch defers each operation that could remove or replace what an earlier one puts under a name. In one
+// transaction, that earlier save would be acknowledged without a version ID or a commit index at which it existed.
+func splitBatch(candidates []*pendingOperation) (batch, deferred []*pendingOperation) {
+	isWritten := make(map[string]bool, len(candidates))
+	for _, pending := range candidates {
+		operation := pending.operation
+		if operation.Kind != namespacepb.Operation_KIND_CREATE && (isWritten[string(operation.Name)] || isWritten[string(operation.SourceName)]) {
+			deferred = append(deferred, pending)
+		} else {
+			batch, isWritten[string(operation.Name)] = append(batch, pending), true
+		}
+	}
+	return batch, deferred
 }
 
 // withdraw removes an operation that is still queued, and reports whether it was.
@@ -266,7 +282,6 @@ func (p *pendingOperation) finish(result operationResult) {
 func (p *pendingOperation) finishCommitted(change *tree.Change) {
 	result := p.result
 	result.isSettled = true
-	// A node that a later operation of the batch deleted keeps its draft, which describes what this one did.
 	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
 		result.Node = committed
 	}

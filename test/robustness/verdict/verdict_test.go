@@ -79,6 +79,7 @@ var violationCases = []struct {
 
 	{"forked file", "one line", []operation{{Kind: history.Write, Identity: "i", Sequence: 1, Version: "a", CommitIndex: 1}, {Kind: history.Write, Identity: "i", Sequence: 2, Version: "b", CommitIndex: 2}},
 		1, operation{Kind: history.Write, Identity: "i", Sequence: 1, Version: "b", CommitIndex: 2}},
+	{"save without a version", "one line", []operation{{Kind: history.Write, Version: "0a"}}, 0, operation{Kind: history.Write, Version: "00"}},
 	{"mutable version", "one line", []operation{{Kind: history.Write, Version: "a", Value: first}, {Kind: history.ReadVersion, Version: "a", Value: first}},
 		1, operation{Kind: history.ReadVersion, Version: "a", Value: second}},
 

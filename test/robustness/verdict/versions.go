@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pumalo/pumalo/test/robustness/history"
 )
@@ -16,7 +17,9 @@ func checkVersionLines(operations []*history.Operation) (details []string) {
 		if operation.Version == "" || operation.Outcome != history.Succeeded {
 			continue
 		}
-		if first := firstByVersion[operation.Version]; first == nil {
+		if first := firstByVersion[operation.Version]; strings.Trim(operation.Version, "0") == "" {
+			details = append(details, "no version ID was returned by "+operation.String())
+		} else if first == nil {
 			firstByVersion[operation.Version] = operation
 		} else if first.Value != operation.Value {
 			details = append(details, fmt.Sprintf("version %s has two contents: %s; %s", operation.Version, first, operation))
