@@ -29,6 +29,7 @@ prints a counterexample to each of these, with five members.
 | Trust the disk | The leader forgets its entry, two followers store it, and the other two elect the leader again without it |
 | Fence the term but not the log | The same, one term later |
 | Poll, but leave the others' terms | An append that was in flight commits after the poll, with the forgotten acknowledgement |
+| Poll, but let terms rise without pre-votes | X votes two terms ahead of everyone whom it later polls, so its fence is too low |
 | A leader that has a majority without the member is proof enough | X votes for candidate C and forgets that. The leader, Y and Z vouch for the old term, so X acknowledges an entry, which commits. Z then receives C's old request and elects C without the entry |
 
 The last was the original design ("caught up to an entry committed without it"). A majority cannot rule out a candidate
@@ -66,6 +67,8 @@ does not model membership changes or the high-water mark.
 | 3 | Two empty disks | 2 | 4,032,532 |
 | 4 | One rollback | 2 | 3,578,332 |
 | 5 | One rollback; floors may be lowered | 1 | 681,761 |
+| 3 | Two restarts and a rollback (`-recovery.long`) | 1 | 45,998,779 |
+| 5 | One rollback (`-recovery.long`) | 2 | 114,070,293 |
 
 Five members with two empty disks did not finish in 15 minutes.
 

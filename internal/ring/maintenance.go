@@ -21,6 +21,7 @@ const (
 
 	// prunesPerRetention is how often the history is swept during one retention period.
 	prunesPerRetention = 4
+	maxFirstPruneDelay = 10 * time.Minute
 	// prunedBytesPerSecond is how fast a sweep moves through the database, unless the next is due before it would end.
 	prunedBytesPerSecond = 16 << 20
 )
@@ -79,7 +80,8 @@ func (r *replica) truncateLog() {
 }
 
 func (r *replica) pruneHistory() {
-	lastPruneTime := time.Now()
+	// The first sweep comes early, so that a member which restarts often still prunes.
+	lastPruneTime := time.Now().Add(min(0, maxFirstPruneDelay-r.store.GetSummary().Retention/prunesPerRetention))
 	r.runPeriodically(maintenanceInterval, "prune the history", func() error {
 		interval := r.store.GetSummary().Retention / prunesPerRetention
 		if time.Since(lastPruneTime) < interval {

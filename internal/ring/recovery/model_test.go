@@ -171,6 +171,9 @@ func (m *model) loseDisk(state modelState, i int) modelState {
 func (m *model) beginCampaign(state modelState, i int) modelState {
 	member, c := &state.members[i], state.campaignCount
 	member.raiseTerm(member.term + 1)
+	if m.skipsPreVote {
+		member.raiseTerm(member.term + 1) // after a campaign whose requests were all lost
+	}
 	state.campaigns[c], member.campaign = modelCampaign{term: member.term, log: member.log}, c+1
 	state.campaignCount++
 	return m.grantVote(state, i, int(c))

@@ -88,13 +88,11 @@ func TestWeakerRulesAreUnsafe(t *testing.T) {
 			leader, isFound := round.findUndisputedLeader()
 			return Fence{Term: leader.Term, Floor: leader.Last}, isFound && isSufficient
 		}},
-		"terms rise without pre-votes": {advance: (*Poll).Advance, skipsPreVote: true, maxCampaigns: 3},
+		"terms rise without pre-votes": {advance: (*Poll).Advance, skipsPreVote: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); weakened.maxCampaigns > 1 && !*isLongRun {
-				t.Skip("needs -recovery.long")
-			}
-			weakened.memberCount, weakened.maxTerm, weakened.maxCampaigns, weakened.maxLosses = 5, 3, max(1, weakened.maxCampaigns), 1
+			t.Parallel()
+			weakened.memberCount, weakened.maxTerm, weakened.maxCampaigns, weakened.maxLosses = 5, 3, 1, 1
 			_, counterexample := weakened.searchStates()
 			require.NotEmpty(t, counterexample)
 			t.Logf("%q", counterexample)
