@@ -61,4 +61,8 @@ view, and deletes the log.
 - RELEASE is queued before the next OPEN, and the wrong guess was that it is also handled first. In round 55 of a loop, a
   closed writer still counted as open, so a truncation reached a reader's inode. Where that matters, the mount now waits up
   to one second for the RELEASE of a handle that was just closed.
+- A child's `exec` still published its parent's partial save in about one run in five of a test. The wrong guess was the
+  one-second limit on the search in `/proc`; lifting it changed nothing. The child had inherited the descriptor of the
+  parent's *previous* save. A handle now counts as idle again once its own changes are saved, and that is checked again
+  after the search, during which the parent can finish one save and start the next.
 - The commit replaced the `ctime` that `fstat` had shown before `close`. git stores that value. It is now kept.

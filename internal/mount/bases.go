@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"path"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -58,14 +59,17 @@ func (r *request) checkBaseOnOpen(handle *fileHandle, node tree.Node, intent ope
 }
 
 // advanceBase records that the opener knows the present content of the file, because it saved or locked it.
-func (h *fileHandle) advanceBase(inodes *inodeTable) {
+// replaced is the content before a save, which another descriptor of the opener may have made.
+func (h *fileHandle) advanceBase(inodes *inodeTable, replaced ...namespace.Base) {
 	entry := inodes.getDentry(h.inode)
 	isRenamed := entry.parent != nil && entry.getKey() != h.entry
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	node := h.file.GetState().Node
 	if next := namespace.GetBase(node); next != h.base {
-		h.bases.advance(h.entry, h.base, next, node.Root.LinkCount > 1 || isRenamed)
+		for _, previous := range slices.Compact(append(replaced, h.base)) {
+			h.bases.advance(h.entry, previous, next, node.Root.LinkCount > 1 || isRenamed)
+		}
 		h.base = next
 	}
 }

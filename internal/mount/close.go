@@ -8,12 +8,15 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/process"
 )
 
 const (
-	// descriptorCheckTimeout bounds the search in /proc, which blocks if the opener itself is closing in execve.
-	descriptorCheckTimeout = time.Second
+	// The search in /proc can block on this very request if the opener itself is closing in execve. Its limit counts
+	// ticks, so that a pause of the daemon does not use it up.
+	descriptorCheckTicks        = 40
+	descriptorCheckTickInterval = 50 * time.Millisecond
 	// releaseTimeout is how long after a close its RELEASE is expected, if that close was the last.
 	releaseTimeout = time.Second
 )
@@ -31,11 +34,11 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 		switch {
 		case fs.Namespace.HoldsLock(r.inode.identity, owner.id):
 			err = r.releaseLocks(handle, owner)
-		case !handle.isWritable, handle.isIdleDuringSave():
+		case !handle.isWritable, handle.isIdle():
 		case r.mayDeferSave(handle):
 			return nil
 		default:
-			err = r.save(handle)
+			err = r.saveUnlessIdle(handle)
 		}
 		handle.mu.Lock()
 		defer handle.mu.Unlock()
@@ -44,12 +47,19 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	})
 }
 
-// isIdleDuringSave reports that the file has uncommitted writes, all of which came through other handles.
-func (h *fileHandle) isIdleDuringSave() bool {
-	state := h.file.GetState()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return state.IsDirty && !h.isTruncating && !h.hasModified && !h.inode.hasMappedWrites.Load()
+// isIdle reports that every change through the handle is saved. Its close must not publish the writes of another.
+func (h *fileHandle) isIdle() bool {
+	return h.changeCount.Load() == h.savedChangeCount.Load() && !h.inode.hasMappedWrites.Load()
+}
+
+// saveUnlessIdle orders the closes of a handle. One that is overtaken must not publish the next save of the file.
+func (r *request) saveUnlessIdle(handle *fileHandle) error {
+	handle.closeMu.Lock()
+	defer handle.closeMu.Unlock()
+	if handle.isIdle() {
+		return nil
+	}
+	return r.save(handle)
 }
 
 // waitForReleases lets the writable handles whose last close has returned leave the inode, because their RELEASE
@@ -93,12 +103,14 @@ func (r *request) mayDeferSave(handle *fileHandle) bool {
 	}
 	result, inodeNumber := make(chan bool, 1), r.inode.identity.InodeNumber()
 	go func() { result <- process.HoldsWritableDescriptor(openerID, inodeNumber) }()
-	select {
-	case isHeld := <-result:
-		return isHeld
-	case <-time.After(descriptorCheckTimeout):
-		return false
+	for tick := 0; tick < descriptorCheckTicks || (closerID != openerID && r.Err() == nil); tick++ {
+		select {
+		case isHeld := <-result:
+			return isHeld
+		case <-time.After(descriptorCheckTickInterval):
+		}
 	}
+	return false
 }
 
 // save commits the uncommitted writes to the file of handle.
@@ -106,15 +118,17 @@ func (r *request) save(handle *fileHandle) error {
 	handle.mu.Lock()
 	handle.writerProcessIDs, handle.lastWriterThreadID = nil, 0
 	handle.mu.Unlock()
+	changeCount, replaced := handle.changeCount.Load(), namespace.GetBase(handle.file.GetState().Node)
 	isSaved, err := handle.file.Save(r)
 	if err != nil {
 		return err
 	}
+	handle.savedChangeCount.Store(changeCount)
 	if isSaved {
 		r.recordActivity(activity.Change, 0)
 	}
 	if handle.isWritable {
-		handle.advanceBase(&r.fs.inodes)
+		handle.advanceBase(&r.fs.inodes, replaced)
 	}
 	return nil
 }

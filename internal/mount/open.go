@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,9 @@ type fileHandle struct {
 	usesLocks bool
 	// released is closed when a writable handle leaves its inode.
 	released chan struct{}
+	// changeCount counts a change once it is in the file, so that a save that starts later includes it.
+	changeCount, savedChangeCount atomic.Uint64
+	closeMu                       sync.Mutex
 
 	mu sync.Mutex
 	// base is the content that the handle opened, or saved or locked last.
@@ -42,8 +46,6 @@ type fileHandle struct {
 	// writerProcessIDs are the processes that wrote since the last save, and lastWriterThreadID is one of their threads.
 	writerProcessIDs   []uint32
 	lastWriterThreadID uint32
-	// hasModified reports that the file was ever written through the handle.
-	hasModified bool
 	// releaseDeadline is set by a close that may have been the last, and cleared by a write.
 	releaseDeadline time.Time
 }
@@ -166,6 +168,7 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 			r.fs.removeHandle(handle)
 			return err
 		}
+		handle.changeCount.Add(1)
 	}
 	out.Fh = r.fs.files.add(handle)
 	if !intent.writes {

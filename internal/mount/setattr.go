@@ -68,6 +68,7 @@ func (fs *fileSystem) decodeAttributes(input *fuse.SetAttrIn) namespace.Attribut
 func (r *request) truncate(input *fuse.SetAttrIn, size int64) error {
 	if handleID, hasHandle := input.GetFh(); hasHandle {
 		handle := r.fs.files.get(handleID)
+		defer handle.changeCount.Add(1)
 		return handle.file.Truncate(r, r.noteWriter(handle), size)
 	}
 	_, err := r.useFile(func(handle *fileHandle) error {

@@ -21,7 +21,7 @@ const maxCopyBytes = 1 << 30
 func (r *request) noteWriter(handle *fileHandle) namespace.Writer {
 	handle.mu.Lock()
 	defer handle.mu.Unlock()
-	handle.hasModified, handle.releaseDeadline = true, time.Time{}
+	handle.releaseDeadline = time.Time{}
 	if r.caller.Pid != handle.lastWriterThreadID {
 		handle.lastWriterThreadID = r.caller.Pid
 		if processID := r.getThread().processID; !slices.Contains(handle.writerProcessIDs, processID) {
@@ -41,6 +41,7 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 			r.inode.hasMappedWrites.Store(true)
 		}
 		isAppend := input.Flags&unix.O_APPEND != 0 && !isMapped
+		defer handle.changeCount.Add(1)
 		err := handle.file.Write(r, r.noteWriter(handle), data, offset, isAppend)
 		if isAppend && handle.file.GetState().Size != offset+int64(len(data)) {
 			// The kernel appended at the size from before a lock moved the file to another version. It holds the
@@ -59,6 +60,7 @@ func (fs *fileSystem) Fallocate(interrupt <-chan struct{}, input *fuse.Fallocate
 			return errkind.Unsupported
 		}
 		handle := fs.files.get(input.Fh)
+		defer handle.changeCount.Add(1)
 		return handle.file.Allocate(r, r.noteWriter(handle), int64(input.Offset), int64(input.Length), input.Mode&zeroingModes != 0, input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0)
 	})
 }
@@ -82,6 +84,7 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 			return errkind.Unsupported
 		}
 		copied = uint32(length)
+		defer target.changeCount.Add(1)
 		return target.file.CopyRange(r, r.noteWriter(target), source.Node.Root.Content, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
 	})
 	return copied, status

@@ -101,7 +101,7 @@ func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request 
 		if !request.ModifyTime.IsZero() {
 			root.ModifyTime = request.ModifyTime
 		}
-		if !request.ChangeTime.IsZero() {
+		if !request.ChangeTime.IsZero() && current.Pointer.Version == request.Replaces.Pointer.Version {
 			root.ChangeTime = request.ChangeTime
 		}
 		if !request.AccessTime.IsZero() {

@@ -45,6 +45,15 @@ with open(A + "/f", "wb", buffering=0) as file:
     subprocess.run("true")
     os.system("true")
     file.write(b"w")`, "new"),
+		"exec of children while descriptors change": newPythonCase(`
+import concurrent.futures
+pipes = [os.pipe() for _ in range(300)]
+with open(A + "/f", "wb", buffering=0) as file:
+    file.write(b"ne")
+    for reader, _ in pipes: os.close(reader)
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda _: subprocess.run("true", capture_output=True), range(300)))
+    file.write(b"w")`, "new"),
 		"exec of the opener": newPythonCase(`
 os.dup2(os.open(A + "/f", os.O_WRONLY | os.O_TRUNC | os.O_CLOEXEC), 1)
 os.execvp("echo", ["echo", "new"])`, "new"),
@@ -56,6 +65,14 @@ with open(A + "/f", "wb", buffering=0) as file:
     open(A + "/f", "r+b").close()
     subprocess.run(["touch", A + "/f"], check=True)
     file.write(b"w")`, "new"),
+		"duplicate from an earlier save is closed": newPythonCase(`
+with open(A + "/f", "wb") as file:
+    file.write(b"first")
+    duplicate = os.dup(file.fileno())
+with open(A + "/f", "wb", buffering=0) as file:
+    file.write(b"ne")
+    os.close(duplicate)
+    file.write(b"w")`, "first", "new"),
 		"fsync": newPythonCase(`
 with open(A + "/f", "wb", buffering=0) as file:
     file.write(b"ne")

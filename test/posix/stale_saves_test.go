@@ -149,6 +149,14 @@ func TestCurrentSavesAreAccepted(t *testing.T) {
 			writeFile(t, c.A+"/0001.png", "first")
 			writeFile(t, c.B+"/0001.png", "second")
 		},
+		"saves through two descriptors": func(t *testing.T, c testshell.Case) {
+			writeFile(t, c.A+"/f", "original")
+			for _, file := range []*os.File{openFile(t, c.A+"/f", os.O_RDWR), openFile(t, c.A+"/f", os.O_RDWR)} {
+				writeString(t, file, "changed")
+				require.NoError(t, file.Close())
+			}
+			writeFile(t, c.A+"/f", "last")
+		},
 		"process that never read": func(t *testing.T, c testshell.Case) {
 			for _, directory := range []string{c.A, c.B, c.A, c.B} {
 				writeFile(t, directory+"/f", directory)
