@@ -25,6 +25,10 @@ const (
 	// A request or response takes no further block once it has maxBatchBytes.
 	maxBatchBytes = 1 << 20
 
+	// immediateBlockCount blocks of the upload that finds a lane idle each get a sender, so that a lone save takes one
+	// round trip.
+	immediateBlockCount = 3
+
 	storeTimeout = 30 * time.Second
 )
 
@@ -44,6 +48,9 @@ type sendLane struct {
 	mu          sync.Mutex
 	queue       []queuedBlock
 	senderCount int
+
+	firstUpload           *Upload // the upload that found the lane idle; nil while it is idle
+	firstUploadBlockCount int
 }
 
 type queuedBlock struct {
@@ -57,7 +64,14 @@ func (s *Service) enqueueBlock(target *peer, block *outgoingBlock) {
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
 	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
-	if lane.senderCount < maxSenderCounts[block.lane] {
+	if lane.senderCount == 0 {
+		lane.firstUpload, lane.firstUploadBlockCount = block.upload, 0
+	}
+	isImmediate := block.upload == lane.firstUpload && lane.firstUploadBlockCount < immediateBlockCount
+	if isImmediate {
+		lane.firstUploadBlockCount++
+	}
+	if isImmediate || lane.senderCount < maxSenderCounts[block.lane] {
 		lane.senderCount++
 		go s.runSender(target, lane)
 	}
@@ -76,7 +90,9 @@ func (l *sendLane) takeBatch() []queuedBlock {
 		l.queue = nil
 	}
 	if count == 0 {
-		l.senderCount--
+		if l.senderCount--; l.senderCount == 0 {
+			l.firstUpload = nil
+		}
 	}
 	return batch
 }
