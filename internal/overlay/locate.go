@@ -29,6 +29,8 @@ type lookup struct {
 	keys       []ID
 	isRootOnly bool
 	onResolved func() // if not nil, called when every key is resolved
+	// recordHops, if not nil, is called when another node has answered as the root of the key at index.
+	recordHops func(index int, hopCount uint32)
 
 	mu           sync.Mutex
 	pointers     [][]pointer
@@ -148,6 +150,7 @@ func (n *Node) LocateManyAtRoots(ctx context.Context, keys []ID) ([][]Location, 
 	grace := time.AfterFunc(routeTimeout, cancel)
 	defer grace.Stop()
 	state := newLookup(keys, true)
+	state.recordHops = func(_ int, hopCount uint32) { n.metrics.hopCounts.Observe(float64(hopCount)) }
 	startTime := time.Now()
 	state.onResolved = sync.OnceFunc(func() { grace.Reset(rootGracePeriod + 2*time.Since(startTime)) })
 	runInParallel(listIndexes(saltCount), func(salt int) { n.routeLookup(ctx, state, listIndexes(len(keys)), salt, nil) })
@@ -206,6 +209,11 @@ func (n *Node) forwardLookup(ctx context.Context, state *lookup, hop *member, in
 	if len(response.IsAnswered) != len(indexes) {
 		return errkind.Invalid.Errorf("node %s returned %d answers for %d keys", hop.Name, len(response.IsAnswered), len(indexes))
 	}
+	for position, hopCount := range response.HopCounts[:min(len(response.HopCounts), len(indexes))] {
+		if state.recordHops != nil && response.IsAnswered[position] {
+			state.recordHops(indexes[position], hopCount+1)
+		}
+	}
 	pointersByKey := make(map[ID][]pointer, len(indexes))
 	for _, received := range pointers {
 		pointersByKey[received.key] = append(pointersByKey[received.key], received)
@@ -234,7 +242,12 @@ func (n *Node) handleLocate(ctx context.Context, _ *rpc.Caller, request *overlay
 	ctx, cancel := shortenDeadline(ctx)
 	defer cancel()
 	state := newLookup(keys, request.IsRootOnly)
+	var hopCounts []uint32
+	if request.IsRootOnly {
+		hopCounts = make([]uint32, len(keys))
+		state.recordHops = func(index int, hopCount uint32) { hopCounts[index] = hopCount }
+	}
 	n.routeLookup(ctx, state, listIndexes(len(keys)), int(request.Salt), excluded)
 	isAnswered := mapSlice(state.answerCounts, func(answerCount int) bool { return answerCount > 0 })
-	return &overlaypb.LocateResponse{Pointers: encodePointers(slices.Concat(state.pointers...)), IsAnswered: isAnswered}, nil
+	return &overlaypb.LocateResponse{Pointers: encodePointers(slices.Concat(state.pointers...)), IsAnswered: isAnswered, HopCounts: hopCounts}, nil
 }

@@ -751,6 +751,7 @@ type LocateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pointers      *PointerSet            `protobuf:"bytes,1,opt,name=pointers,proto3" json:"pointers,omitempty"`
 	IsAnswered    []bool                 `protobuf:"varint,2,rep,packed,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"` // for each key; false if a later hop failed
+	HopCounts     []uint32               `protobuf:"varint,3,rep,packed,name=hop_counts,json=hopCounts,proto3" json:"hop_counts,omitempty"`    // for each key, from the receiver to the root; only with is_root_only
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +796,13 @@ func (x *LocateResponse) GetPointers() *PointerSet {
 func (x *LocateResponse) GetIsAnswered() []bool {
 	if x != nil {
 		return x.IsAnswered
+	}
+	return nil
+}
+
+func (x *LocateResponse) GetHopCounts() []uint32 {
+	if x != nil {
+		return x.HopCounts
 	}
 	return nil
 }
@@ -1184,11 +1192,13 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\rR\x04salt\x12\x1a\n" +
 	"\bexcluded\x18\x04 \x03(\fR\bexcluded\x12 \n" +
 	"\fis_root_only\x18\x05 \x01(\bR\n" +
-	"isRootOnly\"i\n" +
+	"isRootOnly\"\x88\x01\n" +
 	"\x0eLocateResponse\x126\n" +
 	"\bpointers\x18\x01 \x01(\v2\x1a.pumalo.overlay.PointerSetR\bpointers\x12\x1f\n" +
 	"\vis_answered\x18\x02 \x03(\bR\n" +
-	"isAnswered\"\x8e\x01\n" +
+	"isAnswered\x12\x1d\n" +
+	"\n" +
+	"hop_counts\x18\x03 \x03(\rR\thopCounts\"\x8e\x01\n" +
 	"\x10MulticastRequest\x12%\n" +
 	"\x0etarget_session\x18\x01 \x01(\x06R\rtargetSession\x12#\n" +
 	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\x12\x14\n" +
