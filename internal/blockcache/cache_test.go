@@ -217,3 +217,16 @@ func BenchmarkGetFromMemory(b *testing.B) {
 		}
 	})
 }
+
+func TestTinyBlocksAreLimitedInNumber(t *testing.T) {
+	const memoryBytes, diskBytes, blockSize, batchLength = 1 << 20, 32 << 20, 64, minBlockLimit / 8
+	cache := openCache(t, vfs.NewMem(), memoryBytes, diskBytes)
+	var newest []id.Hash
+	for serial := 0; serial < 2*minBlockLimit; serial += batchLength {
+		newest = putBlocks(cache, serial, batchLength, blockSize)
+		require.NoError(t, cache.Flush(t.Context()))
+	}
+	require.Equal(t, memoryBytes/minEntrySize, countHits(cache.GetFromMemory, newest))
+	require.Equal(t, batchLength, countHits(cache.Get, newest))
+	require.LessOrEqual(t, cache.disk.countBlocks(), int64(minBlockLimit+batchLength))
+}

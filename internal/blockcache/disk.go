@@ -152,6 +152,12 @@ func (d *diskTier) getSize() int64 {
 	return d.mu.size
 }
 
+func (d *diskTier) countBlocks() int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return int64(len(d.mu.locations))
+}
+
 func (d *diskTier) contains(hash id.Hash) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()

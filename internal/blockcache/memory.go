@@ -13,6 +13,9 @@ const (
 	smallBlockLimit = 32 << 10
 	// entryOverhead approximates the memory of a memoryEntry and its map node.
 	entryOverhead = 200
+	// minEntrySize limits the number of entries, each of which Go's garbage collector must trace. Smaller blocks are
+	// mostly version roots, which are also cached in decoded form (journal/large-tree.md).
+	minEntrySize = 2 << 10
 	// maxCredit is the number of passes through its queue that an entry can earn by hits.
 	maxCredit = 3
 )
@@ -44,7 +47,7 @@ type memoryEntry struct {
 	creditThreshold int64
 }
 
-func (e *memoryEntry) getSize() int64 { return int64(len(e.data)) + entryOverhead }
+func (e *memoryEntry) getSize() int64 { return max(int64(len(e.data))+entryOverhead, minEntrySize) }
 
 type clockQueue struct {
 	head, tail *memoryEntry

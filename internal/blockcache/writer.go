@@ -15,6 +15,13 @@ import (
 // filling it takes little CPU time and disk bandwidth from a cold sequential read.
 const writeDelay = 250 * time.Millisecond
 
+// The disk tier's index takes about 50 bytes of memory for each block. It holds one block for each diskBytesPerBlock of
+// the tier's size, and at least minBlockLimit, so that a crawl of tiny blocks cannot grow it to gigabytes.
+const (
+	diskBytesPerBlock = 8 << 10
+	minBlockLimit     = 1 << 16
+)
+
 // segmentWriter is the state of the segment that is being written. Only the writer goroutine uses it.
 type segmentWriter struct {
 	number              uint32
@@ -134,7 +141,7 @@ func (d *diskTier) evictSegments(newBytes int64) bool {
 	if usage, err := d.config.FS.GetDiskUsage(d.config.Directory); err == nil {
 		limit = min(limit, d.getSize()+int64(usage.AvailBytes)-int64(min(usage.TotalBytes/10, 20<<30)))
 	}
-	for d.getSize()+newBytes > limit {
+	for d.getSize()+newBytes > limit || d.countBlocks() >= max(d.config.DiskBytes/diskBytesPerBlock, minBlockLimit) {
 		victim, isEvicted := d.forgetOldestSegment()
 		if !isEvicted {
 			return false

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +19,8 @@ const (
 	// largeHeapHeadroom replaces the doubling of a heap that is mostly cached blocks, which cost nothing to scan.
 	largeHeapHeadroom = 192 << 20
 	minGCPercent      = 25
+	// heapAllowance is what a peer's heap may take beyond its memory cache before it collects more often.
+	heapAllowance = 384 << 20
 	// minHeapSize is the smallest heap on which Go bases its target.
 	minHeapSize = 4 << 20
 )
@@ -26,6 +29,9 @@ const (
 // about 5 MB, would collect after every 20 blocks, and a peer with a full cache would take twice the cache's size.
 // See journal/node-memory.md.
 type heapTuner struct {
+	// softLimit bounds the heap target. Unlike GOMEMLIMIT it leaves minGCPercent to a live heap that exceeds it.
+	softLimit uint64
+
 	sampleTime     time.Time
 	allocatedBytes uint64
 	isBusy         bool
@@ -33,9 +39,13 @@ type heapTuner struct {
 }
 
 // startHeapTuner does nothing if the environment sets GOGC.
-func startHeapTuner() {
+func startHeapTuner(config *Config) {
+	softLimit := uint64(math.MaxUint64)
+	if config.Peer != nil {
+		softLimit = uint64(config.Peer.getMemoryCacheBytes()) + heapAllowance
+	}
 	if os.Getenv("GOGC") == "" {
-		(&heapTuner{sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
+		(&heapTuner{softLimit: softLimit, sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
 	}
 }
 
@@ -48,16 +58,16 @@ func (t *heapTuner) adjustTarget() {
 	if elapsed, growth := time.Since(t.sampleTime), allocatedBytes-t.allocatedBytes; elapsed > 2*time.Second || growth > 2*busyAllocationRate {
 		t.sampleTime, t.allocatedBytes, t.isBusy = time.Now(), allocatedBytes, float64(growth) > busyAllocationRate*elapsed.Seconds()
 	}
-	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.isBusy); percent != t.percent {
+	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.softLimit, t.isBusy); percent != t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent) // stops the world briefly
 	}
 	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, t)
 }
 
-func computeGCPercent(liveBytes, scannedBytes uint64, isBusy bool) int {
+func computeGCPercent(liveBytes, scannedBytes, softLimit uint64, isBusy bool) int {
 	liveBytes = max(liveBytes, minHeapSize)
-	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes))
+	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes), max(softLimit, liveBytes)-liveBytes)
 	if isBusy {
 		headroom = max(headroom, busyHeapHeadroom)
 	}
