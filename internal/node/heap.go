@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -19,8 +18,6 @@ const (
 	// largeHeapHeadroom replaces the doubling of a heap that is mostly cached blocks, which cost nothing to scan.
 	largeHeapHeadroom = 192 << 20
 	minGCPercent      = 25
-	// heapAllowance is what a peer's heap may take beyond its memory cache before it collects more often.
-	heapAllowance = 384 << 20
 	// minHeapSize is the smallest heap on which Go bases its target.
 	minHeapSize = 4 << 20
 )
@@ -29,9 +26,6 @@ const (
 // about 5 MB, would collect after every 20 blocks, and a peer with a full cache would take twice the cache's size.
 // See journal/node-memory.md.
 type heapTuner struct {
-	// softLimit bounds the heap target. Unlike GOMEMLIMIT it leaves minGCPercent to a live heap that exceeds it.
-	softLimit uint64
-
 	sampleTime     time.Time
 	allocatedBytes uint64
 	isBusy         bool
@@ -39,13 +33,9 @@ type heapTuner struct {
 }
 
 // startHeapTuner does nothing if the environment sets GOGC.
-func startHeapTuner(config *Config) {
-	softLimit := uint64(math.MaxUint64)
-	if config.Peer != nil {
-		softLimit = uint64(config.Peer.getMemoryCacheBytes()) + heapAllowance
-	}
+func startHeapTuner() {
 	if os.Getenv("GOGC") == "" {
-		(&heapTuner{softLimit: softLimit, sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
+		(&heapTuner{sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
 	}
 }
 
@@ -58,16 +48,16 @@ func (t *heapTuner) adjustTarget() {
 	if elapsed, growth := time.Since(t.sampleTime), allocatedBytes-t.allocatedBytes; elapsed > 2*time.Second || growth > 2*busyAllocationRate {
 		t.sampleTime, t.allocatedBytes, t.isBusy = time.Now(), allocatedBytes, float64(growth) > busyAllocationRate*elapsed.Seconds()
 	}
-	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.softLimit, t.isBusy); percent != t.percent {
+	if percent := computeGCPercent(liveBytes, samples[2].Value.Uint64(), t.isBusy); percent != t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent) // stops the world briefly
 	}
 	runtime.AddCleanup(new(*byte), (*heapTuner).adjustTarget, t)
 }
 
-func computeGCPercent(liveBytes, scannedBytes, softLimit uint64, isBusy bool) int {
+func computeGCPercent(liveBytes, scannedBytes uint64, isBusy bool) int {
 	liveBytes = max(liveBytes, minHeapSize)
-	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes), max(softLimit, liveBytes)-liveBytes)
+	headroom := min(liveBytes, max(largeHeapHeadroom, 2*scannedBytes))
 	if isBusy {
 		headroom = max(headroom, busyHeapHeadroom)
 	}

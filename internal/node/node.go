@@ -62,7 +62,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
 	p.readWallClock = installFaultHook(config.DataDirectory)
-	startHeapTuner(config)
+	startHeapTuner()
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {
 		p.setPhase(phaseReady)

@@ -30,10 +30,6 @@ import (
 // DefaultMemoryCache is the default of PeerConfig.MemoryCache. Blocks get two thirds of it, decoded versions the rest.
 const DefaultMemoryCache ByteSize = 768 << 20
 
-func (c *PeerConfig) getMemoryCacheBytes() int64 {
-	return int64(cmp.Or(c.MemoryCache, DefaultMemoryCache))
-}
-
 // peer is the process on a workstation.
 type peer struct {
 	*process
@@ -48,7 +44,7 @@ type peer struct {
 
 // start never waits for a ring majority.
 func (p *peer) start(ctx context.Context) error {
-	memoryCacheBytes := p.config.Peer.getMemoryCacheBytes()
+	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
 	p.createOverlayNode()
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
 		return err
