@@ -5,6 +5,7 @@ import (
 	"flag"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +75,7 @@ func TestScale(t *testing.T) {
 			return float64(cluster.drawNodes(1)[0].routeFindRoot(t.Context(), key, nil).HopCount)
 		})
 		require.LessOrEqual(t, cluster.logDistribution("hops", hopCounts), 4.0)
+		requireRecordedHops(t, cluster.nodes[0], cluster.drawIDs(100))
 
 		cluster.measureTraffic("publish", func() { cluster.publishKeys(*scaleKeyCount, 3) })
 		cluster.logDistribution("pointers", mapSlice(cluster.nodes, func(node *testNode) float64 { return float64(node.pointers.getCount()) }))
@@ -94,4 +96,17 @@ func TestScale(t *testing.T) {
 		})
 		t.Logf("%d heap bytes for each pointer", (heapSize-getHeapSize())/pointerCount)
 	})
+}
+
+// requireRecordedHops checks that lookups at the roots of keys record the hops that routes to those roots take.
+func requireRecordedHops(t *testing.T, node *testNode, keys []ID) {
+	var expectedSum uint32
+	var recordedSum atomic.Uint32
+	state := newLookup(keys, true)
+	state.recordHops = func(_ int, hopCount uint32) { recordedSum.Add(hopCount) }
+	node.routeLookup(t.Context(), state, listIndexes(len(keys)), 0, nil)
+	for _, key := range keys {
+		expectedSum += node.routeFindRoot(t.Context(), key.addSalt(0), nil).HopCount
+	}
+	require.Equal(t, expectedSum, recordedSum.Load())
 }
