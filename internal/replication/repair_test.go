@@ -171,6 +171,22 @@ func TestRepairIsThrottled(t *testing.T) {
 	})
 }
 
+func TestRepairFromTheLastCopyExceedsTheRate(t *testing.T) {
+	const bytesPerSecond, blockCount = 100 << 10, 300
+	runCluster(t, options{PeerCount: 3, Configure: func(_ int, config *peerConfig) {
+		config.Replication.RepairBytesPerSecond = bytesPerSecond
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], blockCount, bytesPerSecond)
+		for _, lost := range c.Peers[1:3] {
+			c.AddPeer()
+			lost.Kill()
+		}
+		duration := waitUntilSettled(t, c, 10*time.Minute, hashes)
+		t.Logf("three copies again after %s", duration)
+		require.Less(t, duration, blockCount/3*time.Second)
+	})
+}
+
 func TestBothSidesOfAPartitionMerge(t *testing.T) {
 	runCluster(t, options{PeerCount: 10}, func(t *testing.T, c *cluster) {
 		hashes := uploadBlocks(t, c.Peers[0], 200, 500)

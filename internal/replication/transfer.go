@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
@@ -12,6 +13,10 @@ import (
 
 // maxActiveTransfers limits the buckets that a peer copies at once.
 const maxActiveTransfers = 4
+
+// urgentRateFactor multiplies the repair rate while this peer copies a bucket from its last complete member. The risk of
+// losing that member is proportional to the duration of the copy (journal/large-tree.md).
+const urgentRateFactor = 8
 
 // transfer is background copying into or out of one bucket.
 type transfer struct {
@@ -25,12 +30,16 @@ type transferQueue struct {
 	mu      sync.Mutex
 	waiting []transfer
 	active  []bucket
+
+	// isUrgent speeds up all transfers, because an urgent one may wait for an active one.
+	isUrgent atomic.Bool
 }
 
 // scheduleTransfers replaces the waiting transfers.
 func (s *Service) scheduleTransfers(transfers []transfer) {
 	slices.SortStableFunc(transfers, func(a, b transfer) int { return a.completeCount - b.completeCount })
 	queue := &s.transferQueue
+	queue.isUrgent.Store(len(transfers) > 0 && transfers[0].completeCount <= 1)
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
 	queue.waiting = slices.DeleteFunc(transfers, func(t transfer) bool { return slices.Contains(queue.active, t.bucket) })
@@ -61,6 +70,9 @@ func (s *Service) throttleBatches(ctx context.Context, entries []blockstore.Entr
 			count, size := 0, 0
 			for ; count < len(entries) && size < maxBatchBytes; count++ {
 				size += int(entries[count].Size) + blockOverheadBytes
+			}
+			if s.transferQueue.isUrgent.Load() {
+				size /= urgentRateFactor
 			}
 			if !waitForTokens(ctx, s.repairLimiter, size) || !yield(entries[:count]) {
 				return
