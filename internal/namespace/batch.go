@@ -87,7 +87,7 @@ func (t *batchTable) takeBatch(directory id.Identity) []*pendingOperation {
 		delete(t.queues, directory)
 		return nil
 	}
-	size := min(len(queue), maxBatchSize)
+	size := countDistinctRequests(queue[:min(len(queue), maxBatchSize)])
 	batch, deferred := splitBatch(queue[:size])
 	t.queues[directory] = append(deferred, queue[size:]...)
 	return batch
@@ -106,6 +106,21 @@ func splitBatch(candidates []*pendingOperation) (batch, deferred []*pendingOpera
 		}
 	}
 	return batch, deferred
+}
+
+// countDistinctRequests returns the number of operations before the first that repeats a request ID. The ring detects
+// a repetition only between transactions.
+func countDistinctRequests(queue []*pendingOperation) int {
+	isSeen := map[pointer.RequestID]bool{}
+	for index, pending := range queue {
+		if requestID, hasID := getRequestID(pending.operation); hasID {
+			if isSeen[requestID] {
+				return index
+			}
+			isSeen[requestID] = true
+		}
+	}
+	return len(queue)
 }
 
 // withdraw removes an operation that is still queued, and reports whether it was.
@@ -168,9 +183,11 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 		batch = finishFailedUploads(ctx, batch)
 	}
 	for attempt := 0; ; attempt++ {
+		if attempt >= contendedAttemptCount {
+			n.batches.markContended(directory)
+		}
 		batch = finishWhere(batch, func(pending *pendingOperation) error {
 			if pending.mayForward && attempt >= contendedAttemptCount {
-				n.batches.markContended(directory)
 				return errContended
 			}
 			if pending.hasForeignBlocks() && id.Epoch(pending.operation.Epoch)+1 < n.Tree.Ring.GetEpoch() {

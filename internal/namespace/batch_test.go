@@ -1,6 +1,7 @@
 package namespace_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/simnet"
 )
 
 // raceToCreate has every peer create every name in directory, and requires that exactly one succeeds for each.
@@ -90,5 +92,32 @@ func TestConcurrentRenamesFormNoCycle(t *testing.T) {
 			renames.Wait()
 			require.EqualValues(t, 1, successCount.Load())
 		}
+	})
+}
+
+func TestUninterruptedWriterStarvesNoOtherPeer(t *testing.T) {
+	runOnCluster(t, 16, func(t *testing.T, cluster *namespacetest.Cluster) {
+		cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: time.Millisecond, MaximumDelay: time.Millisecond})
+		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
+		var isFinished atomic.Bool
+		var first, others sync.WaitGroup
+		first.Go(func() {
+			for index := 0; !isFinished.Load(); index++ {
+				_, err := cluster.Namespaces[0].Create(t.Context(), superuser, namespace.Entry{Directory: directory.Identity, Name: fmt.Sprint(index)}, newFile)
+				assert.NoError(t, err)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		for index, peer := range cluster.Namespaces[1:] {
+			others.Go(func() {
+				_, err := peer.Create(ctx, superuser, namespace.Entry{Directory: directory.Identity, Name: fmt.Sprint("other", index)}, newFile)
+				assert.NoError(t, err)
+			})
+		}
+		others.Wait()
+		isFinished.Store(true)
+		first.Wait()
 	})
 }

@@ -26,6 +26,8 @@ import (
 const (
 	// forwardTimeout is how long an origin waits for the batcher before it attempts the operation itself.
 	forwardTimeout = time.Second
+	// maxTimeoutDoublings limits its growth when the operation returns to the batcher.
+	maxTimeoutDoublings = 2
 	// batcherLifetime is how long the address of a directory's batcher is reused.
 	batcherLifetime       = 2 * time.Second
 	maxTrackedDirectories = 4096
@@ -50,46 +52,75 @@ func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID
 	return pointer.RequestID{Session: [16]byte(operation.RequestSession), Sequence: operation.RequestSequence}, true
 }
 
-// forward has the directory's batcher commit operation, and commits it on this peer if that fails.
+// forward has the directory's batcher commit operation. If that fails it attempts the operation on this peer, and
+// returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
 func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload *replication.Upload) operationResult {
 	directory := id.Identity(operation.Directory)
-	address := n.findBatcher(ctx, directory)
-	if address == "" || address == n.Transport.Address() {
+	if n.findBatcher(ctx, directory) == n.Transport.Address() {
 		n.observeOrigin(directory, n.host)
 		return n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
 	}
-
-	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
 	if upload != nil {
 		if err := upload.Wait(ctx); err != nil {
 			return operationResult{err: err}
 		}
-		operation.Epoch = uint32(upload.GetEpoch())
 	}
 	requestID, release := n.Tree.Ring.NewRequestID()
 	defer release()
 	operation.RequestSession, operation.RequestSequence = requestID.Session[:], requestID.Sequence
 
-	callContext, cancel := context.WithTimeout(ctx, forwardTimeout)
+	var silentAddress string // of a batcher that may have received the operation
+	for round := 0; ; round++ {
+		address := n.findBatcher(ctx, directory)
+		isRemote := address != n.Transport.Address()
+		if address != "" && isRemote {
+			result, err := n.callBatcher(ctx, address, forwardTimeout<<min(round, maxTimeoutDoublings), operation, upload)
+			if err == nil {
+				return result
+			}
+			if wasUndelivered := errors.Is(err, rpc.ErrTransport) && errkind.Of(err) == errkind.Unavailable; !wasUndelivered {
+				silentAddress = address
+			}
+			// An empty address keeps further operations from waiting for the same batcher.
+			n.batchers.Set(directory, peerObservation{time: time.Now()})
+		}
+		operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
+		result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload, mayForward: isRemote})
+		if errors.Is(result.err, errContended) {
+			n.batchers.Invalidate(directory)
+			if result.err = tree.WaitBeforeRetry(ctx, contendedAttemptCount*(round+1)); result.err == nil {
+				continue
+			}
+		}
+		if !result.isSettled && silentAddress != "" {
+			result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", silentAddress, result.err)
+		}
+		return result
+	}
+}
+
+// callBatcher returns a settled result, or the error of the call. The blocks of upload are durable.
+func (n *Namespace) callBatcher(ctx context.Context, address string, timeout time.Duration, operation *namespacepb.Operation, upload *replication.Upload) (operationResult, error) {
+	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
+	if upload != nil {
+		operation.Epoch = uint32(upload.GetEpoch())
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var reply namespacepb.OperationReply
-	callErr := n.Transport.Call(callContext, address, applyOperationMethod, operation, &reply)
-	if callErr == nil {
-		if reply.IsContended {
-			n.batches.markContended(directory)
-		}
-		return n.decodeReply(&reply)
+	if err := n.Transport.Call(ctx, address, applyOperationMethod, operation, &reply); err != nil {
+		return operationResult{}, err
 	}
-
-	// An empty address keeps further operations from waiting for the same batcher.
-	n.batchers.Set(directory, peerObservation{time: time.Now()})
-	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
-	result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
-	wasUndelivered := errors.Is(callErr, rpc.ErrTransport) && errkind.Of(callErr) == errkind.Unavailable
-	if !result.isSettled && !wasUndelivered {
-		result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", address, result.err)
+	if reply.IsContended {
+		n.batches.markContended(id.Identity(operation.Directory))
 	}
-	return result
+	result := n.decodeReply(&reply)
+	if result.err == nil && result.Node.Exists() && result.Node.Pointer.Index != 0 {
+		// The save that follows a create then needs neither a pointer read nor a fetch.
+		n.Tree.Versions.CacheRoot(result.Node.Pointer.Version, result.Node.Root, len(reply.Node.Root))
+		n.Tree.Remember(result.Node.Identity, result.Node.Pointer)
+	}
+	return result, nil
 }
 
 // findBatcher returns the address of the directory's batcher, or "" if there is none to use.

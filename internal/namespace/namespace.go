@@ -61,6 +61,7 @@ func New(config Config) *Namespace {
 	n.locks.initialize()
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, confirmAbsenceMethod, n.handleAbsenceRequest)
+	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
 	return n
 }
 

@@ -126,6 +126,8 @@ func (n *Namespace) execute(ctx context.Context, operation *namespacepb.Operatio
 	}
 	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.
 		result = n.forward(ctx, operation, upload)
+	} else {
+		n.sampleContention(directory)
 	}
 	if result.err == nil {
 		n.openFiles.observe(result.Node)

@@ -147,3 +147,23 @@ func TestEditEntriesRefusesInvalidNames(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestEvictReplacedKeepsExactlyTheNodesOfTheNextVersion(t *testing.T) {
+	store, blocks := newTestStore()
+	var entries []Entry
+	for index := range 3000 {
+		entries = append(entries, Entry{Name: formatLongName(index), Identity: id.Identity{1}, Kind: KindFile})
+	}
+	previous, err := store.EditEntries(t.Context(), blocks, Content{}, entries)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, previous.directory.level)
+	nodeCount := store.cache.EstimatedSize()
+
+	next, err := store.EditEntries(t.Context(), blocks, previous, []Entry{{Name: formatLongName(1500), Identity: id.Identity{2}, Kind: KindFile}})
+	require.NoError(t, err)
+	store.EvictReplaced(id.Version{}, previous, next)
+	require.Equal(t, nodeCount, store.cache.EstimatedSize())
+	_, err = store.ListEntries(t.Context(), next, "", 0)
+	require.NoError(t, err)
+	require.Zero(t, blocks.getCount)
+}

@@ -180,3 +180,8 @@ func (s *Store) LoadRoots(ctx context.Context, versions []id.Version) ([]*Root, 
 func (s *Store) GetCachedRoot(version id.Version) (*Root, bool) {
 	return getCached[*Root](s, id.Hash(version))
 }
+
+// CacheRoot takes ownership of the root of version, which was decoded from encodedSize bytes.
+func (s *Store) CacheRoot(version id.Version, root *Root, encodedSize int) {
+	s.addToCache(id.Hash(version), root, encodedSize)
+}

@@ -517,6 +517,95 @@ func (x *AbsenceReply) GetIsAbsent() bool {
 	return false
 }
 
+// ContentionRequest asks a directory's batcher whether several peers are changing it.
+type ContentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentionRequest) Reset() {
+	*x = ContentionRequest{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentionRequest) ProtoMessage() {}
+
+func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
+func (*ContentionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ContentionRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+type ContentionReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsContended   bool                   `protobuf:"varint,1,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentionReply) Reset() {
+	*x = ContentionReply{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentionReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentionReply) ProtoMessage() {}
+
+func (x *ContentionReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
+func (*ContentionReply) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ContentionReply) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
+}
+
 type Node struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Identity       []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -529,7 +618,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +630,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +643,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -595,7 +684,7 @@ type LockTable struct {
 
 func (x *LockTable) Reset() {
 	*x = LockTable{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +696,7 @@ func (x *LockTable) String() string {
 func (*LockTable) ProtoMessage() {}
 
 func (x *LockTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +709,7 @@ func (x *LockTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockTable.ProtoReflect.Descriptor instead.
 func (*LockTable) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockTable) GetLocks() []*Lock {
@@ -646,7 +735,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +747,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +760,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetSession() string {
@@ -785,7 +874,11 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x05 \x03(\rR\x06groups\"+\n" +
 	"\fAbsenceReply\x12\x1b\n" +
-	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\"\x83\x01\n" +
+	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\"1\n" +
+	"\x11ContentionRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"4\n" +
+	"\x0fContentionReply\x12!\n" +
+	"\fis_contended\x18\x01 \x01(\bR\visContended\"\x83\x01\n" +
 	"\x04Node\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
@@ -816,30 +909,32 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
-	(Operation_Kind)(0),    // 0: pumalo.namespace.Operation.Kind
-	(*Operation)(nil),      // 1: pumalo.namespace.Operation
-	(*Base)(nil),           // 2: pumalo.namespace.Base
-	(*OperationReply)(nil), // 3: pumalo.namespace.OperationReply
-	(*AbsenceRequest)(nil), // 4: pumalo.namespace.AbsenceRequest
-	(*AbsenceReply)(nil),   // 5: pumalo.namespace.AbsenceReply
-	(*Node)(nil),           // 6: pumalo.namespace.Node
-	(*LockTable)(nil),      // 7: pumalo.namespace.LockTable
-	(*Lock)(nil),           // 8: pumalo.namespace.Lock
+	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
+	(*Operation)(nil),         // 1: pumalo.namespace.Operation
+	(*Base)(nil),              // 2: pumalo.namespace.Base
+	(*OperationReply)(nil),    // 3: pumalo.namespace.OperationReply
+	(*AbsenceRequest)(nil),    // 4: pumalo.namespace.AbsenceRequest
+	(*AbsenceReply)(nil),      // 5: pumalo.namespace.AbsenceReply
+	(*ContentionRequest)(nil), // 6: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),   // 7: pumalo.namespace.ContentionReply
+	(*Node)(nil),              // 8: pumalo.namespace.Node
+	(*LockTable)(nil),         // 9: pumalo.namespace.LockTable
+	(*Lock)(nil),              // 10: pumalo.namespace.Lock
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
-	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	2, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	2, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	6, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	6, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	8, // 5: pumalo.namespace.LockTable.locks:type_name -> pumalo.namespace.Lock
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
+	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	8,  // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	8,  // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	10, // 5: pumalo.namespace.LockTable.locks:type_name -> pumalo.namespace.Lock
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -853,7 +948,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
