@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	smallFileSize  = 4096
-	maxThreadCount = 4096
+	smallFileSize        = 4096
+	maxThreadsPerMachine = 4096
 )
 
 // Config describes a run. Each workload names the fields that it uses.
@@ -47,7 +47,7 @@ type job struct {
 }
 
 func runJob(ctx context.Context, name string, config Config, mounts []bench.Mount, measure func(*job) error) (report *bench.Report, err error) {
-	if config.ThreadCount < 1 || config.ThreadCount > maxThreadCount {
+	if maxThreadCount := maxThreadsPerMachine * max(config.MachineCount, 1); config.ThreadCount < 1 || config.ThreadCount > maxThreadCount {
 		return nil, errkind.Invalid.Errorf("thread count %d is outside 1..%d", config.ThreadCount, maxThreadCount)
 	}
 	run, err := bench.StartRun(config.Options, bench.ConvertMounts(mounts))
