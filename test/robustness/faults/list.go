@@ -74,8 +74,9 @@ func selectPeers(i *Injector) []*localcluster.Node {
 	return shuffleItems(i.Random, i.Cluster.GetPeers())[:i.drawCount()]
 }
 
+// selectMountedPeers selects from the first two peers if there are no mounts.
 func selectMountedPeers(i *Injector) []*localcluster.Node {
-	return shuffleItems(i.Random, i.Cluster.GetPeers()[:len(i.Cluster.GetMounts())])[:i.drawCount()]
+	return shuffleItems(i.Random, i.Cluster.GetPeers()[:max(len(i.Cluster.GetMounts()), 2)])[:i.drawCount()]
 }
 
 func selectSide(i *Injector) []*localcluster.Node {
