@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -96,9 +97,7 @@ func (c *Client) call(ctx context.Context, method *rpc.Method, request, response
 		if !errors.Is(err, rpc.ErrTransport) || errkind.Of(err) != errkind.Unavailable {
 			return err
 		}
-		select {
-		case <-time.After(reconnectInterval):
-		case <-ctx.Done():
+		if !goroutine.Sleep(ctx, reconnectInterval) {
 			return err
 		}
 	}

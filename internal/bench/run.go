@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -192,9 +193,6 @@ func RunParallel(ctx context.Context, threadCount, taskCount int, task func(inde
 
 // SleepUntil waits for deadline, or returns the error of ctx.
 func SleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
+	goroutine.Sleep(ctx, time.Until(deadline))
 	return ctx.Err()
 }

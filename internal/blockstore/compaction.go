@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -36,7 +37,7 @@ func (s *Store) runMaintenance() {
 		case <-s.lifetime.Done():
 			return
 		}
-		if !s.sleep(maintenanceDelay) {
+		if !goroutine.Sleep(s.lifetime, maintenanceDelay) {
 			return
 		}
 		if err := s.resizeBallast(); err != nil {
@@ -44,7 +45,7 @@ func (s *Store) runMaintenance() {
 		}
 		if err := errors.Join(s.compactSegments(), s.writeIndexFiles()); err != nil && s.lifetime.Err() == nil {
 			s.config.Logger.Warn("block store maintenance failed and will be retried", "error", err)
-			s.sleep(maintenanceRetryDelay)
+			goroutine.Sleep(s.lifetime, maintenanceRetryDelay)
 			s.requestMaintenance()
 		}
 	}
@@ -204,7 +205,7 @@ func (s *Store) moveRecords(victim *segment, records []record) error {
 			return err
 		}
 		if len(records) > 0 {
-			s.sleep(time.Since(start))
+			goroutine.Sleep(s.lifetime, time.Since(start))
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -17,7 +18,7 @@ const (
 // runScrub verifies every block periodically. Each pass starts at a random hash, so that interrupted passes together
 // cover the whole store without a stored cursor.
 func (s *Store) runScrub() {
-	for delay := min(s.config.ScrubInterval, maxFirstScrubDelay); s.sleep(delay); delay = s.config.ScrubInterval {
+	for delay := min(s.config.ScrubInterval, maxFirstScrubDelay); goroutine.Sleep(s.lifetime, delay); delay = s.config.ScrubInterval {
 		var start id.Hash
 		rand.Read(start[:])
 		s.scrubRange(start, lastHash)
@@ -34,7 +35,7 @@ func (s *Store) scrubRange(first, last id.Hash) {
 		_, _ = s.Get(entry.Hash) // Get quarantines and reports a corrupt block
 		cost += max(int64(entry.Size), minScrubCost)
 		if cost >= s.config.ScrubBytesPerSecond {
-			s.sleep(time.Duration(cost) * time.Second / time.Duration(s.config.ScrubBytesPerSecond))
+			goroutine.Sleep(s.lifetime, time.Duration(cost)*time.Second/time.Duration(s.config.ScrubBytesPerSecond))
 			cost = 0
 		}
 	}

@@ -215,13 +215,3 @@ func (s semaphore) acquire(ctx context.Context) error {
 }
 
 func (s semaphore) release() { <-s }
-
-// sleep waits for duration, and reports false if the store closed first.
-func (s *Store) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-s.lifetime.Done():
-		return false
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -73,9 +74,7 @@ func (a *Agent) Run(ctx context.Context) {
 			}
 			return response.IsCurrent && !isFirst
 		})
-		select {
-		case <-time.After(interval - rand.N(interval/4)):
-		case <-ctx.Done():
+		if !goroutine.Sleep(ctx, interval-rand.N(interval/4)) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -64,9 +65,7 @@ func (s *Server) Run(ctx context.Context) {
 		if s.refreshRevocations(ctx) == nil {
 			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing)
 		}
-		select {
-		case <-time.After(refreshInterval):
-		case <-ctx.Done():
+		if !goroutine.Sleep(ctx, refreshInterval) {
 			return
 		}
 	}

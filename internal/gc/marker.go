@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -134,7 +135,7 @@ func (s *markSender) deliverMarks(ctx context.Context, address string, request *
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
 	err := s.config.Transport.Call(ctx, address, addMarksMethod, request, &gcpb.Empty{})
-	if err == nil || retention.Sleep(ctx, deliveryRetryDelay) != nil {
+	if err == nil || !goroutine.Sleep(ctx, deliveryRetryDelay) {
 		return err
 	}
 	return s.config.Transport.Call(ctx, address, addMarksMethod, request, &gcpb.Empty{})

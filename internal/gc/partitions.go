@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -107,7 +108,7 @@ func (c *cycle) retryOnPeers(ctx context.Context, idlePeers chan string, attempt
 		}
 		if err := attempt(address); !errors.Is(err, rpc.ErrTransport) || address == c.config.Transport.Address() {
 			idlePeers <- address
-			if err == nil || retryCount == maxPartitionRetries || retention.Sleep(ctx, firstRetryDelay<<retryCount) != nil {
+			if err == nil || retryCount == maxPartitionRetries || !goroutine.Sleep(ctx, firstRetryDelay<<retryCount) {
 				return err
 			}
 			retryCount++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/retention"
 )
@@ -32,7 +33,7 @@ type scheduler struct {
 }
 
 func (s *scheduler) runCycles() {
-	for delay := minCycleInterval; retention.Sleep(s.lifetime, delay) == nil; {
+	for delay := minCycleInterval; goroutine.Sleep(s.lifetime, delay); {
 		delay = rootCheckInterval
 		if _, isRoot := s.config.Overlay.GetNextHop(schedulerKey); !isRoot {
 			continue

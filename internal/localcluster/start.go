@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/node"
 )
 
@@ -78,7 +79,7 @@ func (c *Cluster) startNode(ctx context.Context, described *Node) (err error) {
 		case len(exited) > 0:
 			return fmt.Errorf("%s ended during its start (%w); %s ends with:\n%s", described.Name, <-exited, described.LogPath, described.ReadLogTail())
 		}
-		waitForNextPoll(ctx)
+		goroutine.Sleep(ctx, pollInterval)
 	}
 }
 
@@ -162,14 +163,4 @@ func (n *Node) ReadLogTail() string {
 	}
 	lineStart := bytes.LastIndexByte(log[:max(len(log)-maxLogTailLength, 0)], '\n') + 1
 	return strings.TrimSpace(string(log[lineStart:]))
-}
-
-// waitForNextPoll reports false if ctx ended first.
-func waitForNextPoll(ctx context.Context) bool {
-	select {
-	case <-time.After(pollInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
@@ -89,7 +90,7 @@ func (n *Node) endProcess(ctx context.Context, signal syscall.Signal) error {
 		if state := getProcessState(pid); err != nil || holder != pid && (state == stateZombie || state == stateAbsent) {
 			return err
 		}
-		if !waitForNextPoll(ctx) {
+		if !goroutine.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("wait for the end of %s (process %d): %w", n.Name, pid, ctx.Err())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/health"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/node"
@@ -67,7 +68,7 @@ func (c *Cluster) waitForStorage(ctx context.Context) error {
 // retryUntilSuccess returns the last error of attempt if ctx ends first.
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for {
-		if err := attempt(); err == nil || !waitForNextPoll(ctx) {
+		if err := attempt(); err == nil || !goroutine.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

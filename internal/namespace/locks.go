@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -208,7 +209,7 @@ func (n *Namespace) findLiveConflict(ctx context.Context, table *namespacepb.Loc
 // renewLockSession keeps the session alive, and repeats failed unlocks, until this peer holds no lock.
 func (n *Namespace) renewLockSession() {
 	client := &n.locks
-	for sleep(n.lifetime, lockSessionRenewal) {
+	for goroutine.Sleep(n.lifetime, lockSessionRenewal) {
 		client.mu.Lock()
 		client.isRenewing = len(client.held)+len(client.pendingUnlocks) > 0
 		isRenewing, identities := client.isRenewing, slices.Collect(maps.Keys(client.pendingUnlocks))

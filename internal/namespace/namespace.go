@@ -75,13 +75,3 @@ func (n *Namespace) Close() {
 func (n *Namespace) GetAuthor(credentials *Credentials) tree.Author {
 	return tree.Author{User: credentials.User, Host: n.host}
 }
-
-// sleep waits for duration, and reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
@@ -46,7 +47,7 @@ func (n *Namespace) maintainPins() {
 		select {
 		case <-time.After(interval):
 		case <-n.openFiles.pastVersionOpened:
-			sleep(n.lifetime, min(interval, pastVersionPinDelay))
+			goroutine.Sleep(n.lifetime, min(interval, pastVersionPinDelay))
 		case <-n.lifetime.Done():
 			return
 		}
@@ -116,7 +117,7 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 			if err != nil && pinned.Err() == nil {
 				n.Logger.Warn("renewing a pin failed", "commit_index", index, "error", err)
 			}
-			isPinned = sleep(pinned, interval)
+			isPinned = goroutine.Sleep(pinned, interval)
 		}
 		write = pointer.RecordWrite{Action: pointer.DeleteRecord, Key: write.Key, ExpectedRevision: pointer.AnyRevision}
 		_ = commit() // A pin that is not deleted expires.

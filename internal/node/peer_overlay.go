@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
 )
 
@@ -64,9 +65,7 @@ func (p *peer) saveNeighbors(ctx context.Context) {
 			addresses = append(addresses, neighbor.Address)
 		}
 		p.addresses.updatePeerAddresses(addresses)
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !goroutine.Sleep(ctx, interval) {
 			return
 		}
 	}

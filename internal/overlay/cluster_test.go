@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
@@ -96,7 +97,7 @@ func (c *testCluster) runOnNodes(nodes []*testNode, run func(ctx context.Context
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
 	failures := make([]error, len(nodes))
-	runInParallel(listIndexes(len(nodes)), func(index int) { failures[index] = run(ctx, nodes[index]) })
+	goroutine.RunInParallel(listIndexes(len(nodes)), func(index int) { failures[index] = run(ctx, nodes[index]) })
 	for _, err := range failures {
 		require.NoError(c.t, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -74,9 +75,9 @@ func (n *Node) findGateway(ctx context.Context, addresses []string) (*member, er
 	defer probes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	gateways, failures, failureSignal := make(chan *member, len(addresses)), make(chan error, len(addresses)), make(chan struct{}, 1)
+	gateways, failures, failureSignal := make(chan *member, len(addresses)), make(chan error, len(addresses)), goroutine.NewSignal()
 	for index, address := range addresses {
-		if index > 0 && !waitForSignal(ctx, failureSignal, seedInterval) {
+		if index > 0 && !failureSignal.WaitWithTimeout(ctx, seedInterval) {
 			break
 		}
 		probes.Go(func() {
@@ -86,7 +87,7 @@ func (n *Node) findGateway(ctx context.Context, addresses []string) (*member, er
 			}
 			if err != nil {
 				failures <- err
-				sendSignal(failureSignal)
+				failureSignal.Notify()
 				return
 			}
 			gateways <- responder
@@ -167,7 +168,7 @@ func (n *Node) joinThrough(ctx context.Context, gateway *member) error {
 			break
 		}
 		var mutex sync.Mutex
-		runInParallel(targets, func(target *member) {
+		goroutine.RunInParallel(targets, func(target *member) {
 			suggestions, _ := n.exchangeWith(ctx, target, &overlaypb.ProbeRequest{JoinPrefixLength: uint32(prefixLength + 1)})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -249,7 +250,7 @@ func (n *Node) Leave(ctx context.Context) error {
 	request := &overlaypb.LeaveRequest{Sender: n.self.encode(), Replacements: mapSlice(replacements, (*member).encode)}
 	ctx, cancel := context.WithTimeout(ctx, initialProbeTimeout)
 	defer cancel()
-	runInParallel(neighbors, func(neighbor *member) {
+	goroutine.RunInParallel(neighbors, func(neighbor *member) {
 		// A neighbour that misses the notice detects the departure by probing.
 		_ = n.config.Transport.Call(ctx, neighbor.Address, leaveMethod, request, &overlaypb.LeaveResponse{})
 	})

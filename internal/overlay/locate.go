@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -153,7 +154,7 @@ func (n *Node) LocateManyAtRoots(ctx context.Context, keys []ID) ([][]Location, 
 	state.recordHops = func(_ int, hopCount uint32) { n.metrics.hopCounts.Observe(float64(hopCount)) }
 	startTime := time.Now()
 	state.onResolved = sync.OnceFunc(func() { grace.Reset(rootGracePeriod + 2*time.Since(startTime)) })
-	runInParallel(listIndexes(saltCount), func(salt int) { n.routeLookup(ctx, state, listIndexes(len(keys)), salt, nil) })
+	goroutine.RunInParallel(listIndexes(saltCount), func(salt int) { n.routeLookup(ctx, state, listIndexes(len(keys)), salt, nil) })
 	return state.getLocations(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -105,7 +106,7 @@ func (s subtree) reportUnreached() *overlaypb.MulticastResponse {
 // collectResponses calls send for each target in parallel, and adds the responses to total.
 func collectResponses(total *overlaypb.MulticastResponse, targets []subtree, send func(subtree) *overlaypb.MulticastResponse) {
 	var mutex sync.Mutex
-	runInParallel(targets, func(target subtree) {
+	goroutine.RunInParallel(targets, func(target subtree) {
 		response := send(target)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -172,9 +173,9 @@ func (n *Node) refillSlot(ctx context.Context, target subtree, excluded []ID) *m
 	defer cancel()
 	slotIndex := getSlotIndex(n.self.ID, target.delegates[0].ID)
 	var found atomic.Pointer[member]
-	runInParallel(n.table.listPrimaries(target.prefixLength-1), func(neighbor *member) {
+	goroutine.RunInParallel(n.table.listPrimaries(target.prefixLength-1), func(neighbor *member) {
 		candidates, _ := n.exchangeWith(ctx, neighbor, &overlaypb.ProbeRequest{FailedSlot: uint32(slotIndex + 1)})
-		runInParallel(candidates, func(candidate *member) {
+		goroutine.RunInParallel(candidates, func(candidate *member) {
 			isEligible := countSharedDigits(candidate.ID, target.delegates[0].ID) >= target.prefixLength && !slices.Contains(excluded, candidate.ID)
 			if isEligible && n.verifyMember(ctx, candidate) {
 				found.Store(candidate)

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -85,7 +86,7 @@ type Node struct {
 	isRefusing atomic.Bool // after a failed join attempt, Leave or Close, the node acts as if it were dead
 
 	// Each loop has a wake-up channel of capacity one.
-	probeSignal, positionSignal, routeSignal chan struct{}
+	probeSignal, positionSignal, routeSignal goroutine.Signal
 
 	locateLatency atomic.Int64 // smoothed, in nanoseconds
 
@@ -109,9 +110,9 @@ func New(config Config) *Node {
 		pointers:       newPointerStore(),
 		publications:   newPublicationSet(),
 		joined:         make(chan struct{}),
-		probeSignal:    make(chan struct{}, 1),
-		positionSignal: make(chan struct{}, 1),
-		routeSignal:    make(chan struct{}, 1),
+		probeSignal:    goroutine.NewSignal(),
+		positionSignal: goroutine.NewSignal(),
+		routeSignal:    goroutine.NewSignal(),
 	}
 	n.table = newTable(n.self, n.probeSignal, n.routeSignal)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -210,44 +211,8 @@ func (n *Node) acceptRequest(ctx context.Context, targetSession uint64) error {
 	return n.waitUntilJoined(ctx)
 }
 
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal waits for signal, which may be nil, or for timeout. It reports false if ctx ended.
-func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case <-signal:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// addJitter returns a duration within a quarter of interval, so that nodes that start together drift apart.
-func addJitter(interval time.Duration) time.Duration { return interval*3/4 + rand.N(interval/2+1) }
-
 // selectRandom shuffles values in place and returns at most limit of them.
 func selectRandom[Value any](values []Value, limit int) []Value {
 	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	return values[:min(limit, len(values))]
-}
-
-// runInParallel calls run for each value and waits for all calls. The last runs in the caller's goroutine, so a
-// single value costs no hand-off.
-func runInParallel[Value any](values []Value, run func(Value)) {
-	var group sync.WaitGroup
-	for index, value := range values {
-		if index == len(values)-1 {
-			run(value)
-		} else {
-			group.Go(func() { run(value) })
-		}
-	}
-	group.Wait()
 }

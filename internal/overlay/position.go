@@ -3,6 +3,7 @@ package overlay
 import (
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 )
 
@@ -25,8 +26,8 @@ const (
 // A requested check leaves the schedule alone: this node's seed may be the only link to another overlay.
 func (n *Node) runPositionLoop() {
 	interval, scheduledCount := minimumPositionInterval, 0
-	nextCheckTime := time.Now().Add(addJitter(interval))
-	for waitForSignal(n.ctx, n.positionSignal, time.Until(nextCheckTime)) {
+	nextCheckTime := time.Now().Add(goroutine.AddJitter(interval))
+	for n.positionSignal.WaitWithTimeout(n.ctx, time.Until(nextCheckTime)) {
 		var addresses []string
 		if time.Now().Before(nextCheckTime) {
 			n.mu.Lock()
@@ -41,7 +42,7 @@ func (n *Node) runPositionLoop() {
 				addresses = []string{neighbors[0].Address}
 			}
 			scheduledCount++
-			nextCheckTime = time.Now().Add(addJitter(interval))
+			nextCheckTime = time.Now().Add(goroutine.AddJitter(interval))
 		}
 		if n.repairPosition(addresses) {
 			interval = minimumPositionInterval
@@ -49,7 +50,7 @@ func (n *Node) runPositionLoop() {
 				nextCheckTime = time.Now().Add(interval)
 			}
 		}
-		waitForSignal(n.ctx, nil, roundInterval)
+		goroutine.Sleep(n.ctx, roundInterval)
 	}
 }
 
@@ -58,7 +59,7 @@ func (n *Node) requestPositionCheck(address string) {
 	n.mu.Lock()
 	n.mu.gateway = address
 	n.mu.Unlock()
-	sendSignal(n.positionSignal)
+	n.positionSignal.Notify()
 }
 
 // repairPosition runs a position check from one of addresses, and reports whether this node was missing.
@@ -81,7 +82,7 @@ func (n *Node) repairPosition(addresses []string) bool {
 		return false
 	}
 	n.table.queueRowProbes(surrogate.ID)
-	runInParallel(neighbors, func(neighbor *member) {
+	goroutine.RunInParallel(neighbors, func(neighbor *member) {
 		_, _ = n.exchangeWith(n.ctx, neighbor, &overlaypb.ProbeRequest{Gateway: surrogate.Address}) // records its outcome
 	})
 	return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -28,12 +29,12 @@ type probeCall struct {
 
 // runProbeLoop detects failures and repairs the table. Both ride on the same message.
 func (n *Node) runProbeLoop() {
-	nextRoutineTime := time.Now().Add(addJitter(n.config.ProbeInterval))
-	for routineCount := 0; waitForSignal(n.ctx, n.probeSignal, time.Until(nextRoutineTime)); {
+	nextRoutineTime := time.Now().Add(goroutine.AddJitter(n.config.ProbeInterval))
+	for routineCount := 0; n.probeSignal.WaitWithTimeout(n.ctx, time.Until(nextRoutineTime)); {
 		if !time.Now().Before(nextRoutineTime) {
 			routineCount++
 			n.table.queueRoutineProbes(routineCount%deadProbePeriod == 0)
-			nextRoutineTime = time.Now().Add(addJitter(n.config.ProbeInterval))
+			nextRoutineTime = time.Now().Add(goroutine.AddJitter(n.config.ProbeInterval))
 		}
 		select { // the queue is about to be served
 		case <-n.probeSignal:
@@ -44,9 +45,9 @@ func (n *Node) runProbeLoop() {
 			n.startProbe(target)
 		}
 		// An idle node sleeps through the end of the round, and so wakes once per interval.
-		if waitForSignal(n.ctx, n.probeSignal, time.Until(nextRoutineTime)) {
-			waitForSignal(n.ctx, nil, time.Until(roundEnd))
-			sendSignal(n.probeSignal)
+		if n.probeSignal.WaitWithTimeout(n.ctx, time.Until(nextRoutineTime)) {
+			goroutine.Sleep(n.ctx, time.Until(roundEnd))
+			n.probeSignal.Notify()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -37,7 +38,7 @@ func (n *Node) changePublications(ctx context.Context, publications []Publicatio
 		})
 	}
 	if err != nil {
-		sendSignal(n.routeSignal) // the pointer loop takes over
+		n.routeSignal.Notify() // the pointer loop takes over
 	}
 	return err
 }
@@ -69,7 +70,7 @@ func (n *Node) sendPublications(ctx context.Context, keys []ID) (failedKeys []ID
 				hasExtraRoots[first/saltCount] = true
 			}
 		}
-		runInParallel(slices.Collect(maps.Keys(collisions)), func(excluded [saltCount - 1]ID) {
+		goroutine.RunInParallel(slices.Collect(maps.Keys(collisions)), func(excluded [saltCount - 1]ID) {
 			indexes := collisions[excluded]
 			if n.table.findNextHop(ID{}, excluded[:salt]) == nil {
 				return // the overlay has no further node
@@ -164,19 +165,19 @@ func (n *Node) transferPointers(ctx context.Context) bool {
 
 // runPointerLoop moves pointers when routes change, republishes periodically, and retries what failed.
 func (n *Node) runPointerLoop() {
-	nextRepublishTime := time.Now().Add(addJitter(n.config.RepublishInterval))
+	nextRepublishTime := time.Now().Add(goroutine.AddJitter(n.config.RepublishInterval))
 	timeout := time.Until(nextRepublishTime)
-	for waitForSignal(n.ctx, n.routeSignal, timeout) && !n.isRefusing.Load() {
+	for n.routeSignal.WaitWithTimeout(n.ctx, timeout) && !n.isRefusing.Load() {
 		isRepublishDue := !time.Now().Before(nextRepublishTime)
 		if isRepublishDue {
-			nextRepublishTime = time.Now().Add(addJitter(n.config.RepublishInterval))
+			nextRepublishTime = time.Now().Add(goroutine.AddJitter(n.config.RepublishInterval))
 		}
 		isTransferred := n.transferPointers(n.ctx)
 		keys := n.publications.renewKeys(func(state publicationState) bool { return isRepublishDue || state.hasExtraRoots })
 		isPublished := len(n.sendPublications(n.ctx, keys)) == 0
-		waitForSignal(n.ctx, nil, roundInterval)
+		goroutine.Sleep(n.ctx, roundInterval)
 		if timeout = time.Until(nextRepublishTime); !isTransferred || !isPublished {
-			timeout = min(timeout, addJitter(maximumRetryDelay))
+			timeout = min(timeout, goroutine.AddJitter(maximumRetryDelay))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay/overlaypb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -124,7 +125,7 @@ func (n *Node) routeKeys(ctx context.Context, keys []ID, excluded []ID, forward 
 			}
 			batches[batchIndex].indexes = append(batches[batchIndex].indexes, index)
 		}
-		runInParallel(batches, func(batch hopBatch) {
+		goroutine.RunInParallel(batches, func(batch hopBatch) {
 			if forward(batch.hop, batch.indexes) != nil && ctx.Err() == nil && attemptCount < maxHopAttemptCount {
 				routeIndexes(batch.indexes, attemptCount+1)
 			}
@@ -149,7 +150,7 @@ func (n *Node) callMember(ctx context.Context, target *member, method *rpc.Metho
 	watchdog := time.AfterFunc(stallInterval, func() {
 		defer cancel()
 		for delay := stallInterval; n.table.isHeardWithin(target, delay) || n.verifyMember(callCtx, target); delay = min(2*delay, time.Second) {
-			if !waitForSignal(callCtx, nil, delay) {
+			if !goroutine.Sleep(callCtx, delay) {
 				return
 			}
 		}
@@ -181,7 +182,7 @@ func (n *Node) retryWithBackoff(ctx context.Context, attempt func(context.Contex
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
 	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
-		if err := attempt(ctx); err == nil || !waitForSignal(ctx, nil, addJitter(delay)) {
+		if err := attempt(ctx); err == nil || !goroutine.Sleep(ctx, goroutine.AddJitter(delay)) {
 			return err
 		}
 	}

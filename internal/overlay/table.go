@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -44,8 +46,8 @@ type backpointer struct {
 // table is a node's knowledge of other nodes. It makes no calls.
 type table struct {
 	self        *member
-	probeSignal chan<- struct{} // a probe was queued
-	routeSignal chan<- struct{} // some key's next hop may have changed
+	probeSignal goroutine.Signal // a probe was queued
+	routeSignal goroutine.Signal // some key's next hop may have changed
 
 	mu sync.RWMutex
 	// rows[level][digit] has nodes that share level digits with self, followed by digit. Self is in no slot.
@@ -55,7 +57,7 @@ type table struct {
 	probeQueue   []*member
 }
 
-func newTable(self *member, probeSignal, routeSignal chan<- struct{}) *table {
+func newTable(self *member, probeSignal, routeSignal goroutine.Signal) *table {
 	return &table{self: self, probeSignal: probeSignal, routeSignal: routeSignal, backpointers: map[ID]backpointer{}}
 }
 
@@ -157,7 +159,7 @@ func (t *table) editSlotLocked(nodeID ID, edit func(slot) slot) (isOccupancyChan
 	})
 	after := entries.findUsable(nil)
 	if before != after {
-		sendSignal(t.routeSignal)
+		t.routeSignal.Notify()
 	}
 	return (before == nil) != (after == nil)
 }

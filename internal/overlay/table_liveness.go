@@ -24,7 +24,7 @@ func (t *table) queueProbeLocked(target *member) {
 	isQueued := slices.ContainsFunc(t.probeQueue, func(queued *member) bool { return queued.session == target.session })
 	if !isQueued && len(t.probeQueue) < maxProbeQueueLength {
 		t.probeQueue = append(t.probeQueue, target)
-		sendSignal(t.probeSignal)
+		t.probeSignal.Notify()
 	}
 }
 
@@ -56,7 +56,7 @@ func (t *table) takeQueuedProbes(limit int) []*member {
 	defer t.mu.Unlock()
 	targets := slices.Clone(t.probeQueue[:min(limit, len(t.probeQueue))])
 	if t.probeQueue = slices.Delete(t.probeQueue, 0, len(targets)); len(t.probeQueue) > 0 {
-		sendSignal(t.probeSignal)
+		t.probeSignal.Notify()
 	}
 	return targets
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -23,7 +24,7 @@ func (s *Service) Drain(ctx context.Context) error {
 		if heldCount == 0 {
 			return s.syncPublications(ctx, s.layout.listBuckets())
 		}
-		if !sleepFor(ctx, drainPollInterval) {
+		if !goroutine.Sleep(ctx, drainPollInterval) {
 			s.holdings.setDraining(false)
 			return newContextError(ctx, fmt.Sprintf("drain peer %s, which still holds %d buckets", s.self.Name, heldCount))
 		}
@@ -57,5 +58,5 @@ func (h *holdings) setDraining(isDraining bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.isDraining = isDraining
-	h.changeSignal.notify()
+	h.changeSignal.Notify()
 }

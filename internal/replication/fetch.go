@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -71,7 +73,7 @@ func (s *Service) fetchFromUntried(ctx context.Context, fetches []*fetch, hedgeC
 	if len(fetches) == 0 || ctx.Err() != nil {
 		return
 	}
-	runInParallel(s.planBatches(fetches), func(batch *fetchBatch) {
+	goroutine.RunInParallel(s.planBatches(fetches), func(batch *fetchBatch) {
 		if batch.source == nil {
 			s.fetchFromUntried(ctx, s.relocateFetches(ctx, batch.fetches), hedgeCount)
 		} else {

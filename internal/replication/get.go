@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -266,7 +267,7 @@ func (s *Service) runFetches(ctx context.Context, fetches []*fetch) {
 	if len(remote) > 0 {
 		tasks = append(tasks, func() { s.fetchFromPeers(ctx, remote) })
 	}
-	runInParallel(tasks, func(task func()) { task() })
+	goroutine.RunInParallel(tasks, func(task func()) { task() })
 }
 
 // readFromDisk finishes f if the local store or cache has an intact copy.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
 )
 
@@ -43,14 +44,14 @@ func countMembers(locations []location) int {
 type hintTable struct {
 	buckets       []atomic.Pointer[[]location]
 	missCount     atomic.Int64
-	refreshSignal signal
+	refreshSignal goroutine.Signal
 
 	mu    sync.Mutex
 	stale map[bucket]struct{}
 }
 
 func newHintTable(layout bucketLayout) *hintTable {
-	return &hintTable{buckets: make([]atomic.Pointer[[]location], layout.count), refreshSignal: newSignal(), stale: map[bucket]struct{}{}}
+	return &hintTable{buckets: make([]atomic.Pointer[[]location], layout.count), refreshSignal: goroutine.NewSignal(), stale: map[bucket]struct{}{}}
 }
 
 // getLocations returns an immutable list, in the order of node IDs.
@@ -63,7 +64,7 @@ func (t *hintTable) getLocations(b bucket) []location {
 
 func (t *hintTable) recordMisses(count int) {
 	if t.missCount.Add(int64(count)) >= bulkLoadMissCount {
-		t.refreshSignal.notify()
+		t.refreshSignal.Notify()
 	}
 }
 
@@ -72,7 +73,7 @@ func (t *hintTable) markStale(b bucket) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.stale[b] = struct{}{}
-	t.refreshSignal.notify()
+	t.refreshSignal.Notify()
 }
 
 // takeStale returns the marked buckets, and all others with the same members, because those move together.
@@ -150,11 +151,11 @@ func (s *Service) resolveMembers(ctx context.Context, buckets []bucket, onlyInNe
 }
 
 func (s *Service) runHintLoop() {
-	for s.hints.refreshSignal.wait(s.lifetime) {
+	for s.hints.refreshSignal.Wait(s.lifetime) {
 		if err := s.refreshHints(); err != nil {
 			s.config.Logger.Debug("cannot refresh the holder hints", "error", err)
 		}
-		sleepFor(s.lifetime, hintRefreshInterval)
+		goroutine.Sleep(s.lifetime, hintRefreshInterval)
 	}
 }
 
@@ -176,7 +177,7 @@ func (s *Service) preloadHints() {
 			s.hints.recordMisses(bulkLoadMissCount)
 			return
 		}
-		if previousCount = count; !sleepFor(s.lifetime, overlayQuietPeriod) {
+		if previousCount = count; !goroutine.Sleep(s.lifetime, overlayQuietPeriod) {
 			return
 		}
 	}

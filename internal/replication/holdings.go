@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 // holding is this peer's state of one bucket.
@@ -36,9 +37,9 @@ func (h *holding) addPartner(partner *peer) {
 // holdings is this peer's state of all buckets.
 type holdings struct {
 	layout       bucketLayout
-	isRestarted  bool   // the peer started with buckets
-	saveSignal   signal // a membership began or ended
-	changeSignal signal // a member changed its state
+	isRestarted  bool             // the peer started with buckets
+	saveSignal   goroutine.Signal // a membership began or ended
+	changeSignal goroutine.Signal // a member changed its state
 
 	mu          sync.Mutex
 	buckets     []holding
@@ -48,7 +49,7 @@ type holdings struct {
 
 func newHoldings(layout bucketLayout) *holdings {
 	return &holdings{
-		layout: layout, saveSignal: newSignal(), changeSignal: newSignal(),
+		layout: layout, saveSignal: goroutine.NewSignal(), changeSignal: goroutine.NewSignal(),
 		buckets: make([]holding, layout.count), stateCounts: [stateCount]int{stateNone: layout.count},
 	}
 }
@@ -82,10 +83,10 @@ func (h *holdings) setStateLocked(b bucket, state bucketState) {
 	held := &h.buckets[b]
 	if held.state.isMember() != state.isMember() {
 		held.memberSince = time.Now().Unix()
-		h.saveSignal.notify()
+		h.saveSignal.Notify()
 	}
 	if held.state.isMember() || state.isMember() {
-		h.changeSignal.notify()
+		h.changeSignal.Notify()
 	}
 	h.stateCounts[held.state]--
 	h.stateCounts[state]++

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 // docs/formats/buckets.md describes the file.
@@ -115,14 +116,14 @@ func (s *Service) readMemberships() ([]membership, error) {
 // runSaveLoop writes the memberships after they change, and once more when the service closes.
 func (s *Service) runSaveLoop() {
 	for isOpen := true; isOpen; {
-		isOpen = s.holdings.saveSignal.wait(s.lifetime)
+		isOpen = s.holdings.saveSignal.Wait(s.lifetime)
 		delay := minimumSaveInterval
 		if err := s.saveMemberships(); err != nil {
 			s.config.Logger.Warn("cannot write the bucket state file", "path", s.getMembershipPath(), "error", err)
-			s.holdings.saveSignal.notify()
+			s.holdings.saveSignal.Notify()
 			delay = saveRetryInterval
 		}
-		sleepFor(s.lifetime, delay)
+		goroutine.Sleep(s.lifetime, delay)
 	}
 }
 

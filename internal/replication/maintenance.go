@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -37,11 +39,11 @@ type maintainer struct {
 
 func (s *Service) runMaintenanceLoop() {
 	m := &maintainer{Service: s, histories: map[bucket]*bucketHistory{}, recruitmentWarning: rate.Sometimes{Interval: time.Minute}}
-	for interval := minimumRoundInterval; sleepFor(s.lifetime, minimumRoundInterval); {
+	for interval := minimumRoundInterval; goroutine.Sleep(s.lifetime, minimumRoundInterval); {
 		select {
 		case <-s.holdings.changeSignal:
 			interval = minimumRoundInterval
-		case <-time.After(addJitter(interval)):
+		case <-time.After(goroutine.AddJitter(interval)):
 			interval = min(2*interval, maximumRoundInterval, s.config.RepairGracePeriod/2)
 		case <-s.lifetime.Done():
 			return

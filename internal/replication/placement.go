@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -82,7 +83,7 @@ func (s *Service) sampleCandidates(ctx context.Context, neighborCount int, inclu
 	defer cancel()
 	sampled := slices.DeleteFunc(s.sampleNeighbors(neighborCount), func(p *peer) bool { return slices.Contains(included, p) })
 	candidates := mapSlice(append(sampled, included...), func(p *peer) *candidate { return &candidate{peer: p} })
-	runInParallel(candidates, func(c *candidate) {
+	goroutine.RunInParallel(candidates, func(c *candidate) {
 		if c.peer == s.self {
 			c.load = s.getLoad()
 		} else if load := new(replicationpb.Load); s.callPeer(ctx, c.peer, getLoadMethod, &replicationpb.Empty{}, load) == nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -49,7 +50,7 @@ func getDonationLimit(donor, recipient *replicationpb.Load) int {
 
 func (s *Service) runRebalanceLoop() {
 	isAdvertised := false
-	for interval := overlayQuietPeriod; sleepFor(s.lifetime, addJitter(interval)); {
+	for interval := overlayQuietPeriod; goroutine.Sleep(s.lifetime, goroutine.AddJitter(interval)); {
 		interval = min(2*interval, maximumRebalanceInterval)
 		candidates := s.sampleCandidates(s.lifetime, rebalanceSampleSize, nil)
 		hasMoved := s.rebalanceWithAny(candidates)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -42,7 +43,7 @@ func (s *Service) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 			}
 		}
 		if fetches = selectUnfinished(fetches); len(fetches) > 0 {
-			sleepFor(ctx, addJitter(fetchRetryDelay+elapsed/4))
+			goroutine.Sleep(ctx, goroutine.AddJitter(fetchRetryDelay+elapsed/4))
 		}
 	}
 	for _, f := range fetches {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const (
@@ -185,7 +186,7 @@ func (b *outgoingBlock) endRoundLocked(syncedCount int) {
 	b.hedgeTimer.Stop()
 	b.attempts = nil
 	go func() {
-		sleepFor(s.lifetime, addJitter(uploadRetryDelay+(s.getUptime()-b.startTime)/4))
+		goroutine.Sleep(s.lifetime, goroutine.AddJitter(uploadRetryDelay+(s.getUptime()-b.startTime)/4))
 		b.resolveAndStartRound()
 	}()
 }

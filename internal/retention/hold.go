@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
@@ -44,7 +45,7 @@ func RunWithHold(ctx context.Context, ring pointer.Ring, run func(context.Contex
 	heldContext, cancel := context.WithCancelCause(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
-		for Sleep(heldContext, renewalInterval) == nil {
+		for goroutine.Sleep(heldContext, renewalInterval) {
 			if _, err := hold.Renew(ctx); err != nil {
 				cancel(err)
 			}
@@ -69,8 +70,8 @@ func acquireHold(ctx context.Context, ring pointer.Ring) (*Hold, error) {
 		if err := hold.createRecord(ctx); errkind.Of(err) != errkind.Stale {
 			return hold, err
 		}
-		if err := Sleep(ctx, holdPollInterval); err != nil {
-			return nil, err
+		if !goroutine.Sleep(ctx, holdPollInterval) {
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -107,13 +108,4 @@ func (h *Hold) writeRecord(ctx context.Context, action pointer.RecordAction) (po
 		err = errkind.Unavailable.Errorf("%w", err) // The record expires, so the write has no lasting effect.
 	}
 	return commit, err
-}
-
-// Sleep waits for duration, and returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -8,12 +8,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
 )
 
 // appender is the queue of the goroutine that owns the log. Everything queued during one sync shares the next.
 type appender struct {
-	wakeup       signal
+	wakeup       goroutine.Signal
 	messages     []*raftpb.Message // of type MsgStorageAppend
 	callbacks    []func()
 	isWriting    bool
@@ -22,7 +23,7 @@ type appender struct {
 
 func (a *appender) enqueue(message *raftpb.Message) {
 	a.messages = append(a.messages, message)
-	a.wakeup.notify()
+	a.wakeup.Notify()
 }
 
 // runWithLog calls use on the appender, after everything that the replica has done so far is durable.
@@ -34,7 +35,7 @@ func (r *replica) runWithLog(ctx context.Context, use func(*raftlog.Log)) error 
 		close(done)
 	})
 	r.mutex.Unlock()
-	r.appender.wakeup.notify()
+	r.appender.wakeup.Notify()
 	if err := r.waitUntilClosed(ctx, done); err != nil {
 		return errkind.Unavailable.Errorf("wait for the log of ring member %s: %w", r.config.Name, err)
 	}
@@ -43,7 +44,7 @@ func (r *replica) runWithLog(ctx context.Context, use func(*raftlog.Log)) error 
 
 func (r *replica) appendEntries() {
 	logState := r.log.GetState()
-	for r.appender.wakeup.notify(); r.appender.wakeup.wait(r.lifetime); {
+	for r.appender.wakeup.Notify(); r.appender.wakeup.Wait(r.lifetime); {
 		r.mutex.Lock()
 		messages, callbacks, isVerified := r.appender.messages, r.appender.callbacks, r.isVerified
 		r.appender.messages, r.appender.callbacks, r.appender.isWriting = nil, nil, true
@@ -100,7 +101,7 @@ func (r *replica) finishAppend(messages []*raftpb.Message) {
 	r.appender.isWriting, r.appender.writingTicks = false, 0
 	if r.isDamaged && r.isVerified && !r.log.GetLast().IsBefore(r.fence.Floor) {
 		r.isDamaged = false
-		r.appender.wakeup.notify()
+		r.appender.wakeup.Notify()
 	}
 	for _, message := range messages {
 		for _, response := range message.Responses {

@@ -5,24 +5,25 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 // applier is the queue of the goroutine that applies committed entries to the state.
 type applier struct {
-	wakeup   signal
+	wakeup   goroutine.Signal
 	messages []*raftpb.Message // of type MsgStorageApply
 	applied  recovery.Position
 }
 
 func (a *applier) enqueue(message *raftpb.Message) {
 	a.messages = append(a.messages, message)
-	a.wakeup.notify()
+	a.wakeup.Notify()
 }
 
 func (r *replica) applyEntries() {
-	for r.applier.wakeup.wait(r.lifetime) {
+	for r.applier.wakeup.Wait(r.lifetime) {
 		r.mutex.Lock()
 		messages := r.applier.messages
 		r.applier.messages = nil

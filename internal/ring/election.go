@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
 
@@ -42,7 +43,7 @@ func (r *replica) startElectionTimerLocked() {
 }
 
 func (r *replica) runTicks() {
-	for sleep(r.lifetime, tickInterval) {
+	for goroutine.Sleep(r.lifetime, tickInterval) {
 		r.mutex.Lock()
 		if r.appender.isWriting {
 			r.appender.writingTicks++

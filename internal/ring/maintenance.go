@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // runPeriodically ends the replica if step fails.
 func (r *replica) runPeriodically(interval time.Duration, description string, step func() error) {
-	for sleep(r.lifetime, interval) {
+	for goroutine.Sleep(r.lifetime, interval) {
 		if err := step(); err != nil {
 			r.stop(fmt.Errorf("%s: %w", description, err))
 		}
@@ -43,7 +44,7 @@ func (r *replica) writeState() {
 }
 
 func (r *replica) maintainLeases() {
-	for sleep(r.lifetime, maintenanceInterval) {
+	for goroutine.Sleep(r.lifetime, maintenanceInterval) {
 		if leases := r.leases.Load(); leases != nil {
 			leases.Maintain()
 		}

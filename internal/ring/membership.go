@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -105,7 +106,7 @@ func (r *replica) changeMembership(ctx context.Context, plan func(*ringpb.Member
 		if isDone, err := proposeNext(); isDone || err != nil {
 			return &ringpb.Empty{}, err
 		}
-		if !sleep(ctx, membershipPollInterval) {
+		if !goroutine.Sleep(ctx, membershipPollInterval) {
 			return nil, errkind.OutcomeUnknown.Errorf("wait for the membership change: %w", ctx.Err())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
@@ -110,7 +111,7 @@ func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *
 		if moment.Sub(now) > maxClockSkew {
 			return errkind.Invalid.Errorf("%s is in the future: the ring's time is %s", moment.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
-		if r.requestTick(); !sleep(ctx, tickPollInterval) {
+		if r.requestTick(); !goroutine.Sleep(ctx, tickPollInterval) {
 			return errkind.Unavailable.Errorf("ring member %s knows no commit time after %s", r.config.Name, moment.Format(time.RFC3339))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
@@ -105,8 +106,8 @@ func (r *replica) initialize() (err error) {
 		term: logState.Term, commit: max(logState.Commit, applied.Index), last: r.log.GetLast(),
 		membershipChangeIndex: r.log.GetMembershipChangeIndex(),
 	}
-	r.appender = appender{wakeup: newSignal()}
-	r.applier = applier{wakeup: newSignal(), applied: applied}
+	r.appender = appender{wakeup: goroutine.NewSignal()}
+	r.applier = applier{wakeup: goroutine.NewSignal(), applied: applied}
 	r.messenger.remotes = map[uint64]*remoteMember{}
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.memberID, Storage: raftStorage{r.log.Entries, r.storage}, Applied: applied.Index,
@@ -217,27 +218,6 @@ func (r *replica) raiseTermLocked(term uint64) {
 		// The library adopts the term of any message, and a follower then ignores this type.
 		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	}
-}
-
-// signal wakes one goroutine. Notifications before it waits merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports false if ctx has ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // waitUntilClosed waits for done, the end of the request or the end of the replica.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 )
 
@@ -114,7 +115,7 @@ func (s *Server) reportAndWait(problem string, cause error) {
 	if s.lifetime.Err() == nil {
 		s.setProblem("%s: %v", problem, cause)
 		s.config.Logger.Warn("ring member "+problem, "error", cause)
-		sleep(s.lifetime, reopenDelay)
+		goroutine.Sleep(s.lifetime, reopenDelay)
 	}
 }
 
@@ -182,14 +183,4 @@ func (s *Server) downloadState(ctx context.Context, address string) error {
 	return s.directory.receiveState(func() error {
 		return ringclient.CopyCheckpoint(ctx, s.config.Transport, address, s.directory.writeIncomingFile)
 	})
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -79,7 +80,7 @@ func (r *replica) verifyByPolling() {
 			r.finishVerification(fence)
 		} else if poll == previous {
 			r.explainIncompletePoll(membership, round)
-			sleep(r.lifetime, pollInterval)
+			goroutine.Sleep(r.lifetime, pollInterval)
 		}
 	}
 }
@@ -102,7 +103,7 @@ func (r *replica) pollVoters(membership *ringpb.Membership, minimumTerm uint64, 
 		}
 	}
 	own, err := r.answerPoll(r.lifetime, request)
-	for err != nil && sleep(r.lifetime, pollInterval) {
+	for err != nil && goroutine.Sleep(r.lifetime, pollInterval) {
 		own, err = r.answerPoll(r.lifetime, request)
 	}
 	responses[len(membership.Members)] = own
@@ -140,7 +141,7 @@ func (r *replica) finishVerification(fence recovery.Fence) {
 	}
 	r.raiseTermLocked(fence.Term)
 	r.fence, r.isVerified, r.problem = r.fence.Merge(fence), true, ""
-	r.appender.wakeup.notify()
+	r.appender.wakeup.Notify()
 	r.scheduleFirstCampaignLocked()
 }
 
@@ -152,7 +153,7 @@ func (r *replica) isWaitingForFloorLocked() bool {
 // reviseFloor looks for a floor that some log reaches, whenever the replica waits for its floor.
 func (r *replica) reviseFloor() {
 	membership := r.store.GetMembership()
-	for sleep(r.lifetime, maintenanceInterval) {
+	for goroutine.Sleep(r.lifetime, maintenanceInterval) {
 		r.mutex.Lock()
 		isWaiting, floorTerm := r.isWaitingForFloorLocked(), r.fence.Floor.Term
 		r.mutex.Unlock()
@@ -172,7 +173,7 @@ func (r *replica) lowerFloor(floor recovery.Position) {
 	defer r.mutex.Unlock()
 	if floor.IsBefore(r.fence.Floor) && r.lifetime.Err() == nil {
 		r.fence.Floor = floor
-		r.appender.wakeup.notify()
+		r.appender.wakeup.Notify()
 	}
 }
 

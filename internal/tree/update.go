@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
@@ -135,10 +136,7 @@ func (t *Tree) classifyConflict(change *Change, conflict *pointer.ConflictError)
 // because a first conflict usually means an outdated hint rather than contention.
 func WaitBeforeRetry(ctx context.Context, attempt int) error {
 	if attempt > 0 {
-		select {
-		case <-time.After(rand.N(time.Millisecond << min(attempt-1, 6))):
-		case <-ctx.Done():
-		}
+		goroutine.Sleep(ctx, rand.N(time.Millisecond<<min(attempt-1, 6)))
 	}
 	if err := ctx.Err(); err != nil {
 		return errkind.Of(err).Errorf("no commit after %d conflicting attempts: %w", attempt+1, err)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/bench"
+	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
 const bucketsPerDoubling = 64
@@ -91,10 +92,7 @@ func (r *runner) runLoad(ctx context.Context, offered load, action func(context.
 // newSleepAction returns an action for runLoad that only waits.
 func newSleepAction(duration time.Duration) func(context.Context) error {
 	return func(ctx context.Context) error {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		goroutine.Sleep(ctx, duration)
 		return ctx.Err()
 	}
 }
