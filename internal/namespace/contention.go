@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
@@ -13,7 +14,7 @@ import (
 // the contention, while the batcher starves. It therefore asks the batcher now and then. See journal/save-path.md.
 
 // operationsPerContentionPoll is the mean number of directly committed operations for each such request.
-const operationsPerContentionPoll = 16
+const operationsPerContentionPoll = 8
 
 var getContentionMethod = &rpc.Method{ID: 402, Name: "namespace.GetContention", Callers: rpc.RolePeer, MaxRequestSize: 64, Inline: true}
 
@@ -26,11 +27,15 @@ func (n *Namespace) sampleContention(directory id.Identity) {
 		ctx, cancel := context.WithTimeout(n.lifetime, forwardTimeout)
 		defer cancel()
 		address := n.findBatcher(ctx, directory)
+		if address == "" { // It timed out, possibly because it was starved.
+			address = n.locateBatcher(ctx, directory)
+		}
 		if address == "" || address == n.Transport.Address() {
 			return
 		}
 		var reply namespacepb.ContentionReply
 		if n.Transport.Call(ctx, address, getContentionMethod, &namespacepb.ContentionRequest{Directory: directory[:]}, &reply) == nil && reply.IsContended {
+			n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
 			n.batches.markContended(directory)
 		}
 	})

@@ -92,6 +92,7 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 				continue
 			}
 		}
+		n.sampleContention(directory)
 		if !result.isSettled && silentAddress != "" {
 			result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", silentAddress, result.err)
 		}
@@ -128,10 +129,16 @@ func (n *Namespace) findBatcher(ctx context.Context, directory id.Identity) stri
 	if known, isKnown := n.batchers.GetIfPresent(directory); isKnown && time.Since(known.time) < batcherLifetime {
 		return known.peer
 	}
+	address := n.locateBatcher(ctx, directory)
+	n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
+	return address
+}
+
+// locateBatcher is findBatcher without the cache.
+func (n *Namespace) locateBatcher(ctx context.Context, directory id.Identity) string {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	contact, _ := n.Overlay.FindRoot(ctx, overlay.HashID(directory[:]))
-	n.batchers.Set(directory, peerObservation{peer: contact.Address, time: time.Now()})
 	return contact.Address
 }
 

@@ -1,0 +1,88 @@
+# The save path
+
+## Roofline
+
+One transaction is three sequential round trips (holders, leader, followers) and two sequential syncs (holders, log).
+Neither `create` nor `close` may return before its own transaction, so a new file costs two.
+
+| For one create, write and close | Count |
+|---|---|
+| Sequential round trips, and syncs | 6, and 4 |
+| Blocks | 3, and one more for each level of a large directory |
+| Syncs in all, without batching | 9 on holders, 10 on ring members |
+| Messages, without batching | 18 with holders, 4 with the leader, 32 within the ring |
+
+With a 90 us loopback round trip and a 155 us sync, the floor would be 1.2 ms. That was a wrong guess for one machine:
+the holders and the members sync at the same time on one virtual disk, and their metrics showed a mean of 0.6-0.8 ms.
+The floor there is about 3.2 ms, and we measure 4.9-6.2 ms. MooseFS with sync takes 3.6-4.4 ms, because it replicates
+no metadata. So twice its rate (T10) is out of reach on a shared disk. On separate machines with a 2.2 ms round trip and
+a 0.4 ms sync, the floor is 15 ms and we measured 25-28 ms; each step waits for the slowest of several machines.
+
+The profiles are flat. System calls take 25-36% and the scheduler 17-30% at low load; no function of ours is above 5%.
+CPU follows the number of messages, so it falls with batching.
+
+## Each change by itself
+
+Sixteen 8-core virtual machines each ran a local cluster with every variant, in rotated order: `pumalo bench create
+--duration 2s`. Ratios to the same machine's baseline: median (range). The machines were noisy, and every range includes 1.
+
+| Variant | Creates/s, 1 thread | Creates/s, 16 threads | CPU per create, 16 threads | Kept |
+|---|---|---|---|---|
+| One request of small blocks in flight for each holder, not eight | 1.10 (0.82-1.49) | 1.21 (0.92-1.56) | 0.84 (0.65-1.10) | Yes |
+| Grow a new goroutine's stack in one step | 0.99 (0.72-1.32) | 1.13 (0.88-1.33) | 0.93 (0.76-1.13) | Yes |
+| Delay Raft's commit notices for up to 5 ms, to join the next entry | 1.07 (0.74-1.73) | 1.07 (0.88-1.30) | 0.95 (0.81-1.18) | No |
+| Eight commit batches and eight uncommitted entries in flight, not two | 1.11 (0.60-1.61) | 1.04 (0.76-1.59) | 0.98 (0.67-1.36) | No |
+| One commit batch in flight | 1.08 (0.62-1.69) | 1.08 (0.84-1.74) | 0.90 (0.58-1.11) | No |
+| `GOMAXPROCS=2` | 0.94 (0.72-1.24) | 0.94 (0.77-1.05) | 0.89 (0.80-1.09) | No |
+
+The batch limits cannot affect one thread, so their 1.08 and 1.11 show the noise of a median. Stack copying fell from
+7.6% of a peer's profile to about 2%. Delayed commit notices would widen the moment in which a lost majority leaves no
+member that has applied the last acknowledged commit, which weakens P5. With one batch in flight, a commit that waits
+for a lease would delay all the peer's others. One request for each holder sometimes cost a lone save a second round
+trip, so an upload that finds the queue idle now sends its first three blocks at once.
+
+Across 16 separate machines, `bench saves --threads 512` gave 11,800-18,000 saves/s for the variants tried there, one or
+two runs each, and 18,000 for the baseline. None was a gain.
+
+Three later changes affect different workloads. They were measured together with the two above on a quiet 32-core
+virtual machine: 5 members, 8 peers, three alternating runs, 2 s phases, and Go's `net` source tree (442 names).
+
+| Load | Before | After | Change that it shows |
+|---|---|---|---|
+| `create`, 1 thread, per second | 179, 159, 179 | 200, 157, 196 | |
+| `create`, 16 threads, per second | 1,606, 1,504, 1,620 | 1,654, 1,587, 1,609 | |
+| The same, CPU ms per create, verification included | 6.5, 6.4, 6.0 | 5.5, 5.6, 5.4 | Batching and stacks |
+| `saves`, 512 threads, 8 mounts, per second | 13,900, 15,500, 17,000 | 18,500, 14,900, 17,300 | |
+| `tar x`, s | 4.3, 4.4, 4.1 | 3.6, 3.9, 3.7 | An unchanged owner commits no version |
+| `cp -a`, s | 3.7, 4.1, 3.4 | 3.2, 3.6, 4.0 | |
+| `rm -r`, s | 1.2, 1.5, 1.2 | 1.1, 1.1, 1.1 | |
+| `shared-directory`, 8 mounts, per second | 909, 1,001, 1,024 | 1,033, 935, 989 | Lookups at the batcher: no gain on loopback |
+
+Evicting a replaced version's decoded blocks cut a writer's live heap after 5,700 creates from 233 to 166 MB, and the
+garbage collector's share of its profile from 4.4% to 3.3% (one run each, shared machine).
+
+## One directory
+
+**The kernel serializes creates.** It holds a directory's lock from the lookup until the reply to the create, so each
+mount has one create in flight however many threads it runs. The rate is the number of mounts divided by that time.
+
+**The lookup under that lock** met a new directory version each time, and fetched one block for each B-tree level. The
+batcher has those in memory, so it now makes the linearizable read. On 16 separate machines: 371 creates/s before, 558
+after (one run each, and the second also had the stack change).
+
+**A collapse.** With 64 mounts on one machine the rate was 100-160/s in five runs of six. A peer that writes without
+pause always holds the current version, and commits in three round trips. A peer that has just lost needs at least four.
+So the winner never saw a conflict, and the batcher never won. After one second every origin gave up on the batcher and
+retried by itself, without limit. Now a direct writer asks the batcher about contention after one operation in 8, and
+an origin returns to the batcher after two conflicts. `TestUninterruptedWriterStarvesNoOtherPeer` fails for all 15 other
+peers without the poll. A first version polled half as often, and never after a timeout; on 64 machines one run then
+still had a single winner for 4 s. [separate-machines.md](separate-machines.md) has the rates since.
+
+## Considered, not built
+
+| Idea | Gain | Why not |
+|---|---|---|
+| Commit a create at its close | Half the transactions | `O_EXCL` and lock files need the name to exist when `open` returns |
+| Store blocks and commit in parallel | One round trip and one sync | A pointer could name missing blocks. Recovering from that needs a ring that knows about blocks |
+| Vary a nonce until a root's hash falls on chosen holders | One request for each holder and save | About as many hashes as there are peers, for each block |
+| Answer a create's lookup with "missing" unchecked | Two round trips in a contended directory | A lookup does not say that a create follows |
