@@ -37,6 +37,7 @@ Running it again replaces an expired certificate, and leaves an existing configu
 	command.Flags().StringVar(&peer.Mount, "mount", "/mnt/pumalo", "peer: `directory` to mount the tree at; empty for none")
 	command.Flags().StringVar(&peer.Zone, "zone", "", "peer: name of a group of machines that may fail together, such as a room")
 	command.Flags().Var(&peer.Capacity, "capacity", "peer: disk space for the cluster's blocks (default: half of the file system)")
+	command.Flag("capacity").DefValue = "" // keeps "(default 0B)" out of the help text
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		token, err := readToken(env.stdin, arguments[0])
 		if err != nil {

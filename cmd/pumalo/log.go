@@ -51,7 +51,7 @@ and rename, through deletions, and through renames of its directories. PATH may 
 }
 
 func formatLogEntry(entry *client.LogEntry, isFirst bool) string {
-	const rowFormat = "%-11s %-19s  %-20s %9s  %s"
+	const rowFormat = "%-15s %-19s  %-20s %9s  %s"
 	size := formatSize(entry.Size)
 	if entry.IsDir() {
 		size = fmt.Sprintf("%d names", entry.Size)
@@ -61,7 +61,7 @@ func formatLogEntry(entry *client.LogEntry, isFirst bool) string {
 		return text
 	}
 	if entry.RemovalIndex != 0 {
-		text = fmt.Sprintf("@%-10d deleted or renamed\n%s", entry.RemovalIndex, text)
+		text = fmt.Sprintf("@%-14d deleted or renamed\n%s", entry.RemovalIndex, text)
 	}
 	return fmt.Sprintf(rowFormat+"\n%s", "COMMIT", "TIME", "AUTHOR", "SIZE", "VERSION", text)
 }

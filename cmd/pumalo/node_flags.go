@@ -24,7 +24,10 @@ var roleDefaults = map[rpc.Role]struct{ configPath, stateDirectory, namePrefix, 
 	rpc.RolePeer: {"/etc/pumalo/peer.toml", "/var/lib/pumalo-peer", "", "7410", "127.0.0.1:7411"},
 }
 
-const defaultRingRuntimeDirectory = "/run/pumalo-ring"
+const (
+	defaultRingRuntimeDirectory = "/run/pumalo-ring"
+	systemdRuntimeDirectory     = "/run/systemd/system" // exists only if systemd is the init process
+)
 
 // addConfigFlag gives command a --config flag. The returned function loads the file.
 func addConfigFlag(command *cobra.Command, role rpc.Role) func() (*node.Config, error) {
@@ -32,7 +35,8 @@ func addConfigFlag(command *cobra.Command, role rpc.Role) func() (*node.Config, 
 	return func() (*node.Config, error) {
 		config, err := node.LoadConfig(*path)
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil, addHint(err, "`pumalo init` and `pumalo join` write this file. In a local cluster, pass --config DIR/%s1/node.toml.", role)
+			return nil, addHint(err, "Run it on a machine where `pumalo init` or `pumalo join` has set up a %[1]s node. "+
+				"In a local cluster, pass --config DIR/%[1]s1/node.toml.", role)
 		} else if err == nil && config.GetRole() != role {
 			return nil, newUsageError("%s configures role %s, expected role %s", *path, config.GetRole(), role)
 		}
@@ -115,7 +119,7 @@ func (o *setupOptions) reportSetup(env *environment, role rpc.Role, err error) e
 		return err
 	}
 	startCommand := "systemctl enable --now pumalo-" + role.String()
-	if o.configPath != roleDefaults[role].configPath {
+	if _, err := os.Stat(systemdRuntimeDirectory); err != nil || o.configPath != roleDefaults[role].configPath {
 		startCommand = "pumalo " + role.String() + " run --config " + formatName(o.configPath)
 	}
 	printLine(env.stdout, "Node %s is configured in %s. Start it with:\n  %s", o.name, formatName(o.configPath), startCommand)

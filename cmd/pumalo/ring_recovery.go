@@ -50,8 +50,11 @@ func newRingRestoreCommand(env *environment) *cobra.Command {
 		Short: "Form a new ring from a backup",
 		Long: `Stop every ring member, and move this one's data directory away. This command then fills it from the backup.
 Commits made after the backup are lost. If any member's disk survives, "pumalo ring recover" loses less.
-On a machine that is not a member yet, use "pumalo init --backup FILE".`,
-		Example: "  sudo -u pumalo pumalo ring restore /backup/pumalo-ring.backup",
+On a machine that is not a member yet, use "pumalo init --backup FILE".
+
+Run it as the user that runs the member. With - for FILE it reads standard input, so that user needs no access to
+the file.`,
+		Example: "  runuser -u pumalo -- pumalo ring restore - < /backup/pumalo-ring.backup",
 		Args:    requireArguments(1, 1),
 	}
 	loadConfig := addConfigFlag(command, rpc.RoleRing)
@@ -60,11 +63,17 @@ On a machine that is not a member yet, use "pumalo init --backup FILE".`,
 		if err != nil {
 			return err
 		}
-		backup, err := os.Open(arguments[0])
-		if err != nil {
-			return err
+		backup := env.stdin
+		if arguments[0] != "-" {
+			file, err := os.Open(arguments[0])
+			if errors.Is(err, os.ErrPermission) {
+				return addHint(err, "Let root's shell open the file: `runuser -u pumalo -- pumalo ring restore - < FILE`.")
+			} else if err != nil {
+				return err
+			}
+			defer file.Close()
+			backup = file
 		}
-		defer backup.Close()
 		if err := node.RestoreMember(config, backup); err != nil {
 			return addBackupHint(err)
 		}
@@ -93,7 +102,7 @@ func newRingRecoverCommand(env *environment) *cobra.Command {
 		Long: `Choose the surviving member with the highest commit index in "pumalo ring status", stop every member, and run this
 command on the chosen one. Commits that never reached it are lost. A ring whose members are only stopped needs no
 recovery: start them.`,
-		Example: "  sudo -u pumalo pumalo ring recover --accept-data-loss",
+		Example: "  runuser -u pumalo -- pumalo ring recover --accept-data-loss",
 		Args:    requireArguments(0, 0),
 	})
 	loadConfig := addConfigFlag(command, rpc.RoleRing)

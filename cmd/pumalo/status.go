@@ -49,7 +49,11 @@ peer answers, also if the report lists problems.`,
 }
 
 func printRingStatus(output io.Writer, ring health.Ring) {
-	printLine(output, "Ring: leader %s, commit index %d, retention %s", cmp.Or(ring.Leader, "none"), ring.CommitIndex, time.Duration(ring.RetentionSeconds)*time.Second)
+	if ring.HasReachableMember() {
+		printLine(output, "Ring: leader %s, commit index %d, retention %s", cmp.Or(ring.Leader, "none"), ring.CommitIndex, time.Duration(ring.RetentionSeconds)*time.Second)
+	} else {
+		printLine(output, "Ring: no member answers")
+	}
 	printLine(output, "  MEMBER\tADDRESS\tSTATE\tCOMMIT INDEX\tDISK")
 	for _, member := range ring.Members {
 		if member.IsReachable {

@@ -39,6 +39,11 @@ func (r *Report) FindProblems() []Problem {
 	return problems
 }
 
+// HasReachableMember reports whether any member answered. Without one, only Members is set.
+func (r *Ring) HasReachableMember() bool {
+	return slices.ContainsFunc(r.Members, func(member RingMember) bool { return member.IsReachable })
+}
+
 // FindProblems returns the ring's problems, critical ones first.
 func (r *Ring) FindProblems() []Problem {
 	problems := problemList{}
@@ -55,7 +60,7 @@ func (r *Ring) FindProblems() []Problem {
 	const outageEffect = "Writes and reads of the current tree fail; reads by version ID and under .pumalo/at/ continue."
 	reachableCount, majority := voterCount-len(unreachableVoters), voterCount/2+1
 	switch {
-	case !slices.ContainsFunc(r.Members, func(member RingMember) bool { return member.IsReachable }):
+	case !r.HasReachableMember():
 		problems.add(Critical, "Start the ring members, or check this machine's network. If they report a bad certificate, this node "+
 			"was revoked or its certificate expired: enroll it again with `pumalo join`.",
 			"No ring member answers. Only reads by version ID and of open files continue.")
@@ -110,7 +115,8 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 			"No peer that answers holds %d of the %d buckets, so their blocks cannot be read.", s.UnreachableBuckets, s.BucketCount)
 	}
 	if s.UnderReplicatedBuckets > 0 {
-		problems.add(Warning, "Repair is automatic while enough peers have space. Avoid stopping more peers until the count is 0.",
+		problems.add(Warning, "Repair starts after repair_grace_period (a minute by default), if enough peers have space. "+
+			"Avoid stopping more peers until the count is 0.",
 			"%d of the %d buckets have fewer than %d complete copies.", s.UnderReplicatedBuckets, s.BucketCount, s.CopyCount)
 	}
 	if !s.IsComplete {

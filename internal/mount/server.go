@@ -131,7 +131,9 @@ func Detach(directory string) error { return fusechannel.Detach(directory) }
 // CheckAvailable returns the reason for which this user cannot mount, or nil.
 func CheckAvailable() error {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
+	if errors.Is(err, unix.EACCES) {
+		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); run as root, or ask root to give the device its usual mode, 0666", err)
+	} else if err != nil {
 		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); load the fuse kernel module, or give the container that device", err)
 	}
 	device.Close()

@@ -94,7 +94,9 @@ func (s *server) serveConnection(connection net.Conn) {
 	if err != nil {
 		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			s.metrics.refusedConnections.Inc()
-			s.warnings.Do(func() { s.logger.Warn("refused a connection", "remote_address", connection.RemoteAddr(), "error", err) })
+			s.warnings.Do(func() {
+				s.logger.Warn("refused a connection", "remote_address", connection.RemoteAddr().String(), "error", err)
+			})
 		}
 		return
 	}

@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,7 +37,10 @@ func TestRestoreFromBackup(t *testing.T) {
 		requireFailure(t, program.Run(t, "ring", "restore", damagedPath, "--config", configPath), 1, "backup")
 	}
 
-	program.MustRun(t, "ring", "restore", backupPath, "--config", configPath)
+	restore := exec.Command(string(program), "ring", "restore", "-", "--config", configPath)
+	restore.Stdin = bytes.NewReader(backup)
+	output, err := restore.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	cluster.Restart("ring1", "ring2", "ring3")
 	waitForVoters(t, program, configPath, 3)
 	cluster.Restart(getNames(cluster.GetPeers())...)
