@@ -15,7 +15,9 @@ var runtimePatches = []patch{
 	{"runtime/proc.go", "\t\tbubble.decActive()\n\t}\n\n\tschedule()", "parkSimulated(gp)\n$0"},
 	{"runtime/proc.go", "\tgdestroy(gp)\n\tschedule()", "bubble := gp.bubble; gdestroy(gp); if bubble != nil { runNextSimulated(bubble) }; schedule()"},
 	{"runtime/proc.go", "func Gosched() {\n", "$0 if getg().bubble != nil { mcall(yieldSimulated); return }\n"},
-	{"runtime/panic.go", "\tpreprintpanics(&p)\n", "if handler := simulation.processes[gp.simulatedProcess].handlePanic; handler != nil { handler(e) }\n$0"},
+
+	// A node's exit ends only its own process.
+	{"os/proc.go", "func Exit(code int) {", "$0 runtime.ExitSimulatedProcess(code)"},
 
 	// Preemption points.
 	{"sync/mutex.go", "func (m *Mutex) Lock() {", "var BeforeLock func()\n$0 if BeforeLock != nil { BeforeLock() }"},

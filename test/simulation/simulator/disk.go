@@ -19,8 +19,9 @@ const (
 // disk is a vfs.FS that loses unsynced writes at a power loss, and that can be slow or full.
 type disk struct {
 	*vfs.MemFS
-	maxLatency time.Duration
-	isFull     bool
+	maxLatency      time.Duration
+	isFull          bool
+	hasRefusedWrite bool // of the current process
 }
 
 func newDisk() *disk { return &disk{MemFS: vfs.NewCrashableMem(), maxLatency: defaultDiskLatency} }
@@ -114,6 +115,7 @@ func (f *diskFile) writeUntilFull(data []byte, write func([]byte) (int, error)) 
 	}
 	f.disk.waitForDevice() // a retry loop must let the fake clock advance
 	count, _ := write(data[:rand.N(len(data))])
+	f.disk.hasRefusedWrite = true
 	return count, syscall.ENOSPC
 }
 

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"runtime/debug"
-	"strings"
 	"syscall"
 	"time"
 
@@ -49,9 +47,9 @@ func (m *machine) startProcess() {
 	}
 	m.cluster.processCount++
 	started := &process{transport: &transport{m.cluster.network.NewEndpoint(m.name, m.role), m.cluster, m.cluster.processCount}}
-	m.process = started
+	m.process, m.disk.hasRefusedWrite = started, false
 	trace.recordf(faultLevel, "start %s", m)
-	scheduler.setPanicHandler(started.transport.processID, m.handlePanic)
+	scheduler.setExitHandler(started.transport.processID, m.handleExit)
 	go func() {
 		scheduler.enterProcess(started.transport.processID)
 		runNode := m.startPeer
@@ -64,17 +62,17 @@ func (m *machine) startProcess() {
 	}()
 }
 
-// handlePanic accepts only the panic with which Pebble ends a process after a write has failed.
-func (m *machine) handlePanic(value any) {
-	if !strings.Contains(fmt.Sprint(value), syscall.ENOSPC.Error()) {
-		reportViolationf("%s panicked: %v\n%s", m, value, debug.Stack())
+// handleExit accepts only the exit of a ring member whose full disk has refused a write.
+func (m *machine) handleExit(code int) {
+	if m.role != rpc.RoleRing || !m.disk.hasRefusedWrite {
+		reportViolationf("%s exited with code %d\n%s", m, code, debug.Stack())
 	}
-	m.restartAfterExit(value)
+	m.restartAfterExit(syscall.ENOSPC)
 	select {}
 }
 
 // restartAfterExit is called from the process that exits.
-func (m *machine) restartAfterExit(cause any) {
+func (m *machine) restartAfterExit(cause error) {
 	scheduler.enterProcess(simulatorProcess)
 	trace.counts["exits"]++
 	trace.recordf(faultLevel, "%s exits: %v", m, cause)

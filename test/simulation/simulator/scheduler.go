@@ -8,12 +8,12 @@ import (
 
 // scheduler has the functions that the patched runtime adds; see ../testdata/runtime_scheduler.go.
 var scheduler struct {
-	runSimulation   func(seed uint64, main func())
-	enterProcess    func(process int) (previous int)
-	suspendProcess  func(process int, isSuspended bool)
-	setPanicHandler func(process int, handler func(value any))
-	getProcess      func() int
-	beforeLock      *func()
+	runSimulation  func(seed uint64, main func())
+	enterProcess   func(process int) (previous int)
+	suspendProcess func(process int, isSuspended bool)
+	setExitHandler func(process int, handler func(code int))
+	getProcess     func() int
+	beforeLock     *func()
 }
 
 // enablePreemption delays the product's code, with the given probability, before it takes a mutex. Other goroutines,

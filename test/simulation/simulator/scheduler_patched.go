@@ -11,7 +11,7 @@ func init() {
 	scheduler.runSimulation = runtime.RunSimulation
 	scheduler.enterProcess = runtime.EnterSimulatedProcess
 	scheduler.suspendProcess = runtime.SuspendSimulatedProcess
-	scheduler.setPanicHandler = runtime.SetSimulatedPanicHandler
+	scheduler.setExitHandler = runtime.SetSimulatedExitHandler
 	scheduler.getProcess = runtime.GetSimulatedProcess
 	scheduler.beforeLock = &sync.BeforeLock
 }

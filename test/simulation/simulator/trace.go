@@ -66,6 +66,7 @@ func (t *tracer) printReport() {
 
 // reportViolationf ends the run.
 func reportViolationf(format string, arguments ...any) {
+	scheduler.enterProcess(simulatorProcess)
 	trace.printReport()
 	log.Printf("violation: "+format, arguments...)
 	os.Exit(1)

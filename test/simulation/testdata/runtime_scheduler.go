@@ -17,7 +17,7 @@ var simulation struct {
 	readyCount uint64
 	processes  [1 << 14]struct {
 		isSuspended bool
-		handlePanic func(value any)
+		handleExit  func(code int)
 		ready       gList // selected while the process was suspended
 	}
 }
@@ -87,9 +87,16 @@ func SuspendSimulatedProcess(process int, isSuspended bool) {
 	})
 }
 
-// SetSimulatedPanicHandler has an unrecovered panic in process call handler. If that returns, the program crashes.
-func SetSimulatedPanicHandler(process int, handler func(value any)) {
-	simulation.processes[process].handlePanic = handler
+// SetSimulatedExitHandler has os.Exit in process call handler, which must not return.
+func SetSimulatedExitHandler(process int, handler func(code int)) {
+	simulation.processes[process].handleExit = handler
+}
+
+// ExitSimulatedProcess calls the exit handler of the calling goroutine's process, if that has one.
+func ExitSimulatedProcess(code int) {
+	if handler := simulation.processes[GetSimulatedProcess()].handleExit; handler != nil {
+		handler(code)
+	}
 }
 
 // drawSimulated is SplitMix64.
