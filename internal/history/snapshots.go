@@ -39,7 +39,7 @@ type Snapshot struct {
 	Author     string
 }
 
-// snapshotValue is the value of a snapshot's ring record; see docs/formats/snapshot.md.
+// snapshotValue is the value of a snapshot's ring record; see docs/formats/records.md.
 type snapshotValue struct {
 	FormatVersion int    `json:"format_version"`
 	UID           uint32 `json:"uid"`
@@ -48,8 +48,11 @@ type snapshotValue struct {
 
 func decodeSnapshot(record pointer.Record) (Snapshot, error) {
 	var value snapshotValue
-	if err := json.Unmarshal(record.Value, &value); err != nil || value.FormatVersion != snapshotFormatVersion {
-		return Snapshot{}, errkind.Unsupported.Errorf("ring record %q does not have format version %d: upgrade pumalo", record.Key, snapshotFormatVersion)
+	if err := json.Unmarshal(record.Value, &value); err != nil {
+		return Snapshot{}, errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
+	}
+	if err := record.CheckFormatVersion(value.FormatVersion, snapshotFormatVersion); err != nil {
+		return Snapshot{}, err
 	}
 	name := strings.TrimPrefix(record.Key, snapshotKeyPrefix)
 	return Snapshot{Name: name, Index: record.PinnedIndex, CreateTime: record.Time, UID: value.UID, Author: value.Author}, nil

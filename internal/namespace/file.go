@@ -236,11 +236,7 @@ func (f *File) hasAttributes(ctx context.Context, credentials *Credentials, attr
 	if attributes.Apply(credentials, &edited) != nil || !edited.HasSameAttributes(opened.Root) {
 		return false
 	}
-	var current tree.Node
-	err := f.namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
-		current, err = snapshot.Load(ctx, opened.Identity)
-		return err
-	})
+	current, err := f.loadCurrent(ctx)
 	return err == nil && current.Exists() && edited.HasSameAttributes(current.Root)
 }
 

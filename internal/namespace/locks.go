@@ -19,10 +19,11 @@ import (
 
 // The locks on an identity are one ring record. Each lock names the session record of its peer, and is void once
 // that record has expired. A peer that loses its locks in this way still cannot overwrite anything, because its
-// next save names an outdated version.
+// next save names an outdated version. See docs/formats/records.md.
 const (
 	lockKeyPrefix          = "lock/"
 	lockSessionKeyPrefix   = "lock-session/"
+	lockFormatVersion      = 1
 	lockSessionTimeToLive  = 20 * time.Second
 	lockSessionRenewal     = 4 * time.Second
 	maxLocksPerFile        = 512
@@ -185,7 +186,10 @@ func (n *Namespace) readLockTable(ctx context.Context, identity id.Identity) (*n
 	if err := table.UnmarshalVT(records[0].Value); err != nil {
 		return nil, 0, errkind.Corrupt.Errorf("decode the locks of identity %s: %w", identity, err)
 	}
-	return &table, records[0].Revision, nil
+	if records[0].Revision == 0 {
+		table.FormatVersion = lockFormatVersion
+	}
+	return &table, records[0].Revision, records[0].CheckFormatVersion(int(table.FormatVersion), lockFormatVersion)
 }
 
 // findLiveConflict is findConflict, after it has removed from table the conflicting locks of expired sessions.

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	saveRulesKey = "setting/save-rules"
+	saveRulesKey           = "setting/save-rules"
+	saveRulesFormatVersion = 1
 	// saveRulesLifetime is how long a changed setting takes to reach every peer.
 	saveRulesLifetime = 10 * time.Second
 	maxPatternCount   = 128
@@ -29,6 +30,12 @@ type SaveRules struct {
 	// DescriptorOnlyPatterns name files whose saves are checked only against the version that the descriptor opened.
 	// They take precedence.
 	DescriptorOnlyPatterns []string `json:"descriptor_only_patterns"`
+}
+
+// saveRulesValue is the value of the ring record; see docs/formats/records.md.
+type saveRulesValue struct {
+	FormatVersion int `json:"format_version"`
+	SaveRules
 }
 
 // SaveRule is the rule for one file name.
@@ -100,10 +107,14 @@ func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
 	}
 	rules := &defaultSaveRules
 	if records[0].Revision != 0 {
-		rules = new(SaveRules)
-		if err := json.Unmarshal(records[0].Value, rules); err != nil {
+		var value saveRulesValue
+		if err := json.Unmarshal(records[0].Value, &value); err != nil {
 			return nil, errkind.Corrupt.Errorf("decode the save rules: %w", err)
 		}
+		if err := records[0].CheckFormatVersion(value.FormatVersion, saveRulesFormatVersion); err != nil {
+			return nil, err
+		}
+		rules = &value.SaveRules
 	}
 	n.rules.loaded.Store(&loadedRules{rules: rules, time: start})
 	return rules, nil
@@ -120,7 +131,7 @@ func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
 			return errkind.Invalid.Errorf("%q is not a file name pattern such as *.blend", pattern)
 		}
 	}
-	value, err := json.Marshal(rules)
+	value, err := json.Marshal(saveRulesValue{saveRulesFormatVersion, rules})
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,14 @@ type Record struct {
 	PinnedVersions []id.Version
 }
 
+// CheckFormatVersion fails with errkind.Unsupported unless actual, the format version of r's value, is supported.
+func (r Record) CheckFormatVersion(actual, supported int) error {
+	if actual != supported {
+		return errkind.Unsupported.Errorf("ring record %q has format version %d, and this release reads only version %d", r.Key, actual, supported)
+	}
+	return nil
+}
+
 // RetentionHoldKey is the key of the record that suspends pruning. While the record exists, ScanRetained lists every
 // version that was in the history of a retained or pinned index at any time since its creation. PinnedVersions are not
 // held.

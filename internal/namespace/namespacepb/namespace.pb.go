@@ -678,6 +678,7 @@ func (x *Node) GetCommitUnixNano() int64 {
 type LockTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Locks         []*Lock                `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +718,13 @@ func (x *LockTable) GetLocks() []*Lock {
 		return x.Locks
 	}
 	return nil
+}
+
+func (x *LockTable) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type Lock struct {
@@ -883,9 +891,10 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNano\"9\n" +
+	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNano\"`\n" +
 	"\tLockTable\x12,\n" +
-	"\x05locks\x18\x01 \x03(\v2\x16.pumalo.namespace.LockR\x05locks\"\xc9\x01\n" +
+	"\x05locks\x18\x01 \x03(\v2\x16.pumalo.namespace.LockR\x05locks\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xc9\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x19\n" +
