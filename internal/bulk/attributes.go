@@ -18,13 +18,9 @@ const (
 	ownerAccess = 0o700
 )
 
-func (a *application) isOwner(root *version.Root) bool {
-	return a.Credentials.IsRoot() || a.Credentials.UID == root.UID
-}
-
 // setFileAttributes gives root as many of the attributes of template as the caller could set after writing it.
 func (a *application) setFileAttributes(root *version.Root, parent tree.Node, template *version.Root) {
-	if a.isOwner(root) {
+	if a.Credentials.IsOwnerOrRoot(root) {
 		root.AccessTime, root.ModifyTime = template.AccessTime, template.ModifyTime
 		a.setPermissions(root, parent, template)
 	} else {
@@ -85,7 +81,7 @@ func (a *application) isUnchanged(parent tree.Node, template *version.Root, curr
 	if !current.Exists() || !root.HasSameContent(template) || a.Credentials.CheckAccess(root, namespace.AccessRead) != nil {
 		return false
 	}
-	return !a.isOwner(root) || (root.ModifyTime.Equal(template.ModifyTime) && a.hasPermissions(root, parent, template))
+	return !a.Credentials.IsOwnerOrRoot(root) || (root.ModifyTime.Equal(template.ModifyTime) && a.hasPermissions(root, parent, template))
 }
 
 // planDirectoryEdit returns the function that drafts the attributes of directory, or nil if they stay.
@@ -93,7 +89,7 @@ func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, director
 	template, isIncomplete := entry.Template, entry.IsIncomplete
 	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == incompleteXattrName })
 	switch {
-	case !a.isOwner(directory.Root), wasIncomplete && isIncomplete:
+	case !a.Credentials.IsOwnerOrRoot(directory.Root), wasIncomplete && isIncomplete:
 	case isNew && isIncomplete:
 		return func() {
 			directory.Root.Xattrs = sortXattrs(append(directory.Root.Xattrs, version.Xattr{Name: incompleteXattrName}))

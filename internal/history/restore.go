@@ -69,7 +69,7 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 		return fs.SkipDir
 	}
 	source := pair.To.Root
-	if pair.IsUnreadable || (source != nil && source.Kind == version.KindFile && r.Credentials.CheckAccess(source, namespace.AccessRead) != nil) {
+	if pair.IsUnreadable || (source != nil && !r.canCopyVersion(source)) {
 		return errkind.AccessDenied.Errorf("%q: permission denied: a restore must be able to read it", path.Join(r.Path, pair.Path))
 	}
 	if len(r.batch.Entries) >= restoreBatchSize {
@@ -97,6 +97,14 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	}
 	r.batch.Entries = append(r.batch.Entries, entry)
 	return nil
+}
+
+// canCopyVersion reports whether the caller, who may own the copy, can read the content and extended attributes of source.
+func (r *restoration) canCopyVersion(source *version.Root) bool {
+	if source.Kind == version.KindFile {
+		return r.Credentials.CheckAccess(source, namespace.AccessRead) == nil
+	}
+	return len(namespace.ListXattrs(r.Credentials, source)) == 0 || r.Credentials.CanObtainReadAccess(source)
 }
 
 func (r *restoration) leaveDirectory(pair *Pair) error {

@@ -25,7 +25,7 @@ const (
 type RefusedSave struct {
 	Path    string
 	Time    time.Time
-	Version id.Version // holds the refused bytes; only its author and root may read it
+	Version id.Version // holds the refused bytes; at most its author and root may read it
 	Size    int64
 	Author  tree.Author
 	// WinnerVersion and Winner are zero if the file had been deleted.
@@ -45,6 +45,10 @@ func (n *Namespace) KeepRefusedSave(ctx context.Context, credentials *Credential
 		Kind: version.KindFile, Mode: 0o400, UID: credentials.UID, GID: credentials.GID, LinkCount: 1,
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Author: credentials.User, Host: n.host, Content: request.Content,
 		Xattrs: []version.Xattr{{Name: pathXattr, Value: []byte(request.Path[:min(len(request.Path), MaxPathLength)])}},
+	}
+	// A partial write keeps the other bytes of the file, which write permission alone must not disclose.
+	if base := request.Replaces.Root; base != nil && !credentials.CanObtainReadAccess(base) {
+		root.Mode = 0
 	}
 	if winner.Exists() {
 		root.Xattrs = append(root.Xattrs,

@@ -59,7 +59,8 @@ func (c *Credentials) isInGroup(gid uint32) bool {
 	return c.GID == gid || slices.Contains(c.Groups, gid)
 }
 
-func (c *Credentials) isOwnerOrRoot(root *version.Root) bool { return c.IsRoot() || c.UID == root.UID }
+// IsOwnerOrRoot reports whether the credentials may change the attributes of root.
+func (c *Credentials) IsOwnerOrRoot(root *version.Root) bool { return c.IsRoot() || c.UID == root.UID }
 
 // CheckAccess fails with errkind.AccessDenied unless the mode of root grants every bit of access.
 func (c *Credentials) CheckAccess(root *version.Root, access Access) error {
@@ -83,6 +84,11 @@ func (c *Credentials) CheckAccess(root *version.Root, access Access) error {
 	return nil
 }
 
+// CanObtainReadAccess reports whether the credentials may read root, or may change its mode so that they can.
+func (c *Credentials) CanObtainReadAccess(root *version.Root) bool {
+	return c.IsOwnerOrRoot(root) || c.CheckAccess(root, AccessRead) == nil
+}
+
 // CheckDirectory fails unless directory is an existing directory that grants access.
 func (c *Credentials) CheckDirectory(directory tree.Node, access Access) error {
 	if err := tree.RequireDirectory(directory); err != nil {
@@ -96,7 +102,7 @@ func (c *Credentials) CheckRemoval(directory, child tree.Node) error {
 	if err := c.CheckDirectory(directory, AccessWrite|AccessExecute); err != nil {
 		return err
 	}
-	if directory.Root.Mode&modeSticky != 0 && !c.isOwnerOrRoot(directory.Root) && !c.isOwnerOrRoot(child.Root) {
+	if directory.Root.Mode&modeSticky != 0 && !c.IsOwnerOrRoot(directory.Root) && !c.IsOwnerOrRoot(child.Root) {
 		return errkind.NotPermitted
 	}
 	return nil

@@ -115,7 +115,7 @@ func checkXattrWrite(credentials *Credentials, root *version.Root, name string) 
 		return errkind.Unsupported.Errorf("extended attribute %q is outside the user and trusted namespaces", name)
 	case !isXattrVisible(credentials, name):
 		return errkind.NotPermitted
-	case root.Kind == version.KindDirectory && root.Mode&modeSticky != 0 && !credentials.isOwnerOrRoot(root):
+	case root.Kind == version.KindDirectory && root.Mode&modeSticky != 0 && !credentials.IsOwnerOrRoot(root):
 		return errkind.NotPermitted
 	}
 	return credentials.CheckAccess(root, AccessWrite)

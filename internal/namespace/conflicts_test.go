@@ -1,0 +1,38 @@
+package namespace_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+func TestRefusedSaveDoesNotDiscloseAWriteOnlyFile(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		ctx, peer := t.Context(), cluster.Namespaces[0]
+		for mode, expectedKind := range map[uint32]errkind.Kind{0o666: errkind.None, 0o622: errkind.AccessDenied} {
+			author := &namespace.Credentials{UID: 1000 + mode, GID: 1000}
+			node := createNode(t, peer, fmt.Sprint(mode), namespace.NewNode{Kind: version.KindFile, Mode: mode, Content: version.NewInlineContent([]byte("private"))})
+			file := peer.OpenFile(node)
+			defer file.Close()
+			require.NoError(t, file.Write(ctx, namespace.Writer{Credentials: author, GetPath: writer.GetPath}, []byte("P"), 0, false))
+			_, err := peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: node, Content: version.NewInlineContent([]byte("newer"))})
+			require.NoError(t, err)
+			_, err = file.Save(ctx)
+			require.ErrorIs(t, err, errkind.Stale)
+
+			refused, err := peer.ListRefusedSaves(ctx, author)
+			require.NoError(t, err)
+			require.Len(t, refused, 1)
+			root, err := peer.Tree.Versions.LoadRoot(ctx, refused[0].Version)
+			require.NoError(t, err)
+			require.Equal(t, expectedKind, errkind.Of(author.CheckAccess(root, namespace.AccessRead)), "mode %o", mode)
+			require.NoError(t, superuser.CheckAccess(root, namespace.AccessRead))
+		}
+	})
+}
