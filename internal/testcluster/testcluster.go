@@ -184,12 +184,6 @@ func (c *Cluster) AddPeer() *localcluster.Node {
 	return added
 }
 
-// EditConfig changes a node's configuration file for its next start. Addresses and paths must stay unchanged.
-func (c *Cluster) EditConfig(name string, edit func(*node.Config)) {
-	c.t.Helper()
-	require.NoError(c.t, node.EditConfig(c.GetNode(name).ConfigPath, edit))
-}
-
 // GetMetrics returns a node's counters and gauges by name, each summed over its labels.
 func (c *Cluster) GetMetrics(name string) map[string]float64 {
 	c.t.Helper()

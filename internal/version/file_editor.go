@@ -50,14 +50,6 @@ func (s *Store) NewFileEditor(base Content, putter Putter) *FileEditor {
 // Size returns the length of the edited file.
 func (e *FileEditor) Size() int64 { return e.size }
 
-// SetPutter directs later blocks to putter. The caller stays responsible for those that the previous one accepted.
-func (e *FileEditor) SetPutter(putter Putter) {
-	for len(e.uploads) > 0 {
-		e.abandonUpload(e.uploads[0])
-	}
-	e.putter = putter
-}
-
 // checkWriteRange refuses a range that a file cannot have.
 func checkWriteRange(offset, length int64) error {
 	end, err := clampRange(math.MaxInt64, offset, length)
