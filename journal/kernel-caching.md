@@ -22,7 +22,7 @@ Only the third was built. The counts follow from the kernel's path walk.
   second LOOKUP within the same walk. Only the error of that second request restarts the walk. The daemon therefore records
   which names the kernel may have cached, and answers `ESTALE` twice for those.
 - **The kernel does not repeat every call after `ESTALE`.** `mkdir`, `mknod`, `symlink` and `link` return the error of the
-  new name's lookup to the caller, which a stress test showed for `mkdir`. The daemon recognises that lookup from the
+  new name's lookup to the caller, which a stress test showed for `mkdir`. The daemon recognizes that lookup from the
   thread's system call in `/proc`, answers `ENOENT`, and gives the `ESTALE` to the creating request, which is repeated.
 - **A working directory in a moved tree looks exactly like a stale hint.** The request names the same inode in both cases.
   The daemon answers `ESTALE` first. If the thread comes back, it stops renewing the hint, waits until the hint has expired,

@@ -20,9 +20,9 @@ requires one overlay within 30 s. Each row is 80 seeds.
 | A requested position check no longer replaces a scheduled one | 0 | 1-3 s |
 | That, with either or both of the first two | 0 | 1-3 s |
 
-The first two were wrong guesses: they assumed one overlay whose tables filled slowly. Printing each node's neighbour
-count showed instead three separate overlays, of 3, 14 and about 45 neighbours, that stayed apart. Scheduled checks
-alternate between a seed and a neighbour at a doubling interval. A check that a neighbour requested took a turn and
+The first two were wrong guesses: they assumed one overlay whose tables filled slowly. Printing each node's neighbor
+count showed instead three separate overlays, of 3, 14 and about 45 neighbors, that stayed apart. Scheduled checks
+alternate between a seed and a neighbor at a doubling interval. A check that a neighbor requested took a turn and
 doubled the interval too, so the one node whose seed led to another overlay could skip it for minutes. Only that fix
 was kept.
 
@@ -36,8 +36,8 @@ with its third-closest node: 0 of 2,000. At 1,000 nodes the joins took 57 ms of 
 ## A multicast whose delegates have all failed
 
 With 30 of 120 nodes failed, a multicast missed live nodes in 2 of 72 seeds. When a slot's three entries failed, the
-sender asked eight neighbours once for suggestions, which are limited to the three best nodes of a slot and may have
-failed too. It now asks every neighbour that has the slot for all nodes that it knows there, and probes them in parallel: 0 of
+sender asked eight neighbors once for suggestions, which are limited to the three best nodes of a slot and may have
+failed too. It now asks every neighbor that has the slot for all nodes that it knows there, and probes them in parallel: 0 of
 150 seeds. Only a failed slot pays for this.
 
 ## What remains

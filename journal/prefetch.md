@@ -10,7 +10,7 @@ wake-ups, and a cold load of 300 files had about 450 of them.
 
 Prefetching only fills caches. Every answer is still confirmed by the ring or a lease.
 
-1. **Neighbours.** A lookup that misses loads up to 32 neighbouring entries in the background: one ring read, one batch of fetches.
+1. **Neighbors.** A lookup that misses loads up to 32 neighboring entries in the background: one ring read, one batch of fetches.
 2. **First blocks.** It then fetches the first block of each of those files.
 3. **Small subtrees.** The first lookup of a directory loads whole levels below it, up to 512 entries.
 4. **Small files into the page cache.** The first OPEN of an inline file stores its bytes in the kernel, which saves its READ.
@@ -28,7 +28,7 @@ Before read leases existed, on first loads through pinned mounts (which need no 
 | | First pinned load | MB that one peer fetched |
 |---|---|---|
 | No prefetching | 527/719, 468/579, 474/566 | 126, 126, 128 |
-| 1. Neighbours | 319/391, 300/366, 317/371 | 126, 125, 125 |
+| 1. Neighbors | 319/391, 300/366, 317/371 | 126, 125, 125 |
 | 2. First blocks | 270/314, 260/309, 275/327 | 125, 127, 125 |
 
 With leases, at 10 loads/s and 20 saves/s:

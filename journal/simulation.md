@@ -4,7 +4,7 @@
 
 The faults that matter need several rare events in a row, and a failure that cannot be repeated is hard to explain.
 The product is ordinary Go, with goroutines, mutexes, timers and Pebble. `testing/synctest` gives it a fake clock, but
-the runtime randomises scheduling, `select`, map order and `math/rand/v2`.
+the runtime randomizes scheduling, `select`, map order and `math/rand/v2`.
 
 ## Options
 

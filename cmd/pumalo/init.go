@@ -47,7 +47,7 @@ with "pumalo join". With --backup, recreate an existing cluster's ring on a new 
 			return &usageError{err}
 		}
 		config.Ring.InitialRetention, config.Cluster.BucketBits = node.Duration(*retention), *bucketBits
-		return options.reportSetup(env, rpc.RoleRing, node.CreateFounder(options.configPath, config, options.name, pki.NewAuthority()))
+		return options.reportSetup(env, rpc.RoleRing, node.CreateInitialNode(options.configPath, config, options.name, pki.NewAuthority()))
 	}
 	return command
 }

@@ -97,7 +97,7 @@ ago (90m), yesterday, a commit index (@1234), a snapshot name, or last-known, wh
 	return root
 }
 
-// prepareCommand gives command and its subcommands the behaviour that all commands share. Any error before RunE
+// prepareCommand gives command and its subcommands the behavior that all commands share. Any error before RunE
 // starts is a usage error, and so is a command group without a known subcommand.
 func prepareCommand(env *environment, command *cobra.Command) {
 	for _, subcommand := range command.Commands() {

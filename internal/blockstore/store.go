@@ -202,7 +202,7 @@ func (s *Store) SetObserver(observer func(entry Entry, isAdded bool)) {
 	s.mu.observer = observer
 }
 
-// semaphore is a lock that may be held during I/O: waiting for it honours a context and works on a fake clock.
+// semaphore is a lock that may be held during I/O: waiting for it honors a context and works on a fake clock.
 type semaphore chan struct{}
 
 func (s semaphore) acquire(ctx context.Context) error {

@@ -104,7 +104,7 @@ func (s *Server) renewIfDue(certificate *x509.Certificate, role rpc.Role) []byte
 }
 
 // ensureRegistered records a node that has a certificate without a record, so that it can be revoked by name: a
-// founding node, or one that enrolled after the backup from which the ring was restored.
+// initial node, or one that enrolled after the backup from which the ring was restored.
 func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certificate, role rpc.Role) {
 	publicKey := certificate.PublicKey.(ed25519.PublicKey)
 	if _, isRegistered := s.registeredKeys.LoadOrStore(string(publicKey), nil); isRegistered {

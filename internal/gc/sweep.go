@@ -14,8 +14,8 @@ import (
 // deletionsPerBatch bounds how long a save waits behind the sweep.
 const deletionsPerBatch = 1024
 
-// isCondemned reports whether mark, which may be nil, proves that a copy with the stamp of entry is not needed.
-func (c *Collector) isCondemned(mark *gcpb.Mark, entry blockstore.Entry) bool {
+// isGarbage reports whether mark, which may be nil, proves that a copy with the stamp of entry is not needed.
+func (c *Collector) isGarbage(mark *gcpb.Mark, entry blockstore.Entry) bool {
 	if uint32(entry.Epoch) >= mark.GetEpochLimit() {
 		return false
 	}
@@ -37,23 +37,23 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 	response := &gcpb.SweepResponse{}
 	var batch []id.Hash
 	for entry := range c.config.Store.All() {
-		if !c.isCondemned(mark, entry) {
+		if !c.isGarbage(mark, entry) {
 			continue
 		}
 		if batch = append(batch, entry.Hash); len(batch) == deletionsPerBatch {
-			if err := c.deleteCondemned(ctx, mark, batch, response); err != nil {
+			if err := c.deleteGarbage(ctx, mark, batch, response); err != nil {
 				return nil, err
 			}
 			batch = batch[:0]
 		}
 	}
-	return response, c.deleteCondemned(ctx, mark, batch, response)
+	return response, c.deleteGarbage(ctx, mark, batch, response)
 }
 
-// deleteCondemned deletes those of hashes that no writer has restamped since the scan, and adds them to total.
-func (c *Collector) deleteCondemned(ctx context.Context, mark *gcpb.Mark, hashes []id.Hash, total *gcpb.SweepResponse) error {
+// deleteGarbage deletes those of hashes that no writer has restamped since the scan, and adds them to total.
+func (c *Collector) deleteGarbage(ctx context.Context, mark *gcpb.Mark, hashes []id.Hash, total *gcpb.SweepResponse) error {
 	_, err := c.config.Store.Delete(ctx, hashes, func(entry blockstore.Entry) bool {
-		if !c.isCondemned(mark, entry) {
+		if !c.isGarbage(mark, entry) {
 			return false
 		}
 		total.CopyCount++

@@ -68,9 +68,9 @@ func TestSweepDeletesOnlyOldUnmarkedBlocks(t *testing.T) {
 		require.ElementsMatch(t, []id.Hash{marked, recent, restamped}, remaining)
 
 		restarted := New(s.config)
-		require.True(t, restarted.isCondemned(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage}))
-		require.False(t, restarted.isCondemned(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage, Epoch: testEpochLimit}))
-		require.False(t, restarted.isCondemned(restarted.lastMark.Load(), blockstore.Entry{Hash: marked}))
+		require.True(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage}))
+		require.False(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage, Epoch: testEpochLimit}))
+		require.False(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: marked}))
 	})
 }
 
@@ -120,7 +120,7 @@ func FuzzDecodeMarkFile(f *testing.F) {
 		if mark, err := decodeMarkFile(data); err == nil {
 			entry := blockstore.Entry{Epoch: id.Epoch(mark.EpochLimit)}
 			binary.BigEndian.PutUint64(entry.Hash[:], number)
-			require.False(t, (&Collector{bucketShift: 52}).isCondemned(mark, entry))
+			require.False(t, (&Collector{bucketShift: 52}).isGarbage(mark, entry))
 		}
 		position := number % uint64(len(data))
 		_, err := decodeMarkFile(data[:position])

@@ -1,5 +1,5 @@
 // Package history reads and restores earlier states of the tree. It resolves a WHEN to a commit index, keeps named
-// snapshots, and lists, compares and restores the versions of a path. docs/history.md describes the behaviour.
+// snapshots, and lists, compares and restores the versions of a path. docs/history.md describes the behavior.
 package history
 
 import (

@@ -68,11 +68,11 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 // AddTimeZone rewrites a WHEN that is a calendar time in RFC 3339, so that it keeps the time zone of now when a peer
 // with another zone resolves it. It returns any other WHEN unchanged.
 func AddTimeZone(when string, now time.Time) (string, error) {
-	moment, err := parseTime(when, now)
+	timestamp, err := parseTime(when, now)
 	if errors.Is(err, errNotTime) {
 		return when, nil
 	}
-	return moment.Format(time.RFC3339Nano), err
+	return timestamp.Format(time.RFC3339Nano), err
 }
 
 // parseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00" or
@@ -133,15 +133,15 @@ func parseDate(text string, now time.Time) (time.Time, error) {
 	return parseField("date", text, "2006-1-2", "2006/1/2")
 }
 
-// resolveWallClock returns the one moment at which the clocks of location show the fields of wallClock, which is in
+// resolveWallClock returns the one timestamp at which the clocks of location show the fields of wallClock, which is in
 // UTC. At a daylight saving transition time.Date would silently pick one of two.
 func resolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
 	var moments []time.Time
 	for _, distance := range []time.Duration{-day, day} {
 		_, offset := wallClock.Add(distance).In(location).Zone()
-		moment := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
-		if _, actualOffset := moment.Zone(); actualOffset == offset {
-			moments = append(moments, moment)
+		timestamp := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
+		if _, actualOffset := timestamp.Zone(); actualOffset == offset {
+			moments = append(moments, timestamp)
 		}
 	}
 	switch {

@@ -29,9 +29,9 @@ func TestParseTime(t *testing.T) {
 		"wednesday noon":                   "2027-01-06T12:00:00-05:00",
 		"2026-11-01 02:00":                 "2026-11-01T02:00:00-05:00",
 	} {
-		moment, err := parseTime(text, now)
+		timestamp, err := parseTime(text, now)
 		require.NoError(t, err, text)
-		require.Equal(t, expected, moment.Format(time.RFC3339Nano), text)
+		require.Equal(t, expected, timestamp.Format(time.RFC3339Nano), text)
 	}
 	for text, expectedCause := range map[string]string{
 		"1234":             "@1234 for a commit index",

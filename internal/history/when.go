@@ -59,16 +59,16 @@ func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex,
 		return 0, err
 	}
 	age, isAge := parseAge(when)
-	moment := now.Add(-age)
+	timestamp := now.Add(-age)
 	if !isAge {
-		if moment, err = parseTime(when, now.Local()); err != nil {
+		if timestamp, err = parseTime(when, now.Local()); err != nil {
 			return 0, err
 		}
 	}
-	if moment.Sub(now) > maxClockLag {
-		return 0, errkind.Invalid.Errorf("%s is in the future: the cluster's time is %s", formatTime(moment), formatTime(now))
+	if timestamp.Sub(now) > maxClockLag {
+		return 0, errkind.Invalid.Errorf("%s is in the future: the cluster's time is %s", formatTime(timestamp), formatTime(now))
 	}
-	return h.tree.Ring.ResolveTime(ctx, moment)
+	return h.tree.Ring.ResolveTime(ctx, timestamp)
 }
 
 // getClusterTime returns the present on the ring's clock, so that a duration ago means the same on a workstation whose
@@ -89,4 +89,4 @@ func (h *History) getClusterTime(ctx context.Context) (time.Time, error) {
 	return h.tree.Ring.GetClock(ctx)
 }
 
-func formatTime(moment time.Time) string { return moment.Local().Format(time.RFC3339) }
+func formatTime(timestamp time.Time) string { return timestamp.Local().Format(time.RFC3339) }

@@ -99,7 +99,7 @@ func Create(directory string, layout Layout) (cluster *Cluster, err error) {
 	group.SetLimit(creationConcurrency)
 	for name, config := range configs {
 		config.RingMembers = members
-		group.Go(func() error { return node.CreateFounder(getConfigPath(directory, name), config, name, authority) })
+		group.Go(func() error { return node.CreateInitialNode(getConfigPath(directory, name), config, name, authority) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (c *Cluster) AddPeer(configure func(name string, config *node.Config)) (*No
 		return nil, err
 	}
 	config.RingMembers, config.Cluster = member.RingMembers, member.Cluster
-	if err := node.CreateFounder(getConfigPath(c.Directory, name), config, name, authority); err != nil {
+	if err := node.CreateInitialNode(getConfigPath(c.Directory, name), config, name, authority); err != nil {
 		return nil, err
 	}
 	added, err := readNode(c.Directory, name)

@@ -18,7 +18,7 @@ import (
 var controlEntries = []struct {
 	name string
 	kind inodeKind
-}{{"at", momentsDirectory}, {"versions", versionsDirectory}}
+}{{"at", pastTreesDirectory}, {"versions", versionsDirectory}}
 
 // pastView is the tree at one commit index.
 type pastView struct {
@@ -62,8 +62,8 @@ func foldHash(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 
 // lookupSynthetic looks up .pumalo, or a name in one of its synthetic directories.
 func (r *request) lookupSynthetic(name string, out *fuse.EntryOut) error {
 	switch r.inode.kind {
-	case momentsDirectory:
-		return r.lookupMoment(name, out)
+	case pastTreesDirectory:
+		return r.lookupPastTree(name, out)
 	case versionsDirectory:
 		return r.lookupVersion(name, out)
 	case controlDirectory:
@@ -86,7 +86,7 @@ func (r *request) replyWithSyntheticEntry(name string, kind inodeKind, out *fuse
 	out.SetAttrTimeout(unlimitedTimeout)
 }
 
-func (r *request) lookupMoment(when string, out *fuse.EntryOut) error {
+func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	index, err := r.fs.ResolveWhen(r, when)
 	if errkind.Of(err) == errkind.Invalid {
 		return errkind.NotFound

@@ -22,9 +22,9 @@ const (
 	currentDirectory
 	pastFile
 	pastDirectory
-	controlDirectory  // .pumalo
-	momentsDirectory  // .pumalo/at
-	versionsDirectory // .pumalo/versions
+	controlDirectory   // .pumalo
+	pastTreesDirectory // .pumalo/at
+	versionsDirectory  // .pumalo/versions
 )
 
 // dentry is a name under which the kernel may have cached an inode.

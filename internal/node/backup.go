@@ -64,7 +64,7 @@ func (a *Administrator) WriteBackup(ctx context.Context, path string, progress i
 	})
 }
 
-// CreateFromBackup is CreateFounder for the only member of a ring that has the state, authority and settings of backup.
+// CreateFromBackup is CreateInitialNode for the only member of a ring that has the state, authority and settings of backup.
 func CreateFromBackup(configPath string, config *Config, name string, backup io.Reader) error {
 	backup = bufio.NewReader(backup)
 	header, err := readBackupHeader(backup)
@@ -83,7 +83,7 @@ func RestoreMember(config *Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return foundRingAgain(config, func(ringConfig ring.Config) error {
+	return bootstrapSingleMemberRing(config, func(ringConfig ring.Config) error {
 		authority, err := pki.LoadAuthority(config.CredentialsDirectory)
 		if err != nil {
 			return err
@@ -96,12 +96,12 @@ func RestoreMember(config *Config, backup io.Reader) error {
 }
 
 // RecoverMember makes a stopped member the only member of a ring with the state on its own disk.
-func RecoverMember(config *Config) error { return foundRingAgain(config, ring.Recover) }
+func RecoverMember(config *Config) error { return bootstrapSingleMemberRing(config, ring.Recover) }
 
-func foundRingAgain(config *Config, foundRing func(ring.Config) error) error {
+func bootstrapSingleMemberRing(config *Config, bootstrapRing func(ring.Config) error) error {
 	credentials, err := loadCredentials(config)
 	if err != nil {
 		return err
 	}
-	return changeStoppedMember(config, credentials.Name, []enrollment.RingMember{{Name: credentials.Name, Address: config.Address}}, foundRing)
+	return changeStoppedMember(config, credentials.Name, []enrollment.RingMember{{Name: credentials.Name, Address: config.Address}}, bootstrapRing)
 }

@@ -43,7 +43,7 @@ type Config struct {
 // RingConfig holds the settings of a ring member.
 type RingConfig struct {
 	RuntimeDirectory string   `toml:"runtime_directory,omitempty" comment:"On tmpfs. It lets a restarted member prove that its disk is current."`
-	InitialRetention Duration `toml:"initial_retention,omitempty" comment:"Used when the ring is founded. Afterwards, use: pumalo ring retention"`
+	InitialRetention Duration `toml:"initial_retention,omitempty" comment:"Used when the ring is created. Afterwards, use: pumalo ring retention"`
 }
 
 // PeerConfig holds the settings of a peer.

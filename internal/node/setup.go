@@ -14,13 +14,13 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-// CreateFounder writes the files of a node that authority certifies directly. A ring member becomes one of the
-// founders of a ring of config.RingMembers. It overwrites no other node's files.
-func CreateFounder(configPath string, config *Config, name string, authority *pki.Authority) error {
+// CreateInitialNode writes the files of a node that authority certifies directly. A ring member becomes one of the
+// initial members of a ring of config.RingMembers. It overwrites no other node's files.
+func CreateInitialNode(configPath string, config *Config, name string, authority *pki.Authority) error {
 	return createNode(configPath, config, name, authority, ring.Initialize)
 }
 
-func createNode(configPath string, config *Config, name string, authority *pki.Authority, foundRing func(ring.Config) error) error {
+func createNode(configPath string, config *Config, name string, authority *pki.Authority, bootstrapRing func(ring.Config) error) error {
 	resolved, err := config.resolvePaths(configPath)
 	if err != nil {
 		return err
@@ -34,12 +34,12 @@ func createNode(configPath string, config *Config, name string, authority *pki.A
 			return errkind.Exists.Errorf("%s exists, so this machine already has such a node", path)
 		}
 	}
-	// The step that most often lacks permission comes first, and is undone if the ring cannot be founded.
+	// The step that most often lacks permission comes first, and is undone if the ring cannot be created.
 	if err := config.Save(configPath); err != nil {
 		return err
 	}
 	if config.Ring != nil {
-		if err := changeStoppedMember(resolved, name, resolved.RingMembers, foundRing); err != nil {
+		if err := changeStoppedMember(resolved, name, resolved.RingMembers, bootstrapRing); err != nil {
 			return errors.Join(err, os.Remove(configPath))
 		}
 	} else {

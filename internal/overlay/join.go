@@ -237,7 +237,7 @@ func selectClosest(members []*member, origin ID, limit int) []*member {
 	return members[:min(limit, len(members))]
 }
 
-// Leave withdraws this node's publications and tells its neighbours, which send the pointers that passed through it
+// Leave withdraws this node's publications and tells its neighbors, which send the pointers that passed through it
 // along their new routes. The node then refuses requests, and cannot join again. Call Close afterwards.
 func (n *Node) Leave(ctx context.Context) error {
 	if !n.isJoined() {
@@ -251,7 +251,7 @@ func (n *Node) Leave(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, initialProbeTimeout)
 	defer cancel()
 	goroutine.RunInParallel(neighbors, func(neighbor *member) {
-		// A neighbour that misses the notice detects the departure by probing.
+		// A neighbor that misses the notice detects the departure by probing.
 		_ = n.config.Transport.Call(ctx, neighbor.Address, leaveMethod, request, &overlaypb.LeaveResponse{})
 	})
 	return err

@@ -166,7 +166,7 @@ func (n *Node) multicastToSlot(ctx context.Context, target subtree, topic string
 	return target.reportUnreached()
 }
 
-// refillSlot asks the neighbours that have the same slot for all nodes that they know in target. It returns the first
+// refillSlot asks the neighbors that have the same slot for all nodes that they know in target. It returns the first
 // of those that answers a probe and is not excluded, or nil.
 func (n *Node) refillSlot(ctx context.Context, target subtree, excluded []ID) *member {
 	ctx, cancel := context.WithCancel(ctx)

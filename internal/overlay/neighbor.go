@@ -10,12 +10,12 @@ const (
 	initialProbeTimeout = 2 * time.Second
 	maximumProbeTimeout = 5 * time.Second
 
-	// latencyResolution is the round-trip time below which neighbours count as equally near. Ordering by the noise
+	// latencyResolution is the round-trip time below which neighbors count as equally near. Ordering by the noise
 	// of a local network would change next hops, and so move pointers, for no gain.
 	latencyResolution = 4 * time.Millisecond
 )
 
-// liveness is a neighbour's state, in order of preference for routing.
+// liveness is a neighbor's state, in order of preference for routing.
 type liveness uint8
 
 const (
@@ -49,7 +49,7 @@ func (e *neighbor) recordRoundTrip(sample time.Duration) {
 	e.smoothedRoundTrip += (sample - e.smoothedRoundTrip) / 8
 }
 
-// getProbeTimeout doubles with each failure, so that a congested neighbour is not kept suspect.
+// getProbeTimeout doubles with each failure, so that a congested neighbor is not kept suspect.
 func (e *neighbor) getProbeTimeout() time.Duration {
 	timeout := initialProbeTimeout
 	if e.smoothedRoundTrip != 0 {

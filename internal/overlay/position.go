@@ -12,10 +12,10 @@ const (
 	minimumPositionInterval = time.Second
 	maximumPositionInterval = time.Minute
 
-	// isolatedPositionInterval is the longest interval of a node that has no usable neighbour.
+	// isolatedPositionInterval is the longest interval of a node that has no usable neighbor.
 	isolatedPositionInterval = 4 * time.Second
 
-	// gatewayFanout is the number of neighbours that are told of a gateway into a separate overlay.
+	// gatewayFanout is the number of neighbors that are told of a gateway into a separate overlay.
 	gatewayFanout = 6
 )
 
@@ -76,7 +76,7 @@ func (n *Node) repairPosition(addresses []string) bool {
 		return false
 	}
 	n.metrics.positionErrors.Inc()
-	// The surrogate's overlay may lack this node's neighbours too. Each one that is missing tells further ones.
+	// The surrogate's overlay may lack this node's neighbors too. Each one that is missing tells further ones.
 	neighbors := selectRandom(n.table.listPrimaries(0), gatewayFanout)
 	if _, err := n.exchangeWith(n.ctx, surrogate, &overlaypb.ProbeRequest{Gateway: n.self.Address}); err != nil {
 		return false

@@ -60,7 +60,7 @@ func (t *table) compareWithSummary(sender *member, summary *tableSummary) {
 	}
 }
 
-// findSuggestions returns nodes that would improve the summarised table: those of each slot for which this node
+// findSuggestions returns nodes that would improve the summarized table: those of each slot for which this node
 // knows more nodes than the owner does, and a closer substitute for this node. Between complete tables that is
 // usually nothing. Unverified entries are passed on only for an empty slot, so that dead nodes do not circulate.
 func (t *table) findSuggestions(summary *tableSummary) []*member {

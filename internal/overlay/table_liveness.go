@@ -91,7 +91,7 @@ func (t *table) queueRoutineProbes(includeDead bool) {
 		t.queueProbeLocked(mostOverdue.member)
 	}
 	if includeDead && len(t.dead) > 0 {
-		// The square favours recent deaths, which are the most likely to be a partition.
+		// The square favors recent deaths, which are the most likely to be a partition.
 		fraction := rand.Float64()
 		t.queueProbeLocked(t.dead[len(t.dead)-1-int(fraction*fraction*float64(len(t.dead)))])
 	}

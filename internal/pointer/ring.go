@@ -40,9 +40,9 @@ type Ring interface {
 	// newest first and deletions included. It needs no majority.
 	ReadHistory(ctx context.Context, identity id.Identity, index id.CommitIndex, limit int) ([]Pointer, error)
 
-	// ResolveTime returns the last index committed at or before moment. The answer never changes, and needs no
+	// ResolveTime returns the last index committed at or before timestamp. The answer never changes, and needs no
 	// majority. It fails with errkind.Expired before the retention period and errkind.Invalid for the future.
-	ResolveTime(ctx context.Context, moment time.Time) (id.CommitIndex, error)
+	ResolveTime(ctx context.Context, timestamp time.Time) (id.CommitIndex, error)
 
 	// GetLastKnown returns the newest commit that a reachable member has applied, and needs no majority. It fails
 	// with errkind.Unavailable rather than return an index older than one that this client has observed.

@@ -58,7 +58,7 @@ type Operation struct {
 	Outcome errkind.Kind // errkind.None, or the refusal that the transaction confirms
 }
 
-// Record is a small piece of coordination state: a snapshot, pin, lock, setting or enrolment.
+// Record is a small piece of coordination state: a snapshot, pin, lock, setting or enrollment.
 type Record struct {
 	Key      string
 	Value    []byte

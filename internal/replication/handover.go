@@ -19,7 +19,7 @@ func (s *Service) handOverBucket(ctx context.Context, b bucket, successors []*pe
 	entriesByEpoch := map[id.Epoch][]blockstore.Entry{}
 	first, last := s.layout.getRange(b).getBounds()
 	err := s.config.Store.Scan(first, last, func(entry blockstore.Entry) bool {
-		if !s.isCondemned(entry) {
+		if !s.isGarbage(entry) {
 			entriesByEpoch[entry.Epoch] = append(entriesByEpoch[entry.Epoch], entry)
 		}
 		return true

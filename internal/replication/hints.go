@@ -19,7 +19,7 @@ const (
 	hintRefreshInterval = time.Second
 	hintLoadTimeout     = 20 * time.Second
 
-	// overlayQuietPeriod is how long the neighbour count must stay constant before hints are preloaded. Buckets that
+	// overlayQuietPeriod is how long the neighbor count must stay constant before hints are preloaded. Buckets that
 	// are created while a cluster is starting would all go to its first peers.
 	overlayQuietPeriod = 2 * time.Second
 )

@@ -20,7 +20,7 @@ const (
 	RelayByReaders HotBlockPolicy = "readers"
 
 	// RelayAlongRoute asks the next hop toward the block's hash. Each hop caches the block and merges concurrent
-	// requests. It uses only connections to overlay neighbours, but the hops near a root send over 3x the mean. Use
+	// requests. It uses only connections to overlay neighbors, but the hops near a root send over 3x the mean. Use
 	// it if connections between arbitrary workstations are expensive.
 	RelayAlongRoute HotBlockPolicy = "route"
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// candidateSampleSize is the number of overlay neighbours among which a member is chosen.
+	// candidateSampleSize is the number of overlay neighbors among which a member is chosen.
 	candidateSampleSize = 12
 
 	loadTimeout   = time.Second
@@ -57,7 +57,7 @@ func (s *Service) handleGetLoad(context.Context, *rpc.Caller, *replicationpb.Emp
 	return s.getLoad(), nil
 }
 
-// sampleNeighbors returns up to count random overlay neighbours, in as many zones and on as many machines as possible.
+// sampleNeighbors returns up to count random overlay neighbors, in as many zones and on as many machines as possible.
 func (s *Service) sampleNeighbors(count int) []*peer {
 	neighbors := s.config.Overlay.GetNeighbors()
 	var inNewZone, onNewMachine, others []*peer
@@ -77,7 +77,7 @@ func (s *Service) sampleNeighbors(count int) []*peer {
 	return slices.Concat(inNewZone, onNewMachine, others)[:min(count, len(neighbors))]
 }
 
-// sampleCandidates returns the loads of included and of some neighbours, without those that cannot take buckets.
+// sampleCandidates returns the loads of included and of some neighbors, without those that cannot take buckets.
 func (s *Service) sampleCandidates(ctx context.Context, neighborCount int, included []*peer) []*candidate {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

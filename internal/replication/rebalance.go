@@ -90,7 +90,7 @@ func (s *Service) advertiseUnderload(isUnderloaded bool) {
 func (s *Service) sampleUnderloadedPeers() []*peer {
 	ctx, cancel := context.WithTimeout(s.lifetime, overlayTimeout)
 	defer cancel()
-	locations, _ := s.config.Overlay.LocateAtRoots(ctx, underloadedKey) // without them, the neighbours suffice
+	locations, _ := s.config.Overlay.LocateAtRoots(ctx, underloadedKey) // without them, the neighbors suffice
 	indexes := rand.Perm(len(locations))[:min(len(locations), candidateSampleSize)]
 	return mapSlice(indexes, func(index int) *peer { return s.getPeer(locations[index].Contact) })
 }

@@ -102,7 +102,7 @@ func (s *Service) pullListed(ctx context.Context, source *peer, listing *replica
 	var missing []blockstore.Entry
 	for index, hash := range hashes {
 		entry := blockstore.Entry{Hash: hash, Size: listing.Sizes[index], Epoch: id.Epoch(listing.Epochs[index])}
-		if !s.isStored(hash) && !s.isCondemned(entry) {
+		if !s.isStored(hash) && !s.isGarbage(entry) {
 			missing = append(missing, entry)
 		}
 	}

@@ -147,10 +147,10 @@ func TestCorruptCopiesAreBypassedAndReplaced(t *testing.T) {
 	})
 }
 
-func TestRepairLeavesCondemnedBlocksAlone(t *testing.T) {
+func TestRepairSkipsGarbageBlocks(t *testing.T) {
 	runCluster(t, options{PeerCount: 3}, func(t *testing.T, c *cluster) {
 		hashes := uploadBlocks(t, c.Peers[0], 2, 1000)
-		c.Peers[1].Service.SetCondemned(func(entry blockstore.Entry) bool { return entry.Hash == hashes[0] && entry.Epoch == 1 })
+		c.Peers[1].Service.SetGarbagePredicate(func(entry blockstore.Entry) bool { return entry.Hash == hashes[0] && entry.Epoch == 1 })
 		_, err := c.Peers[1].Store.Delete(t.Context(), hashes, nil)
 		require.NoError(t, err)
 		time.Sleep(time.Minute)

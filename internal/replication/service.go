@@ -50,10 +50,10 @@ type Service struct {
 	hints    *hintTable
 	holdings *holdings
 
-	placementLock      *semaphore.Weighted // held while this peer creates or donates buckets
-	transferQueue      transferQueue
-	repairLimiter      *rate.Limiter
-	condemnedPredicate atomic.Pointer[func(blockstore.Entry) bool]
+	placementLock    *semaphore.Weighted // held while this peer creates or donates buckets
+	transferQueue    transferQueue
+	repairLimiter    *rate.Limiter
+	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
 
 	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
 	uploading      uploadingBlocks
@@ -127,13 +127,13 @@ func (s *Service) Close() error {
 // GetBucketBits returns the length of the hash prefix that selects a bucket.
 func (s *Service) GetBucketBits() int { return s.config.BucketBits }
 
-// SetCondemned installs the garbage collector's predicate. Repair does not copy a block for which it returns true.
+// SetGarbagePredicate installs the garbage collector's predicate. Repair does not copy a block for which it returns true.
 // It must not block.
-func (s *Service) SetCondemned(isCondemned func(blockstore.Entry) bool) {
-	s.condemnedPredicate.Store(&isCondemned)
+func (s *Service) SetGarbagePredicate(isGarbage func(blockstore.Entry) bool) {
+	s.garbagePredicate.Store(&isGarbage)
 }
 
-func (s *Service) isCondemned(entry blockstore.Entry) bool {
-	predicate := s.condemnedPredicate.Load()
+func (s *Service) isGarbage(entry blockstore.Entry) bool {
+	predicate := s.garbagePredicate.Load()
 	return predicate != nil && *predicate != nil && (*predicate)(entry)
 }

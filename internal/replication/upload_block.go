@@ -227,7 +227,7 @@ func (b *outgoingBlock) chooseTargetLocked(counted []*peer) *peer {
 }
 
 // chooseWriteTarget returns an eligible member of b, else a substitute, else nil. A substitute is a peer that already
-// publishes b, or else the neighbour nearest to its key, so that different writers tend to choose the same one.
+// publishes b, or else the neighbor nearest to its key, so that different writers tend to choose the same one.
 func (s *Service) chooseWriteTarget(b bucket, isEligible func(*peer) bool) *peer {
 	var substitute *peer
 	for _, holder := range s.hints.getLocations(b) {

@@ -39,7 +39,7 @@ type Walker struct {
 	Fetch FetchFunc
 
 	VisitRoots func(ctx context.Context, roots []Root) error
-	// VisitBlocks receives each block at least once, unreadable ones included. Neighbouring versions share their visits.
+	// VisitBlocks receives each block at least once, unreadable ones included. Neighboring versions share their visits.
 	VisitBlocks func(ctx context.Context, blocks []Block) error
 	// HandleUnreadable receives each missing or malformed root block or tree node. The blocks below it are skipped.
 	HandleUnreadable func(block Block, cause error) error

@@ -58,8 +58,8 @@ func TestHistoryAndTimes(t *testing.T) {
 		require.NoError(f.t, err)
 		require.Equal(f.t, []id.Version{{}, newVersion(3)}, []id.Version{history[0].Version, history[1].Version})
 
-		for moment, expected := range map[time.Time]id.CommitIndex{commits[1].Time.Add(-1): 1, commits[1].Time: 2, time.Now(): 4} {
-			index, err := f.client.ResolveTime(f.newContext(), moment)
+		for timestamp, expected := range map[time.Time]id.CommitIndex{commits[1].Time.Add(-1): 1, commits[1].Time: 2, time.Now(): 4} {
+			index, err := f.client.ResolveTime(f.newContext(), timestamp)
 			require.NoError(f.t, err)
 			require.Equal(f.t, expected, index)
 		}

@@ -102,17 +102,17 @@ func (r *replica) scanRetained(_ context.Context, query *ringpb.Query, answer *r
 func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
 	ctx, cancel := context.WithTimeout(ctx, tickWaitTimeout)
 	defer cancel()
-	moment, startUnixNano := time.Unix(0, query.UnixNano).UTC(), r.store.GetSummary().UnixNano
+	timestamp, startUnixNano := time.Unix(0, query.UnixNano).UTC(), r.store.GetSummary().UnixNano
 	for unixNano := startUnixNano; unixNano <= query.UnixNano; unixNano = r.store.GetSummary().UnixNano {
 		now := time.Unix(0, unixNano) // is current if an entry was applied meanwhile
 		if unixNano == startUnixNano {
 			now = time.Unix(0, max(unixNano, r.config.Now().UnixNano()))
 		}
-		if moment.Sub(now) > maxClockSkew {
-			return errkind.Invalid.Errorf("%s is in the future: the ring's time is %s", moment.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		if timestamp.Sub(now) > maxClockSkew {
+			return errkind.Invalid.Errorf("%s is in the future: the ring's time is %s", timestamp.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
 		if r.requestTick(); !goroutine.Sleep(ctx, tickPollInterval) {
-			return errkind.Unavailable.Errorf("ring member %s knows no commit time after %s", r.config.Name, moment.Format(time.RFC3339))
+			return errkind.Unavailable.Errorf("ring member %s knows no commit time after %s", r.config.Name, timestamp.Format(time.RFC3339))
 		}
 	}
 	index, err := r.store.ResolveTime(query.UnixNano)

@@ -9,8 +9,8 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// A program that opens one file of a directory usually opens its neighbours too, one at a time, and each costs a
-// ring read and a block fetch. So a lookup that misses the caches loads the neighbours in the background, in one
+// A program that opens one file of a directory usually opens its neighbors too, one at a time, and each costs a
+// ring read and a block fetch. So a lookup that misses the caches loads the neighbors in the background, in one
 // batch, and the first lookup of a directory loads as many whole levels below it as are small. That only fills
 // caches: every answer is still confirmed as usual. See journal/prefetch.md.
 
@@ -39,7 +39,7 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	node, isCached := s.getCachedNode(entry.Identity)
 	mayPrefetch := wasPrefetched || !isCached && s.tree.rootBudget.recordMiss()
 	if mayPrefetch && !wasPrefetched && directory.Root.Content.Size > 1 {
-		s.startPrefetch(func(p prefetch) { p.loadNeighbours(directory.Root.Content, entry) })
+		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
@@ -76,8 +76,8 @@ func (s *Snapshot) startPrefetch(run func(prefetch)) {
 	}()
 }
 
-// loadNeighbours loads the entries of missed's kind that follow it, or all those of a small directory.
-func (p prefetch) loadNeighbours(directory version.Content, missed version.Entry) {
+// loadNeighbors loads the entries of missed's kind that follow it, or all those of a small directory.
+func (p prefetch) loadNeighbors(directory version.Content, missed version.Entry) {
 	after := missed.Name
 	if directory.Size <= prefetchWindow {
 		after = ""

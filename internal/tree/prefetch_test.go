@@ -15,7 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-func TestLookupPrefetchesNeighboursButAnswersWithTheCurrentVersion(t *testing.T) {
+func TestLookupPrefetchesNeighborsButAnswersWithTheCurrentVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
 		writer, reader, superuser := cluster.Namespaces[0], cluster.Namespaces[1].Tree, &namespace.Credentials{User: "root"}

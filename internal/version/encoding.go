@@ -35,9 +35,9 @@ func appendBytes[T string | []byte](buffer []byte, value T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
 }
 
-func appendTime(buffer []byte, moment time.Time) []byte {
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(moment.Unix()))
-	return binary.BigEndian.AppendUint32(buffer, uint32(moment.Nanosecond()))
+func appendTime(buffer []byte, timestamp time.Time) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(timestamp.Unix()))
+	return binary.BigEndian.AppendUint32(buffer, uint32(timestamp.Nanosecond()))
 }
 
 func getUvarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }

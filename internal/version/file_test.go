@@ -69,7 +69,7 @@ func (m *fileMachine) drawLength(t *rapid.T) int64 {
 	return max(rapid.Int64Range(0, 5).Draw(t, "blockCount")<<m.editor.tree.blockShift+remainder, 0)
 }
 
-// drawOffset favours the boundaries of blocks and of each tree level.
+// drawOffset favors the boundaries of blocks and of each tree level.
 func (m *fileMachine) drawOffset(t *rapid.T) int64 {
 	index := rapid.SampledFrom([]int64{0, 0, 3, fanout - 2, fanout*fanout - 2, 1 << 40}).Draw(t, "blockIndex")
 	return index<<m.editor.tree.blockShift + m.drawLength(t)

@@ -108,8 +108,8 @@ func TestHistoryNeedsNoMajority(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	writer, reader := cluster.Connect("peer1"), cluster.Connect("peer4")
 	saved := saveFile(t, writer, "/shot/scene", "saved")
-	moment := saved.CommitTime.Format(time.RFC3339Nano)
-	_, err := writer.CreateSnapshot(t.Context(), "review", moment)
+	timestamp := saved.CommitTime.Format(time.RFC3339Nano)
+	_, err := writer.CreateSnapshot(t.Context(), "review", timestamp)
 	require.NoError(t, err)
 	requireFailure(t, cluster.Run("peer1", "ls", "--at", "2200-01-01"), 1, "in the future")
 	// With ring1 down, a commit proves that ring3 has every earlier one.
@@ -118,11 +118,11 @@ func TestHistoryNeedsNoMajority(t *testing.T) {
 	saveFile(t, writer, "/marker", "2")
 	cluster.Kill("ring2")
 
-	for _, when := range []string{formatIndex(saved.CommitIndex), moment, "review", "last-known"} {
+	for _, when := range []string{formatIndex(saved.CommitIndex), timestamp, "review", "last-known"} {
 		require.Equal(t, "saved", readFile(t, reader, "/shot/scene", when))
 	}
 	require.Contains(t, describeExport(t, reader, "/shot", "review"), "/scene")
 	require.Len(t, runJSON[[]any](t, cluster, "log", "/shot/scene", "--at", "last-known"), 1)
-	require.Empty(t, runJSON[[]any](t, cluster, "diff", "/shot", "--from", moment, "--to", "last-known"))
-	require.Equal(t, 4, cluster.Run("peer4", "restore", "/shot", "--at", moment, "--timeout", "5s").ExitCode)
+	require.Empty(t, runJSON[[]any](t, cluster, "diff", "/shot", "--from", timestamp, "--to", "last-known"))
+	require.Equal(t, 4, cluster.Run("peer4", "restore", "/shot", "--at", timestamp, "--timeout", "5s").ExitCode)
 }

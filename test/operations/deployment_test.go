@@ -145,7 +145,7 @@ func TestDeployment(t *testing.T) {
 	d.startNode("ring", "ring-c")
 	waitForVoters(t, d.program, d.getConfigPath("ring-c"), 3)
 
-	t.Log("replace the founding ring member")
+	t.Log("replace the initial ring member")
 	d.stoppers["ring-a"]()
 	d.administer("ring-b", "remove", "ring-a")
 	d.administer("ring-b", "revoke", "ring-a")

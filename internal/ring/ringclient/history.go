@@ -125,9 +125,9 @@ func (c *Client) ReadHistory(ctx context.Context, identity id.Identity, index id
 }
 
 // ResolveTime implements pointer.Ring.
-func (c *Client) ResolveTime(ctx context.Context, moment time.Time) (id.CommitIndex, error) {
+func (c *Client) ResolveTime(ctx context.Context, timestamp time.Time) (id.CommitIndex, error) {
 	// Unlike UnixNano, Sub saturates.
-	answer, err := c.queryAnyMember(ctx, ringpb.MethodResolveTime, &ringpb.Query{UnixNano: int64(moment.Sub(time.Unix(0, 0)))})
+	answer, err := c.queryAnyMember(ctx, ringpb.MethodResolveTime, &ringpb.Query{UnixNano: int64(timestamp.Sub(time.Unix(0, 0)))})
 	return id.CommitIndex(answer.GetIndex()), err
 }
 

@@ -58,7 +58,7 @@ type Member struct {
 	server  *ring.Server
 }
 
-// Start founds and starts a ring. It does not wait for a leader; clients do.
+// Start creates and starts a ring. It does not wait for a leader; clients do.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)

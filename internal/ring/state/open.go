@@ -73,7 +73,7 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 	return pebble.Open(config.Directory, options)
 }
 
-// Create writes the state that every founding member starts from, as if it had applied entry 1 of term 1.
+// Create writes the state that every initial member starts from, as if it had applied entry 1 of term 1.
 func Create(config Config, membership *ringpb.Membership, retention time.Duration) error {
 	database, err := openDatabase(config, false)
 	if err != nil {

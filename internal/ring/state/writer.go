@@ -130,7 +130,7 @@ func (s *Store) WriteCheckpoint(ctx context.Context, directory string) error {
 	return s.database.Checkpoint(directory)
 }
 
-// Reassign makes a restored store the founding state of a new ring. It skips many commit indexes and epochs, because
+// Reassign makes a restored store the initial state of a new ring. It skips many commit indexes and epochs, because
 // peers remember those that the old ring assigned after the backup.
 func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership) error {
 	const indexGap, epochGap = 10_000_000_000, 1 << 16

@@ -24,13 +24,13 @@ import (
 const membershipVersionGap = 1 << 20
 
 // Initialize prepares the empty directory of one of config.InitialMembers, once, when the cluster is created. Every
-// founder must be given the same members and retention. It does not use config.Transport.
+// initial member must be given the same members and retention. It does not use config.Transport.
 func Initialize(config Config) error {
 	config.applyDefaults()
 	if config.Retention < 0 {
 		return errkind.Invalid.Errorf("retention %s is negative", config.Retention)
 	}
-	return foundInEmptyDirectory(config, func(directory *dataDirectory) error {
+	return bootstrapEmptyDirectory(config, func(directory *dataDirectory) error {
 		return state.Create(newStateConfig(config, directory, incomingDirectory), newMembership(config.InitialMembers, nil, 0), config.Retention)
 	})
 }
@@ -39,7 +39,7 @@ func Initialize(config Config) error {
 // one: members of the old ring cannot take part until their directories are emptied.
 func Restore(config Config, backup io.Reader) error {
 	config.applyDefaults()
-	return foundInEmptyDirectory(config, func(directory *dataDirectory) error {
+	return bootstrapEmptyDirectory(config, func(directory *dataDirectory) error {
 		if err := ringclient.ReadBackup(backup, directory.writeIncomingFile); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func Recover(config Config) error {
 	if err != nil {
 		return err
 	}
-	return foundRing(config, directory, func(directory *dataDirectory) error {
+	return bootstrapRing(config, directory, func(directory *dataDirectory) error {
 		self, err := copyStateToIncoming(config, directory)
 		if err != nil {
 			return err
@@ -116,8 +116,8 @@ func reassignIncomingState(config Config, directory *dataDirectory, prepare func
 	return errors.Join(err, store.Close())
 }
 
-func foundInEmptyDirectory(config Config, produceState func(*dataDirectory) error) error {
-	if err := checkFounders(config); err != nil {
+func bootstrapEmptyDirectory(config Config, produceState func(*dataDirectory) error) error {
+	if err := checkInitialMembers(config); err != nil {
 		return err
 	}
 	directory, err := lockDataDirectory(config)
@@ -128,11 +128,11 @@ func foundInEmptyDirectory(config Config, produceState func(*dataDirectory) erro
 	if slices.ContainsFunc([]string{stateDirectory, receivedDirectory, logDirectory}, directory.contains) {
 		return errkind.Exists.Errorf("%s already holds a ring member's data", config.Directory)
 	}
-	return foundRing(config, directory, produceState)
+	return bootstrapRing(config, directory, produceState)
 }
 
-// foundRing installs the state that produceState writes to incomingDirectory, with an empty, undamaged log.
-func foundRing(config Config, directory *dataDirectory, produceState func(*dataDirectory) error) error {
+// bootstrapRing installs the state that produceState writes to incomingDirectory, with an empty, undamaged log.
+func bootstrapRing(config Config, directory *dataDirectory, produceState func(*dataDirectory) error) error {
 	if err := directory.receiveState(func() error { return produceState(directory) }); err != nil {
 		return err
 	}
@@ -148,35 +148,35 @@ func foundRing(config Config, directory *dataDirectory, produceState func(*dataD
 	return errors.Join(err, opened.close())
 }
 
-func checkFounders(config Config) error {
+func checkInitialMembers(config Config) error {
 	names, addresses := map[string]bool{}, map[string]bool{}
 	for _, member := range config.InitialMembers {
 		if member.Name == "" || member.Address == "" || names[member.Name] || addresses[member.Address] {
-			return errkind.Invalid.Errorf("founding member %q at %q needs a name and an address of its own", member.Name, member.Address)
+			return errkind.Invalid.Errorf("initial member %q at %q needs a name and an address of its own", member.Name, member.Address)
 		}
 		names[member.Name], addresses[member.Address] = true, true
 	}
 	if !names[config.Name] || len(names) > maxMemberCount {
-		return errkind.Invalid.Errorf("expected 1 to %d founding members that include %q, got %v", maxMemberCount, config.Name, config.InitialMembers)
+		return errkind.Invalid.Errorf("expected 1 to %d initial members that include %q, got %v", maxMemberCount, config.Name, config.InitialMembers)
 	}
 	return nil
 }
 
-// newMembership returns the same value on every founder. predecessor and logIndex identify the state that the ring
+// newMembership returns the same value on every initial member. predecessor and logIndex identify the state that the ring
 // starts from, if any.
-func newMembership(founders []Member, predecessor *ringpb.Membership, logIndex uint64) *ringpb.Membership {
-	founders = slices.SortedFunc(slices.Values(founders), func(first, second Member) int { return strings.Compare(first.Name, second.Name) })
+func newMembership(initialMembers []Member, predecessor *ringpb.Membership, logIndex uint64) *ringpb.Membership {
+	initialMembers = slices.SortedFunc(slices.Values(initialMembers), func(first, second Member) int { return strings.Compare(first.Name, second.Name) })
 	hash := fnv.New64a()
-	_, _ = fmt.Fprint(hash, founders, predecessor.GetClusterId(), logIndex)
-	if len(founders) == 1 {
-		_, _ = fmt.Fprint(hash, rand.Uint64()) // so that a joiner's mark from an earlier ring with this founder does not apply
+	_, _ = fmt.Fprint(hash, initialMembers, predecessor.GetClusterId(), logIndex)
+	if len(initialMembers) == 1 {
+		_, _ = fmt.Fprint(hash, rand.Uint64()) // so that a joiner's mark from an earlier ring with this initial member does not apply
 	}
-	membership := &ringpb.Membership{ClusterId: hash.Sum64(), Version: 1, NextMemberId: uint64(len(founders)) + 1}
+	membership := &ringpb.Membership{ClusterId: hash.Sum64(), Version: 1, NextMemberId: uint64(len(initialMembers)) + 1}
 	if predecessor != nil {
 		membership.Version = predecessor.Version + membershipVersionGap
 	}
-	for i, founder := range founders {
-		membership.Members = append(membership.Members, &ringpb.Member{Id: uint64(i) + 1, Name: founder.Name, Address: founder.Address})
+	for i, member := range initialMembers {
+		membership.Members = append(membership.Members, &ringpb.Member{Id: uint64(i) + 1, Name: member.Name, Address: member.Address})
 	}
 	return membership
 }
