@@ -32,7 +32,7 @@ type Config struct {
 	RuntimeFS        vfs.FS // nil: the operating system's
 	RuntimeDirectory string
 
-	// InitialMembers are the initial members for Initialize and Restore. For Start they are the members that an empty
+	// InitialMembers are the members of a new ring for Initialize and Restore. For Start they are the members that an empty
 	// directory asks for admission.
 	InitialMembers []Member
 

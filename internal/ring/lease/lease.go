@@ -23,7 +23,7 @@ const (
 	MaxWait = Duration + Duration/10
 )
 
-// Clock returns the time since a fixed timestamp. It must keep running while the process or machine is suspended.
+// Clock returns the time since a fixed instant. It must keep running while the process or machine is suspended.
 type Clock func() time.Duration
 
 // ReadWallTime is the Clock of a test inside testing/synctest, where the wall clock never steps.
