@@ -5,38 +5,128 @@ linters:
   settings:
     errcheck:
       exclude-functions: [crypto/rand.Read]
+    misspell:
+      locale: US
     depguard:
+      # Each layer may import only the listed packages of this module; see docs/architecture.md. Tests and their
+      # fixture packages are exempt.
       rules:
-        ring-holds-only-pointers:
-          files: ["**/internal/ring/**"]
-          deny:
-            - {pkg: github.com/pumalo/pumalo/internal/overlay, desc: the ring is not in the overlay}
-            - {pkg: github.com/pumalo/pumalo/internal/replication, desc: the ring stores no blocks}
-            - {pkg: github.com/pumalo/pumalo/internal/blockstore, desc: the ring stores no blocks}
-            - {pkg: github.com/pumalo/pumalo/internal/version, desc: the ring never decodes a version}
-        overlay-knows-no-files:
-          files: ["**/internal/overlay/**"]
-          deny:
-            - {pkg: github.com/pumalo/pumalo/internal/pointer, desc: no overlay node stores or answers a pointer}
-            - {pkg: github.com/pumalo/pumalo/internal/ring, desc: the overlay runs without the ring}
-            - {pkg: github.com/pumalo/pumalo/internal/version, desc: the overlay knows nothing of files}
-            - {pkg: github.com/pumalo/pumalo/internal/replication, desc: imports point toward the transport}
-        storage-runs-without-the-ring:
-          files: ["**/internal/replication/**", "**/internal/blockstore/**", "**/internal/blockcache/**"]
-          deny:
-            - {pkg: github.com/pumalo/pumalo/internal/ring, desc: reads by version ID and repair need no ring}
-            - {pkg: github.com/pumalo/pumalo/internal/version, desc: blocks are opaque to the stores}
-        versions-have-no-network:
-          files: ["**/internal/version/**"]
-          deny:
-            - {pkg: github.com/pumalo/pumalo/internal/rpc, desc: the version format has no network}
-            - {pkg: github.com/pumalo/pumalo/internal/replication, desc: the version format has no network}
-        lower-layers-ignore-the-namespace:
-          files: ["**/internal/{ring,overlay,replication,blockstore,blockcache,version,rpc,tree}/**", "!$test"]
-          deny:
-            - {pkg: github.com/pumalo/pumalo/internal/namespace, desc: imports point toward the stores}
-            - {pkg: github.com/pumalo/pumalo/internal/mount, desc: imports point toward the stores}
-        only-the-mount-speaks-fuse:
+        primitives:
+          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,pointer,process,rpc,version}/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+        overlay:
+          files: ["**/internal/overlay/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/rpc
+        ring:
+          files: ["**/internal/ring/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/ring
+            - github.com/pumalo/pumalo/internal/rpc
+        replication:
+          files: ["**/internal/replication/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/blockcache
+            - github.com/pumalo/pumalo/internal/blockstore
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/rpc
+        tree:
+          files: ["**/internal/tree/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/version
+        namespace:
+          files: ["**/internal/namespace/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
+        history:
+          files: ["**/internal/{bulk,history}/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/bulk
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
+        collection:
+          files: ["**/internal/{fsck,gc,retention}/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/blockstore
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/fsck
+            - github.com/pumalo/pumalo/internal/gc
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/retention
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/version
+        mount:
+          files: ["**/internal/{mount,pinnedmount}/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/activity
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/mount
+            - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/process
+            - github.com/pumalo/pumalo/internal/ring/lease
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
+        fuse:
           files: ["$all", "!**/internal/mount/**", "!**/internal/bench/**", "!**/test/**"]
           deny:
             - {pkg: github.com/hanwen/go-fuse, desc: FUSE belongs to internal/mount}
