@@ -63,11 +63,16 @@ func TestNoHintOutlivesItsDirectory(t *testing.T) {
 	}
 }
 
-// Without leases nothing holds a hint, so these cases depend on verification alone.
 func TestWrongHintsAreDetected(t *testing.T) {
+	t.Run("with leases", func(t *testing.T) { checkWrongHints(t, false) })
+	// Without leases nothing holds a hint, so the cases depend on verification alone.
+	t.Run("without leases", func(t *testing.T) { checkWrongHints(t, true) })
+}
+
+func checkWrongHints(t *testing.T, disableReadLeases bool) {
 	cluster := testcluster.Start(t, testcluster.Options{Peers: 5, Mounts: 2, Configure: func(name string, config *node.Config) {
 		if name == "peer2" {
-			config.Peer.DisableReadLeases = true
+			config.Peer.DisableReadLeases = disableReadLeases
 		}
 	}})
 	caseCount := 0

@@ -36,7 +36,7 @@ func TestConcurrentReadersShareOneFetchAndSurviveItsOwner(t *testing.T) {
 		_, err := reader.Service.Get(ownerCtx, hash)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		readers.Wait()
-		require.LessOrEqual(t, sumMetric(t, "served_bytes_total", c.Peers...), 2.0*size, "at most one request of the owner, and one for all others")
+		require.Contains(t, []float64{size, 2 * size}, sumMetric(t, "served_bytes_total", c.Peers...), "at most one request of the owner, and one for all others")
 	})
 }
 
