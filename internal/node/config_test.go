@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -76,4 +77,19 @@ func TestDocumentedExamplesAreValid(t *testing.T) {
 		_, _, err := loadConfigText(t, example[1])
 		require.NoError(t, err)
 	}
+}
+
+func FuzzDecodeConfig(f *testing.F) {
+	f.Add([]byte(peerConfigText))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		config, err := decodeConfig(text)
+		if err != nil || config.Validate() != nil {
+			return
+		}
+		encoded, err := toml.Marshal(config)
+		require.NoError(t, err)
+		decoded, err := decodeConfig(encoded)
+		require.NoError(t, err)
+		require.NoError(t, decoded.Validate())
+	})
 }
