@@ -9,7 +9,9 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // unlimitedTimeout is the kernel cache timeout of what never changes.
@@ -38,10 +40,26 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return nil
 		case !child.Exists():
 			return errkind.NotFound
+		case child.Root.Kind == version.KindFifo, child.Root.Kind == version.KindSocket:
+			if err := r.checkKernelOpen(child); err != nil {
+				return err
+			}
 		}
 		_, err = r.replyWithCurrentEntry(name, child, isCacheable, out)
 		return err
 	})
+}
+
+// checkKernelOpen checks the access to a FIFO or socket, which the kernel opens with no request after the lookup.
+func (r *request) checkKernelOpen(node tree.Node) error {
+	credentials := r.getCredentials()
+	if credentials.CheckAccess(node.Root, namespace.AccessRead|namespace.AccessWrite) == nil {
+		return nil
+	}
+	if mode, isOpening := process.FindOpenMode(r.caller.Pid); isOpening {
+		return credentials.CheckAccess(node.Root, decodeOpenFlags(mode).getAccess())
+	}
+	return nil
 }
 
 // lookupAtBatcher returns errkind.NotFound if the directory's batcher confirms that name is unused, and nil if the

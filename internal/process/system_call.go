@@ -18,6 +18,12 @@ var creationPathArguments = map[int][]int{
 	unix.SYS_MKDIRAT: {1}, unix.SYS_MKNODAT: {1}, unix.SYS_SYMLINKAT: {2}, unix.SYS_LINKAT: {1, 3},
 }
 
+// openFlagArguments has the index of the flags of each call that opens a path.
+var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
+
+// writingCalls need write access to the path that they name.
+var writingCalls = []int{unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG}
+
 // readSystemCall returns the call in which the thread is blocked. Its number is -1 if that is unknown.
 func readSystemCall(threadID uint32) (number int, arguments [4]uint64) {
 	text, _ := readFile(threadID, "syscall")
@@ -47,6 +53,20 @@ func IsInDescriptorCall(threadID uint32) bool {
 		return arguments[1] == 0
 	}
 	return false
+}
+
+// FindOpenMode returns the access mode, such as O_RDONLY, with which the thread is opening or connecting to a path.
+// An O_PATH descriptor counts as O_RDWR, because it can be reopened without a lookup.
+func FindOpenMode(threadID uint32) (mode uint32, isOpening bool) {
+	number, arguments := readSystemCall(threadID)
+	index, hasFlags := openFlagArguments[number]
+	switch {
+	case hasFlags && arguments[index]&unix.O_PATH == 0:
+		return uint32(arguments[index] & unix.O_ACCMODE), true
+	case hasFlags, number == unix.SYS_OPENAT2, number == unix.SYS_OPEN_TREE:
+		return unix.O_RDWR, true
+	}
+	return unix.O_WRONLY, slices.Contains(writingCalls, number)
 }
 
 // IsCreating reports whether the thread is blocked in a mkdir, mknod, symlink or link whose paths contain name only

@@ -24,6 +24,12 @@ func TestPermissions(t *testing.T) {
 			c.MustRun(`chmod 777 $A`)
 			user.AssertFailure(`mkdir -p $A/d/e; echo text >$A/d/e/f; cat $B/d/e/f || exit 2; chmod 0 $A/d; cat $B/d/e/f`, 1, "Permission denied")
 		},
+		"the mode of a FIFO": func(_ *testing.T, c testshell.Case) {
+			user := c.WithUser(uid)
+			c.MustRun(`mkfifo -m 644 $A/fifo`)
+			user.AssertOutput(`stat -c %a $B/fifo; dd if=$B/fifo iflag=nonblock status=none`, "644")
+			user.AssertFailure(`true <>$B/fifo || exit 1`, 1, "Permission denied")
+		},
 		"files of another user": func(_ *testing.T, c testshell.Case) {
 			user := c.WithUser(uid)
 			c.MustRun(`chmod 1777 $A; echo text >$A/f; install -m 744 /bin/true $A/private; install -m 711 /bin/true $A/true`)
