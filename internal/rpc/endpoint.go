@@ -32,7 +32,7 @@ type Config struct {
 	AdvertisedAddress string // default: the bound address
 	Credentials       Credentials
 
-	MaxConnections int           // dialed connections above which idle ones are closed; default 1,024
+	MaxConnections int           // dialed connections above which idle ones are closed; default 4,096
 	IdleTimeout    time.Duration // after which a dialed connection is closed; default 5 minutes
 
 	Logger  *slog.Logger

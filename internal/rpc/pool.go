@@ -22,7 +22,9 @@ const (
 	// failureMemoryDuration is how long a closed connection stays in the pool as a record of its failure.
 	failureMemoryDuration = 10 * time.Second
 
-	defaultMaxConnections = 1024
+	// defaultMaxConnections allows a control and a bulk connection to each of 2,000 peers. A scan of all peers with
+	// fewer redials for nearly every request, until no ephemeral port is left (journal/large-tree.md).
+	defaultMaxConnections = 4096
 )
 
 type connectionKey struct {
