@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -13,13 +15,33 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-const confirmTimeout = 10 * time.Second
+const (
+	confirmTimeout = 10 * time.Second
+	// maxConcurrentConfirms keeps a busy peer from starting so many TLS handshakes that they time out.
+	maxConcurrentConfirms = 64
+)
 
 // FindHolders returns, for each hash, the reachable peers that confirm a synced copy, in the order of their node IDs.
 func (s *Service) FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error) {
 	holders, err := s.confirmAtHolders(ctx, hashes, 0)
 	if err != nil {
 		return nil, err
+	}
+	// A timeout, or a handover between the lookup and the confirmation, hides a copy, so a deficit is checked again.
+	var deficientIndexes []int
+	for index, peers := range holders {
+		if len(peers) < CopyCount {
+			deficientIndexes = append(deficientIndexes, index)
+		}
+	}
+	repeated, err := s.confirmAtHolders(ctx, mapSlice(deficientIndexes, func(index int) id.Hash { return hashes[index] }), 0)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range deficientIndexes {
+		if len(repeated[position]) > len(holders[index]) {
+			holders[index] = repeated[position]
+		}
 	}
 	return mapSlice(holders, func(peers []*peer) []overlay.Contact {
 		slices.SortFunc(peers, comparePeers)
@@ -50,7 +72,7 @@ func (s *Service) confirmAtHolders(ctx context.Context, hashes []id.Hash, epoch 
 	}
 	holders := make([][]*peer, len(hashes))
 	var mutex sync.Mutex
-	runForEachKey(indexesByHolder, func(holder *peer, indexes []int) {
+	confirmIndexes := func(holder *peer, indexes []int) {
 		for batch := range slices.Chunk(indexes, maxHashesPerRequest) {
 			areStored, err := s.confirmAtPeer(ctx, holder, mapSlice(batch, func(index int) id.Hash { return hashes[index] }), epoch, false)
 			if err != nil {
@@ -64,8 +86,16 @@ func (s *Service) confirmAtHolders(ctx context.Context, hashes []id.Hash, epoch 
 			}
 			mutex.Unlock()
 		}
-	})
-	if ctx.Err() != nil {
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentConfirms)
+	for holder, indexes := range indexesByHolder {
+		group.Go(func() error {
+			confirmIndexes(holder, indexes)
+			return ctx.Err()
+		})
+	}
+	if group.Wait() != nil {
 		return nil, newContextError(ctx, "confirm blocks at their holders")
 	}
 	return holders, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,4 +140,32 @@ func TestServingIsRateLimited(t *testing.T) {
 		require.Greater(t, duration, 9*time.Second)
 		require.Less(t, duration, 25*time.Second)
 	})
+}
+
+func TestFindHoldersOutlastsOneLostRequest(t *testing.T) {
+	var shouldFail atomic.Bool
+	runCluster(t, options{PeerCount: 4, Configure: func(_ int, config *peerConfig) {
+		config.Replication.Transport = confirmFailingTransport{config.Replication.Transport, &shouldFail}
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 1, 100)
+		waitUntilSettled(t, c, time.Minute, hashes)
+		shouldFail.Store(true)
+		holders, err := c.Peers[0].Service.FindHolders(t.Context(), hashes)
+		require.NoError(t, err)
+		require.False(t, shouldFail.Load())
+		require.Len(t, holders[0], 3)
+	})
+}
+
+// confirmFailingTransport fails one confirmation each time that shouldFail is set.
+type confirmFailingTransport struct {
+	rpc.Transport
+	shouldFail *atomic.Bool
+}
+
+func (f confirmFailingTransport) Call(ctx context.Context, address string, method *rpc.Method, request, response rpc.Message) error {
+	if _, isConfirm := request.(*replicationpb.ConfirmRequest); isConfirm && f.shouldFail.Swap(false) {
+		return rpc.ErrTransport
+	}
+	return f.Transport.Call(ctx, address, method, request, response)
 }
