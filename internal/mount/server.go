@@ -97,11 +97,13 @@ func Mount(config Config) (*Server, error) {
 func newMountOptions(config Config) fuse.MountOptions {
 	options := fuse.MountOptions{
 		Name: "pumalo", FsName: config.SocketPath, AllowOther: os.Geteuid() == 0,
-		MaxBackground:            maxBackgroundRequests,
-		ExplicitDataCacheControl: true, EnableSymlinkCaching: true,
+		MaxBackground:        maxBackgroundRequests,
+		EnableSymlinkCaching: true,
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH, // It would count as a stacking level under overlayfs.
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		// A lock can move a file to a shorter version. With explicit control, read would keep using the old size.
+		ExplicitDataCacheControl: config.PinnedIndex != 0,
 	}
 	if config.PinnedIndex != 0 {
 		options.Options, options.FsName = []string{"ro", "default_permissions"}, fmt.Sprintf("%s@%d", config.SocketPath, config.PinnedIndex)

@@ -57,6 +57,22 @@ func TestLocks(t *testing.T) {
 			assert.ErrorIs(t, lockFile(file, unix.LOCK_EX), unix.ESTALE)
 			assert.NoError(t, lockFile(openFile(t, c.A+"/f", os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB), "a failed call holds no lock")
 		},
+		"lock moves to a shorter version": func(t *testing.T, c testshell.Case) {
+			long, short, buffer := generateContent(2*blockSize), generateContent(21000), make([]byte, 2*blockSize)
+			for round := range 100 {
+				writeFile(t, c.A+"/f", long)
+				file := openFile(t, c.B+"/f", os.O_RDWR)
+				writeFile(t, c.A+"/f", short)
+				require.NoError(t, lockFile(file, unix.LOCK_EX))
+				// Without fstat, and with small reads, the kernel would send overlapping readahead beyond the new size.
+				size := 0
+				for count := -1; count != 0; size += count {
+					count, _ = file.Read(buffer[:max(size, 8<<10)])
+				}
+				require.Equal(t, len(short), size, "bytes read in round %d", round)
+				require.NoError(t, file.Close())
+			}
+		},
 		"lock moves to the current version and unlock saves": func(t *testing.T, c testshell.Case) {
 			const flags = os.O_RDWR | os.O_CREATE | os.O_APPEND
 			files, expected := []*os.File{openFile(t, c.A+"/f", flags), openFile(t, c.B+"/f", flags)}, ""
