@@ -167,6 +167,6 @@ func (r *request) rename(source, target dentry, mode namespace.RenameMode) error
 		r.fs.inodes.dropHint(target, outcome.Target.Identity)
 	}
 	check.recordPlacement(target.getKey(), outcome.Node)
-	r.fs.inodes.move(source, target, isExchange)
+	r.fs.inodes.move(source, target, isExchange, r.caller.Pid)
 	return nil
 }

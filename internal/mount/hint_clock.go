@@ -12,7 +12,10 @@ const (
 	// hintLifetimeTicks is how long the daemon assumes that the kernel may use a hint. The excess over its hold covers
 	// the delay of the reply, and of a request that the hint led to.
 	hintLifetimeTicks = 6
-	hintTickInterval  = 250 * time.Millisecond
+	// renameLifetimeTicks is the same for the previous name of a directory that this mount has renamed. It is shorter,
+	// because processes whose working directory is below it wait that long.
+	renameLifetimeTicks = 2
+	hintTickInterval    = 250 * time.Millisecond
 )
 
 // hintClock counts the time during which the daemon was running. A pause of any length advances it by one tick, so

@@ -31,6 +31,12 @@ type hintState struct {
 	isSuppressed bool
 	// remainingStaleAnswers has, for each thread that met this hint, the ESTALE answers left until it walks again.
 	remainingStaleAnswers map[uint32]int
+
+	// The kernel renames its entry only once the renaming thread runs again. Until renameExpiryTick, other threads may
+	// therefore have come by previousEntry.
+	previousEntry    dentry
+	renamingThreadID uint32
+	renameExpiryTick uint64
 }
 
 // hint is a directory and the entry by which the kernel may have reached it.
@@ -41,11 +47,14 @@ type hint struct {
 
 // appendLiveHints appends the hints that lead to directory, nearest first. A walk through an expired one has made
 // a request of its own, which verified those above it.
-func (t *inodeTable) appendLiveHints(hints []hint, directory *inode) []hint {
+func (t *inodeTable) appendLiveHints(hints []hint, directory *inode, threadID uint32) []hint {
 	tick := t.clock.tick.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for tick < directory.hint.expiryTick && len(directory.dentries) > 0 && len(hints) < maxDepth {
+		if state := &directory.hint; tick < state.renameExpiryTick && threadID != state.renamingThreadID {
+			hints = append(hints, hint{state.previousEntry, directory})
+		}
 		hints = append(hints, hint{directory.getDentryLocked(), directory})
 		directory = directory.getDentryLocked().parent
 	}
@@ -134,7 +143,7 @@ func (r *request) readDirectory(lookupName string, read func(snapshot *tree.Snap
 func (r *request) readAfterHints(lookupName string, read func(*tree.Snapshot) error) error {
 	inodes, credentials := &r.fs.inodes, r.getCredentials()
 	var buffer [12]hint
-	for hints := inodes.appendLiveHints(buffer[:0], r.inode); ; {
+	for hints := inodes.appendLiveHints(buffer[:0], r.inode, r.caller.Pid); ; {
 		var wrong *inode
 		err := r.readTree(func(snapshot *tree.Snapshot) (err error) {
 			if wrong, err = r.findWrongHintCached(snapshot, credentials, hints); err != nil || wrong != nil {
@@ -151,7 +160,7 @@ func (r *request) readAfterHints(lookupName string, read func(*tree.Snapshot) er
 			return r.restartWalk(wrong, lookupName)
 		default:
 			time.Sleep(hintPollInterval)
-			hints = inodes.appendLiveHints(buffer[:0], r.inode)
+			hints = inodes.appendLiveHints(buffer[:0], r.inode, r.caller.Pid)
 		}
 	}
 }

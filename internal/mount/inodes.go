@@ -181,7 +181,7 @@ func (t *inodeTable) findIdentity(entry dentry) id.Identity {
 }
 
 // move records that the kernel renames its entry source to target.
-func (t *inodeTable) move(source, target dentry, isExchange bool) {
+func (t *inodeTable) move(source, target dentry, isExchange bool, threadID uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	relink := func(moved []*inode, from, to dentry) {
@@ -189,6 +189,8 @@ func (t *inodeTable) move(source, target dentry, isExchange bool) {
 			from.unlink(child)
 			to.unlink(child)
 			to.link(child)
+			child.hint.previousEntry, child.hint.renamingThreadID = from, threadID
+			child.hint.renameExpiryTick = t.clock.tick.Load() + renameLifetimeTicks
 		}
 	}
 	displaced := slices.Clone(target.parent.children[target.name])
