@@ -24,7 +24,7 @@ thing to do. `TestRestoreFromSnapshotThatIsDeletedDuringMark` reproduces the los
 Pins of open files change too often to hold, so the coordinator reads them all in one linearizable request.
 
 A second gap was liveness. With one epoch per cycle, running `pumalo gc` twice would delete the blocks of any upload in
-progress, by the design's own rule. Epochs now have a minimum duration, and each peer reports its oldest open upload.
+progress. Epochs now have a minimum duration, and each peer reports its oldest open upload.
 
 Not fixed: the ring does not validate pinned versions. A peer that was suspended for longer than the retention period
 can pin a version that is already swept, and cycles fail until the pin ends. A marker cannot tell that from three

@@ -69,7 +69,7 @@ type PeerConfig struct {
 	// whose clock stops while it is paused (journal/read-leases.md).
 	DisableReadLeases bool `toml:"disable_read_leases,omitempty"`
 	// ServeLastKnown keeps the current tree readable without a ring majority. It is off because such a read can be
-	// stale, which breaks P1; turn it on where old data is better than none (docs/guarantees.md).
+	// stale, which breaks P1; turn it on where old data is better than none (journal/kernel-caching.md).
 	ServeLastKnown bool `toml:"serve_last_known,omitempty"`
 }
 
