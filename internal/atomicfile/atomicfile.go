@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Write durably replaces the file at path with data. After an error either content may be on disk.
@@ -30,7 +32,12 @@ func WriteStream(path string, mode fs.FileMode, produce func(io.Writer) error) e
 	if err != nil {
 		return errors.Join(err, os.Remove(temporary.Name()))
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}

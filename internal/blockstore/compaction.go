@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -235,7 +236,7 @@ func (s *Store) removeSegment(victim *segment) error {
 			return err
 		}
 	}
-	if err := syncDirectory(s.config.FS, s.config.Directory); err != nil {
+	if err := atomicfile.SyncDirectory(s.config.FS, s.config.Directory); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -42,7 +43,7 @@ func (s *Store) recoverSegments() error {
 		s.accountEntryLocked(entry, 1)
 	}
 	// A killed process may have left a creation or removal that is visible but not durable.
-	return syncDirectory(s.config.FS, s.config.Directory)
+	return atomicfile.SyncDirectory(s.config.FS, s.config.Directory)
 }
 
 func (s *Store) recoverSegment(segment *segment) (err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -129,15 +130,7 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(fileSystem, parent)
 }
 
 // writeFile replaces a file without syncing it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -132,7 +133,7 @@ func (s *Store) prepareActiveSegment() (*segment, error) {
 		return nil, err
 	}
 	if _, err = file.WriteAt(encodeFileHeader(formatVersion), 0); err == nil {
-		err = syncDirectory(s.config.FS, s.config.Directory)
+		err = atomicfile.SyncDirectory(s.config.FS, s.config.Directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), s.removeFile(name))

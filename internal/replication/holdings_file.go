@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -79,7 +80,7 @@ func (s *Service) loadHoldings() error {
 	}
 	memberships, err := s.readMemberships()
 	if errors.Is(err, fs.ErrNotExist) {
-		err = s.syncDirectory(s.config.FS.PathDir(s.config.Directory))
+		err = atomicfile.SyncDirectory(s.config.FS, s.config.FS.PathDir(s.config.Directory))
 	}
 	if errors.Is(err, errkind.Corrupt) {
 		s.config.Logger.Warn("ignoring a corrupt bucket state file", "path", s.getMembershipPath(), "error", err)
@@ -140,15 +141,7 @@ func (s *Service) saveMemberships() error {
 	if err := s.config.FS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return s.syncDirectory(s.config.Directory)
-}
-
-func (s *Service) syncDirectory(path string) error {
-	directory, err := s.config.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.SyncDirectory(s.config.FS, s.config.Directory)
 }
 
 func (h *holdings) listMemberships() []membership {

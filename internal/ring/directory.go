@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/ring/raftlog"
 )
 
 // The subdirectories of a member's data directory. See docs/formats/ring.md.
@@ -39,7 +39,7 @@ func lockDataDirectory(config Config) (*dataDirectory, error) {
 	}
 	err := d.fs.MkdirAll(d.root, 0o700)
 	for _, parent := range createdIn {
-		err = errors.Join(err, raftlog.SyncDirectory(d.fs, parent))
+		err = errors.Join(err, atomicfile.SyncDirectory(d.fs, parent))
 	}
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (d *dataDirectory) replace(source, target string) error {
 	if err := d.fs.Rename(d.getPath(source), d.getPath(target)); err != nil {
 		return err
 	}
-	return raftlog.SyncDirectory(d.fs, d.root)
+	return atomicfile.SyncDirectory(d.fs, d.root)
 }
 
 // receiveState lets produce fill incomingDirectory, and then makes that the state which the member opens next.
@@ -77,7 +77,7 @@ func (d *dataDirectory) receiveState(produce func() error) error {
 	if err := errors.Join(d.fs.RemoveAll(path), d.fs.MkdirAll(path, 0o700)); err != nil {
 		return err
 	}
-	if err := errors.Join(produce(), raftlog.SyncDirectory(d.fs, path)); err != nil {
+	if err := errors.Join(produce(), atomicfile.SyncDirectory(d.fs, path)); err != nil {
 		return errors.Join(err, d.fs.RemoveAll(path))
 	}
 	return d.replace(incomingDirectory, receivedDirectory)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
 
@@ -138,7 +139,7 @@ func (l *Log) createSegment(header segmentHeader) error {
 	if err := l.writeBuffer(); err != nil {
 		return err
 	}
-	return SyncDirectory(l.fs, l.directory)
+	return atomicfile.SyncDirectory(l.fs, l.directory)
 }
 
 func (l *Log) writeBuffer() error {
@@ -217,13 +218,4 @@ func (l *Log) Close() error {
 		return nil
 	}
 	return file.Close()
-}
-
-// SyncDirectory makes the names in directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -22,7 +23,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := SyncDirectory(fs, fs.PathDir(directory)); err != nil {
+	if err := atomicfile.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(directory)
@@ -54,7 +55,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 			return nil, fmt.Errorf("log segment %s: %w", l.getSegmentPath(number), err)
 		}
 	}
-	return l, SyncDirectory(fs, directory)
+	return l, atomicfile.SyncDirectory(fs, directory)
 }
 
 // readSegment also syncs the file: after a process crash it may hold records that are only in the page cache.
