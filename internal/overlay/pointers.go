@@ -23,10 +23,14 @@ type pointer struct {
 
 func (p *pointer) getRoutingKey() ID { return p.key.addSalt(int(p.salt)) }
 
-// isNewerThan orders two pointers with the same key and node. Between sessions, the later expiry is the later statement.
+// isNewerThan orders two pointers with the same key and node. Between sessions, the later expiry is taken as the
+// later statement. A delay in transit extends an expiry, so a withdrawal never hides another session's publication.
 func (p *pointer) isNewerThan(other *pointer) bool {
 	if p.publisher.session == other.publisher.session {
 		return p.sequence > other.sequence
+	}
+	if p.isWithdrawn != other.isWithdrawn {
+		return other.isWithdrawn
 	}
 	return p.expiry.After(other.expiry)
 }
