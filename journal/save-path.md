@@ -42,7 +42,7 @@ for a lease would delay all the peer's others. One request for each holder somet
 trip, so an upload that finds the queue idle now sends its first three blocks at once.
 
 Across 16 separate machines, `bench saves --threads 512` gave 11,800-18,000 saves/s for the variants tried there, one or
-two runs each, and 18,000 for the baseline. None was a gain.
+two runs each, and 18,000 for the one baseline run that finished within the time limit. None was a gain.
 
 Three later changes affect different workloads. They were measured together with the two above on a quiet 32-core
 virtual machine: 5 members, 8 peers, three alternating runs, 2 s phases, and Go's `net` source tree (442 names).
@@ -68,7 +68,7 @@ mount has one create in flight however many threads it runs. The rate is the num
 
 **The lookup under that lock** met a new directory version each time, and fetched one block for each B-tree level. The
 batcher has those in memory, so it now makes the linearizable read. On 16 separate machines: 371 creates/s before, 558
-after (one run each, and the second also had the stack change).
+after (one run each, and the second also had the stack change and two requests for each holder).
 
 **A collapse.** With 64 mounts on one machine the rate was 100-160/s in five runs of six. A peer that writes without
 pause always holds the current version, and commits in three round trips. A peer that has just lost needs at least four.

@@ -20,3 +20,12 @@ func TestBatchNeverRemovesWhatItCreates(t *testing.T) {
 	require.Equal(t, []*pendingOperation{create, secondCreate, otherUnlink}, batch)
 	require.Equal(t, []*pendingOperation{unlink, renameOnto, renameAway}, deferred)
 }
+
+func TestBatchEndsBeforeARepeatedRequest(t *testing.T) {
+	var queue []*pendingOperation
+	for _, sequence := range []uint64{1, 2, 1, 3} {
+		queue = append(queue, &pendingOperation{operation: &namespacepb.Operation{RequestSession: make([]byte, 16), RequestSequence: sequence}})
+	}
+	require.Equal(t, 2, countDistinctRequests(queue))
+	require.Equal(t, 3, countDistinctRequests(queue[1:]))
+}
