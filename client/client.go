@@ -112,6 +112,8 @@ func classifyCallError(ctx context.Context, err error, isReadOnly bool) error {
 		return errkind.Canceled.Errorf("%w", context.Canceled)
 	case isReadOnly && kind == errkind.OutcomeUnknown:
 		return errkind.Unavailable.Errorf("the peer did not answer: %w", err)
+	case kind == errkind.Canceled && ctx.Err() == nil:
+		return errkind.Unavailable.Errorf("the peer canceled the request: %w", err)
 	case err != nil:
 		return peerError{err}
 	}

@@ -71,6 +71,9 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := handle(r)
+	if errkind.Of(err) == errkind.Canceled && r.Err() == nil { // EINTR is only for a caller that received a signal
+		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
+	}
 	r.finish()
 	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.
 		return fuse.Status(errno)
