@@ -1,0 +1,69 @@
+# Checking the guarantees on real processes
+
+## Problem
+
+The simulation has no kernel, mount, socket client or TCP, and each package's tests share its author's assumptions.
+test/robustness takes its rules from P1-P5 and the manual. All runs below shared a 32-core machine at a load of 60-280.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Porcupine's memory grows with the square of a key's history | Fewer calls; a custom checker; new keys every 10 s | New keys. A final audit reads all of them, and one that it does not find counts as absent |
+| Order of calls on several machines | Wall clocks; one process that drives all clients; bounds on a reference clock | Bounds. A call is widened by the round trip and the drift, so a stepped or cut-off machine causes no false alarm |
+| A paused reader | Stop the peer; or its clients too | Both, and the clients resume first. A call that began before the pause may legally return the old version |
+| Partitions | A proxy; nftables | nftables in a private network namespace. A one-way partition passes empty TCP segments, or it would be two-way |
+| Clock steps and bad disks | Device mapper and time namespaces; a build tag | A build tag, which needs no root. Time namespaces do not shift the wall clock |
+
+Only the chosen options were built.
+
+## What it found
+
+| Symptom | Cause | Found by |
+|---|---|---|
+| The Go client reported existing files as missing | The `ENOENT` of a stopped peer's socket matched `fs.ErrNotExist` | 200 s of faults |
+| A `Put` failed with "the upload is closed" | Another caller in its directory batch had timed out | The same run |
+| A ring member panicked on a full disk | Pebble treats a failed manifest write as fatal. It now exits with one message | The first run |
+| An acknowledged `Put` had version ID zero | A later operation in its batch removed the file | 14 clients on separate machines |
+| `read` returned zeros past the end of a locked file | The lock moved it to a shorter version, and the kernel took its size from readahead replies | Once in 1.15 million calls |
+| A path resolved after another peer had seen it renamed away | The daemon moved its entry of a locally renamed directory before the kernel did | Once in the same run |
+| `EINTR` without a signal | A stopping peer canceled its batches | Repeated graceful stops |
+| `fsck` counted two copies of 18,313 blocks for three minutes | Probably a leave's withdrawals, delayed by a partition, that outranked the restarted peer's publications | Once. A unit test shows that order; two targeted runs did not reproduce the symptom |
+
+The wrong size recurred within 100 rounds in two of three targeted runs. The fix lets the kernel refresh invalid
+attributes before a read. The kernel then also drops the pages of a locally written file when its modification time
+changes; that cost was not measured.
+
+With a 40 ms sleep before the rename's reply, the old path resolved in 16 of 20 rounds, and in none after the fix. Waiting
+for the hint to expire would be exact, but would add up to 170 ms to every directory rename. Instead, other threads walk
+the path again for the next 250-500 ms. A renaming thread that gets no CPU for longer than that reopens the window.
+
+## Wrong guesses in the first model
+
+- A rename onto a name that was deleted since it was read is not refused. It overwrites nothing.
+- A call can fail with `ESTALE` when its directory is replaced twice, because the kernel repeats a walk once. The check
+  accepts that only if the history has both renames.
+
+## Does it notice?
+
+| Planted bug | Seconds of faults | Violations |
+|---|---|---|
+| A read lease never expires | 30 | 6 |
+| The kernel keeps a file's entry for 50 ms | 10 | 1 |
+| A rename ignores the version that its process read | 10 | 4 |
+| Directory hints are not verified | 30 | 0: the leases on names hide it |
+| The same, with `-disable-read-leases` | 10 | 3 |
+
+## Separate machines
+
+Seven 2-core virtual machines, five of them also ring members, were set up with `init` and `join`, under a shell loop in
+place of systemd. A power loss killed every process on all seven and dropped their unsynced writes. Each run also had
+two-way, one-way and partial partitions, and clock steps of three days in both directions.
+
+| Run | Power losses | Calls | Acknowledged changes | Violations |
+|---|---|---|---|---|
+| First | 6 | 239,359 | 27,158 | 1: the version ID zero |
+| After that fix | 5 | 145,244 | 15,713 | 0 |
+
+No power loss lost an acknowledged write, and `fsck --read-data` found nothing. Writes resumed unattended 7-14 s after
+each power loss, of which the machines were off for 6-13 s.
