@@ -89,7 +89,7 @@ func New(config Config) *Collector {
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.loadMarkFile()
-	config.Blocks.SetGarbagePredicate(func(entry blockstore.Entry) bool { return c.isGarbage(c.lastMark.Load(), entry) })
+	config.Blocks.SetGarbagePredicate(c.isGarbageByLastMark)
 	rpc.Handle(config.Transport, markMethod, c.handleMark)
 	rpc.Handle(config.Transport, addMarksMethod, c.handleAddMarks)
 	rpc.Handle(config.Transport, sweepMethod, c.handleSweep)

@@ -35,6 +35,9 @@ type scheduler struct {
 func (s *scheduler) runCycles() {
 	for delay := minCycleInterval; goroutine.Sleep(s.lifetime, delay); {
 		delay = rootCheckInterval
+		if s.lastMark.Load() != nil {
+			s.fetchRingID(s.lifetime) // a mark that was loaded at start applies only once the ID is known
+		}
 		if _, isRoot := s.config.Overlay.GetNextHop(schedulerKey); !isRoot {
 			continue
 		}

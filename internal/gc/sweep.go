@@ -25,11 +25,27 @@ func (c *Collector) isGarbage(mark *gcpb.Mark, entry blockstore.Entry) bool {
 	return isCovered && !isMarked
 }
 
+// isGarbageByLastMark ignores a mark from before a restore: the restored ring retains other versions, and a second
+// restore of one backup lowers the epoch, so that even new blocks are stamped below the mark's limit.
+func (c *Collector) isGarbageByLastMark(entry blockstore.Entry) bool {
+	mark := c.lastMark.Load()
+	return c.isGarbage(mark, entry) && mark.RingId != 0 && mark.RingId == c.config.Ring.GetRingID()
+}
+
+// fetchRingID contacts the ring if this peer has not done so yet. It returns zero if that fails.
+func (c *Collector) fetchRingID(ctx context.Context) uint64 {
+	if c.config.Ring.GetRingID() == 0 {
+		_, _, _ = c.config.Ring.Read(ctx, nil) // without the ID, repair may copy garbage until the next cycle
+	}
+	return c.config.Ring.GetRingID()
+}
+
 func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcpb.SweepRequest) (*gcpb.SweepResponse, error) {
 	mark, err := c.pendingMark.finishMark(request)
 	if err != nil {
 		return nil, err
 	}
+	mark.RingId = c.fetchRingID(ctx)
 	// Repair must know the mark first, or it would fetch the deleted blocks from the holders that sweep later.
 	c.lastMark.Store(mark)
 	c.saveMarkFile(mark)

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 )
 
@@ -22,9 +23,18 @@ type sweeper struct {
 	t *testing.T
 }
 
+// identifiedRing has the one method that a holder calls.
+type identifiedRing struct {
+	pointer.Ring
+	ringID uint64
+}
+
+func (r identifiedRing) GetRingID() uint64 { return r.ringID }
+
 func newSweeper(t *testing.T) *sweeper {
 	peer := replicationtest.Start(t, replicationtest.Options{PeerCount: 1}).Peers[0]
-	return &sweeper{New(Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark"}), t}
+	return &sweeper{New(Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
+		Ring: identifiedRing{ringID: 1}}), t}
 }
 
 func (s *sweeper) putBlock(text string, epoch id.Epoch) id.Hash {
@@ -68,9 +78,12 @@ func TestSweepDeletesOnlyOldUnmarkedBlocks(t *testing.T) {
 		require.ElementsMatch(t, []id.Hash{marked, recent, restamped}, remaining)
 
 		restarted := New(s.config)
-		require.True(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage}))
-		require.False(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: garbage, Epoch: testEpochLimit}))
-		require.False(t, restarted.isGarbage(restarted.lastMark.Load(), blockstore.Entry{Hash: marked}))
+		require.True(t, restarted.isGarbageByLastMark(blockstore.Entry{Hash: garbage}))
+		require.False(t, restarted.isGarbageByLastMark(blockstore.Entry{Hash: garbage, Epoch: testEpochLimit}))
+		require.False(t, restarted.isGarbageByLastMark(blockstore.Entry{Hash: marked}))
+
+		restarted.config.Ring = identifiedRing{ringID: 2}
+		require.False(t, restarted.isGarbageByLastMark(blockstore.Entry{Hash: garbage}), "the ring was restored after the mark")
 	})
 }
 

@@ -68,6 +68,9 @@ type Ring interface {
 
 	// GetEpoch returns the newest epoch that this client has observed, without a network call.
 	GetEpoch() id.Epoch
+	// GetRingID returns a number that a restore or recovery changes, or zero before the ring's first answer. It makes
+	// no network call.
+	GetRingID() uint64
 
 	// AdvanceEpoch moves the ring from epoch expected to the next, or fails with errkind.Stale.
 	AdvanceEpoch(ctx context.Context, expected id.Epoch) (Commit, error)

@@ -530,6 +530,7 @@ type Mark struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	EpochLimit    uint32                   `protobuf:"varint,1,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	Buckets       map[uint32]*Fingerprints `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RingId        uint64                   `protobuf:"fixed64,3,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"` // of the ring whose versions were marked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +577,13 @@ func (x *Mark) GetBuckets() map[uint32]*Fingerprints {
 		return x.Buckets
 	}
 	return nil
+}
+
+func (x *Mark) GetRingId() uint64 {
+	if x != nil {
+		return x.RingId
+	}
+	return 0
 }
 
 type Fingerprints struct {
@@ -797,11 +805,12 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
 	"copy_count\x18\x01 \x01(\x03R\tcopyCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"\xb4\x01\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"\xcd\x01\n" +
 	"\x04Mark\x12\x1f\n" +
 	"\vepoch_limit\x18\x01 \x01(\rR\n" +
 	"epochLimit\x126\n" +
-	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.gc.Mark.BucketsEntryR\abuckets\x1aS\n" +
+	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.gc.Mark.BucketsEntryR\abuckets\x12\x17\n" +
+	"\aring_id\x18\x03 \x01(\x06R\x06ringId\x1aS\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.pumalo.gc.FingerprintsR\x05value:\x028\x01\"&\n" +

@@ -502,6 +502,12 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RingId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RingId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Buckets) > 0 {
 		for k := range m.Buckets {
 			v := m.Buckets[k]
@@ -855,6 +861,9 @@ func (m *Mark) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.RingId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2185,6 +2194,16 @@ func (m *Mark) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Buckets[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RingId", wireType)
+			}
+			m.RingId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RingId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3899,6 +3918,16 @@ func (m *Mark) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Buckets[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RingId", wireType)
+			}
+			m.RingId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RingId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -95,6 +95,9 @@ func (c *Client) Close() { c.endLifetime() }
 // GetEpoch implements pointer.Ring.
 func (c *Client) GetEpoch() id.Epoch { return id.Epoch(c.epoch.Load()) }
 
+// GetRingID implements pointer.Ring.
+func (c *Client) GetRingID() uint64 { return c.discovery.membership.Load().GetClusterId() }
+
 // GetRetention returns the retention period that the ring last reported, or zero before its first answer.
 func (c *Client) GetRetention() time.Duration { return time.Duration(c.retention.Load()) }
 
