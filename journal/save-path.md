@@ -76,7 +76,9 @@ So the winner never saw a conflict, and the batcher never won. After one second 
 retried by itself, without limit. Now a direct writer asks the batcher about contention after one operation in 8, and
 an origin returns to the batcher after two conflicts. `TestUninterruptedWriterStarvesNoOtherPeer` fails for all 15 other
 peers without the poll. A first version polled half as often, and never after a timeout; on 64 machines one run then
-still had a single winner for 4 s. [separate-machines.md](separate-machines.md) has the rates since.
+still had a single winner for 4 s. With the final version, four consecutive 4 s runs on 64 mounts of a heavily shared machine
+gave 684, 1,593, 2,355 and 2,397 creates/s; two such runs had given 508 and 43 before. See also
+[separate-machines.md](separate-machines.md).
 
 ## Considered, not built
 
