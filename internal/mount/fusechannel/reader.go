@@ -20,8 +20,9 @@ import (
 const (
 	// smallMessageBytes fits a request with two names, and a reply with a symlink's target.
 	smallMessageBytes = 4096 + 512
-	// maxInlineReadBytes is the largest READ that is not worth running beside the next request.
-	maxInlineReadBytes = 64 << 10
+	// maxInlineReadBytes is the largest READ that is not worth running beside the next request. It is the
+	// size of the kernel's readahead.
+	maxInlineReadBytes = 128 << 10
 	// backlogThreshold is how often the caller changes, without the queue being empty, before a reader is added.
 	backlogThreshold = 16
 	// deviceRetryInterval is the pause after an unexpected error from the device.
