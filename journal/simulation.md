@@ -27,6 +27,7 @@ The cost is a dependence on one Go release, about twenty textual patches, and a 
 |---|---|
 | Scheduler, generators, timer order, fixed hash keys, `sync.Pool` never emptied | 2 of 8 |
 | Also: a pointer hashes to a serial number instead of its address | 10 of 10 |
+| Also: channels are ordered by creation. Leases and preemption at mutexes were added meanwhile | 40 of 40 |
 
 A map with pointer keys iterates in an order that depends on heap addresses. The product has few, but every `context`
 keeps its children in one, which decides the order of cancellation.
@@ -59,7 +60,7 @@ which the planted-bug test does not count.
 | No leader ever again, after a leader's disk was rolled back | Every member adopted as its voting floor that leader's uncommitted entries, which then existed nowhere |
 | A read failed in 50 ms although one copy was reachable | The partition had healed 0.6 s earlier, so the holder was in no routing table, and an outdated member denied the block |
 | No leader ever again, after a member's removal and a power loss | The removal's commit index was not synced, so the others waited for the removed member |
-| A block lost after two holders failed | The third copy had a flipped bit in its record header. Reads and the scrub checked only the data, so it counted as good until a restart dropped it |
+| A block lost after two holders failed | Inferred from the trace, and reproduced in a unit test: the third copy had a flipped bit in its record header. Reads and the scrub checked only the data, so it counted as good until a restart dropped it |
 
 ## False alarms
 
@@ -67,3 +68,5 @@ which the planted-bug test does not count.
   since it was read. The product allows that, because it overwrites nothing.
 - One seed never ended. Pebble retried reading a corrupt table in a loop, and simulated reads took no time, so the timer
   that would have let the member close it never fired. Some reads now take time.
+- 294 of 1,000 seeds ended without a message. A ring member with a full disk had begun to call `os.Exit` instead of
+  panicking, which ended the whole simulator. An exit now ends only that node's process, and all 1,000 then passed.
