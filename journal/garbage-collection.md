@@ -79,8 +79,9 @@ Overwriting for 5 minutes under a 2 s retention (480,055 saves; `go test ./test/
   the stores while the upload is open.
 - The kept mark was assumed to stay true, because the epoch only rises. Restoring one backup twice lowers it, so new blocks
   were stamped below the mark's limit, and repair and draining would have skipped them. A rehearsal of the manual showed the
-  same commit index after both restores; the effect on blocks was found by reading the code. A gap that grows with the
-  backup's age was rejected, because it depends on the clock and differs between founders. The mark now records the ring's ID.
+  same commit index after both restores. On four real peers, a drain of 9 MiB after the second restore then did not finish
+  within a minute, in two runs of two. A gap that grows with the backup's age was rejected, because it depends on the clock
+  and differs between the initial members. The mark now records the ring's ID, and the drain finishes.
 
 ## Planted bugs
 
