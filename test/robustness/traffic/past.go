@@ -2,12 +2,15 @@ package traffic
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/test/robustness/history"
@@ -36,6 +39,16 @@ type observedSnapshot struct {
 	commitIndex uint64
 }
 
+// readPastFile reads filePath on the peer's present mount. The working directory stays in the mount of a killed peer
+// until a call notices, which can be after the cluster has recovered.
+func (w *worker) readPastFile(filePath string) ([]byte, error) {
+	content, err := readFile(filePath)
+	if errors.Is(err, unix.ENOTCONN) && enterMount(w.Mount) == nil {
+		return readFile(filePath)
+	}
+	return content, err
+}
+
 func (w *worker) stepVersionRead(string) {
 	version, _ := w.versions.drawItem(w.getTime())
 	if version == nil {
@@ -45,7 +58,7 @@ func (w *worker) stepVersionRead(string) {
 	operation := history.Operation{Kind: history.ReadVersion, Method: formatMethod("read", usesMount), Key: version.key, Version: version.id.String(), RetainedUntil: version.retainedUntil}
 	w.recordCall(operation, func(operation *history.Operation) (err error) {
 		if usesMount {
-			operation.Value, err = decodeContent(readFile(".pumalo/versions/" + operation.Version))
+			operation.Value, err = decodeContent(w.readPastFile(".pumalo/versions/" + operation.Version))
 			return err
 		}
 		file, err := w.pastClient.OpenVersion(w.ctx, version.id)
@@ -109,7 +122,7 @@ func (w *worker) readPinned(method, key, when string, commitIndex uint64, retain
 	usesMount := w.Mount != "" && drawPercent(50)
 	readContent := func(filePath string) (content []byte, err error) {
 		if usesMount {
-			return readFile(".pumalo/at/" + when + "/" + filePath)
+			return w.readPastFile(".pumalo/at/" + when + "/" + filePath)
 		}
 		content, _, err = w.pastClient.ReadFile(w.ctx, "/"+filePath, client.At(when))
 		return content, err
