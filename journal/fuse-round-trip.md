@@ -56,3 +56,40 @@ Commit 1718df0 has the go-fuse server.
 - The failed run was a real bug. The last reader could end between a new reader's being counted as available and its being started, which
   closed the device. A mutex now covers both counts, and a test provokes the race.
 - At 20 loads/s the server used 4 s of CPU instead of 7 to 11 s, and on the one busy mount 7 s instead of 37 s. An idle mount has no timer.
+
+## The channel in Pumalo
+
+Same type of machine, three runs in turn, warm p50/p99 in ms.
+
+**Beside 4 peers** the machine is nearly idle, and most requests are already queued when the reader looks, as when both share a core.
+
+| No spinning | 100 us | 100 us, never giving up | 400 us | 400 us with `sched_yield` | `SCHED_IDLE` while replying, moving to the caller's core |
+|---|---|---|---|---|---|
+| 67/84, 62/94, 74/94 | 73/96, 67/90, 70/109 | 88/134, 79/132, 80/141 | 80/99, 83/122, 73/151 | 73/117, 79/125, 74/120 | 82/124, 97/147, 73/129 |
+
+**Beside 64 peers** a warm load takes three times as long. Handlers explain 25 ms of that, and the rest is wake-ups. The table omits a first
+run in which the host starved the machine (p50 from 2302 down to 495, in order of time); the other two were disturbed as well.
+
+| | No spinning | 100 us | 300 us | 1,000 us | `SCHED_IDLE` while replying |
+|---|---|---|---|---|---|
+| Warm | 650/892, 591/814 | 351/501, 410/654 | 353/529, 492/674 | 311/525, 338/613 | 370/586, 374/570 |
+| Sleeps in `poll` | 114,000 | 53,000 | 56,000 | 62,000 | 78,000 |
+
+Here spinning pays. But even spins of 1,000 us failed, which suggests that the caller was waiting for the spinner's own core. So
+`sched_yield` was tried again, with a pause after any yield that loses a time slice:
+
+| | All loads | Warm | In-memory file system, 4 busy cores |
+|---|---|---|---|
+| 100 us, no yield | 312/630, 282/499, 278/503 | 240/441, 221/311, 223/323 | 178/236, 169/223, 157/193 |
+| Yield, pause of 32 times the loss | 275/583, 244/487, 231/437 | 207/380, 182/312, 168/302 | 220/402, 206/353, 181/256 |
+| Yield, pause of 50 ms and then 1 s (513da1e; another machine, two runs) | 253/495, 255/536 | 205/330, 186/326 | 192/365, 191/383 (no yield there: 155/184, 166/218) |
+
+The longer pause was expected to remove the cost on busy cores, and did not.
+
+## Other changes on this path
+
+- **Reusing the verification of a directory's hints** cut a failed lookup's handler from 14-17 to 10-11 us, and the warm load from
+  279/508, 238/331, 227/345 to 238/327, 224/335, 220/390.
+- **Answering 128 KiB READs without starting a reader**: a cold 2 GiB read ran at 1615, 1520 and 680 MB/s, against 310, 1199 and 1322. The
+  low run of each was slow at writing too. A later measurement of the change gave only 1316 and 1037, so the gain is uncertain.
+- **Not tried:** storing pages ahead of a sequential reader, from several threads. The kernel reads ahead only 128 KiB at a time.
