@@ -148,7 +148,7 @@ func (r *reader) receiveRequest(buffer []byte) int {
 			if r.availableCount.Load() == 1 {
 				length, err = r.spinner.read(r.device, buffer)
 			} else if time.Since(r.lastRequestTime) < maxSpinTime { // A reader whose handler blocked is not worth keeping.
-				length, err = readRepeatedly(r.device, buffer, surplusSpinTime, false)
+				length, err = readRepeatedly(r.device, buffer, surplusSpinTime)
 			}
 		}
 		switch {
