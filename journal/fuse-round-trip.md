@@ -84,7 +84,7 @@ Here spinning pays. But even spins of 1,000 us failed, which suggests that the c
 | Yield, pause of 32 times the loss | 275/583, 244/487, 231/437 | 207/380, 182/312, 168/302 | 220/402, 206/353, 181/256 |
 | Yield, pause of 50 ms and then 1 s (513da1e; another machine, two runs) | 253/495, 255/536 | 205/330, 186/326 | 192/365, 191/383 (no yield there: 155/184, 166/218) |
 
-The longer pause was expected to remove the cost on busy cores, and did not.
+The longer pause was expected to remove the cost on busy cores, and did not. A render node's cores are busy, so 513da1e was reverted.
 
 ## Other changes on this path
 

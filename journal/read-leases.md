@@ -20,6 +20,19 @@ machine, so that is at least 135 ms of each load, and much more when the process
 
 The rejected options were reasoned about, not built.
 
+## What they gain
+
+Commit f90d06d, idle 32-core virtual machine, 64 peers and 8 mounts, 10 loads/s and 20 saves/s, three alternating runs.
+p50/p99 in ms.
+
+| | Warm load | Cold load | Just published | Save |
+|---|---|---|---|---|
+| Linearizable reads | 2013/2429, 1390/1830, 1314/1636 | 2151/2598, 1428/1808, 1344/1641 | 2044/2520, 1408/1755, 1337/1608 | 16/44, 12/33, 12/41 |
+| Leases | 250/398, 225/335, 195/308 | 296/440, 260/468, 237/429 | 380/504, 362/483, 345/437 | 10/28, 10/39, 9/21 |
+
+The estimate above was far too low: a lookup that asks the ring took 600-990 us, and a leased one 9-18 us. Saves were
+expected to get slower, and got faster, because they also make lookups. Write-heavy traffic has not been compared.
+
 ## Failover: a wrong guess
 
 The first version replicated nothing, and a new leader simply waited 330 ms before its first swap. That seemed
