@@ -32,7 +32,14 @@ Only the chosen options were built.
 
 The wrong size recurred within 100 rounds in two of three targeted runs. The fix lets the kernel refresh invalid
 attributes before a read. The kernel then also drops the pages of a locally written file when its modification time
-changes; that cost was not measured.
+changes. Rounds per second of random 4 KiB calls on one open 32 MiB file, in three alternating runs:
+
+| Round | Without the fix | With it |
+|---|---|---|
+| One write and one read | 13,332, 14,482, 11,127 | 4,220, 3,764, 4,575 |
+| One write and 50 reads | 2,391, 2,553, 2,296 | 314, 179, 361 |
+
+The fix stays, because the alternative is a wrong answer.
 
 With a 40 ms sleep before the rename's reply, the old path resolved in 16 of 20 rounds, and in none after the fix. Waiting
 for the hint to expire would be exact, but would add up to 170 ms to every directory rename. Instead, other threads walk
@@ -67,3 +74,15 @@ two-way, one-way and partial partitions, and clock steps of three days in both d
 
 No power loss lost an acknowledged write, and `fsck --read-data` found nothing. Writes resumed unattended 7-14 s after
 each power loss, of which the machines were off for 6-13 s.
+
+## Second review
+
+A model that wrote neither the product nor this test read the eight fixes and compared the rules with the promises. It
+found no wrong answer in the fixes. A call through a descriptor of a directory that another thread has just renamed
+waited 414-479 ms; by the new path it took 1-7 ms. The test's README lists what the rules do not check. The largest gap is
+that a history from separate machines has no record of faults, so the rules for P4 and P5 accept any failed read there.
+
+The run on separate machines was repeated once on 3372907, with five power losses on all seven machines, four partitions
+and the clock steps: 115,339 calls, 12,265 acknowledged changes and no violation. For P4 and P5, a separate count found
+no failed read of a retained version. Each machine then read back the version IDs in its history (7,576 reads, all with
+the recorded value), and `fsck --read-data` found no problem in 26,995 versions.
