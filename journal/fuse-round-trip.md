@@ -85,6 +85,8 @@ Here spinning pays. But even spins of 1,000 us failed, which suggests that the c
 | Yield, pause of 50 ms and then 1 s (513da1e; another machine, two runs) | 253/495, 255/536 | 205/330, 186/326 | 192/365, 191/383 (no yield there: 155/184, 166/218) |
 
 The longer pause was expected to remove the cost on busy cores, and did not. A render node's cores are busy, so 513da1e was reverted.
+After that, a third machine gave 374/738, 321/698 and 296/577 for all loads, so yielding may well gain on idle cores. The two variants
+need a comparison on one machine.
 
 ## Other changes on this path
 
