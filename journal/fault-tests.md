@@ -86,3 +86,18 @@ The run on separate machines was repeated once on 3372907, with five power losse
 and the clock steps: 115,339 calls, 12,265 acknowledged changes and no violation. For P4 and P5, a separate count found
 no failed read of a retained version. Each machine then read back the version IDs in its history (7,576 reads, all with
 the recorded value), and `fsck --read-data` found no problem in 26,995 versions.
+A run on 6c6dd14, whose only product change is in the FUSE reader's spinning, passed the same checks with 11,690
+acknowledged changes and 7,128 reads by version ID.
+
+| Run | Commit | Faults | Calls | Violations |
+|---|---|---|---|---|
+| One machine, 30 minutes | db6ea4f | 362 | 1,392,414 | 3, caused by the test's client |
+| One machine, 18 minutes | 3372907 | 194 | 815,065 | 0 |
+| Separate machines | 3372907 | 5 power losses, 4 partitions, clock steps | 115,339 | 0 |
+| Separate machines | 6c6dd14 | The same | 108,532 | 0 |
+
+The 30-minute run failed, and no clean run of that length has been made. Its three violations of P4 were `ENOTCONN`,
+11-139 ms after one restart of all nodes had ended. Two clients' working directories were still in the killed peers'
+mounts. On one of those peers another client was already reading the new mount, and both succeeded once they entered it,
+after their 100 ms backoff. Three short runs of only restarts did not reproduce it. Since a3d7aae, which another model
+reviewed, such a read enters the present mount and must succeed there. No rule was changed.
