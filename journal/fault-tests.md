@@ -101,3 +101,10 @@ The 30-minute run failed, and no clean run of that length has been made. Its thr
 mounts. On one of those peers another client was already reading the new mount, and both succeeded once they entered it,
 after their 100 ms backoff. Three short runs of only restarts did not reproduce it. Since a3d7aae, which another model
 reviewed, such a read enters the present mount and must succeed there. No rule was changed.
+
+## A save to a file that the same peer's socket had replaced
+
+A 15-minute run on 2e8d403 (656,695 calls) had one violation. A Go client renamed a file over one that a process had open
+on the same peer's mount. That process's `fsync` then succeeded, and its bytes were discarded, because the peer treated
+every deletion of its own as a local unlink. Now only a deletion through the mount counts as one; after any other, the save
+is refused and kept. The long runs, on one machine and on separate ones, have not been repeated since.

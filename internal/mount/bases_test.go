@@ -24,3 +24,16 @@ func TestSaveIntoReplacedDirectoryIsStale(t *testing.T) {
 	assertContent(t, saved, "published")
 	require.NoError(t, os.Rename(saved+".tmp", saved))
 }
+
+func TestSaveToFileReplacedThroughSocketIsRefused(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 1})
+	writeFile(t, cluster.Mounts[0]+"/replacement", "new")
+	file, err := os.Create(cluster.Mounts[0] + "/file")
+	require.NoError(t, err)
+	_, err = file.WriteString("edited")
+	require.NoError(t, err)
+	require.NoError(t, cluster.Connect("peer1").Rename(t.Context(), "/replacement", "/file"))
+
+	require.ErrorIs(t, file.Close(), syscall.ESTALE)
+	require.Contains(t, cluster.Run("peer1", "conflicts").Stdout, "/file")
+}

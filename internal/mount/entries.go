@@ -93,8 +93,10 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return err
 		}
 		removed := dentry{r.inode, name}
-		switch _, err = fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(r.getBaseKey(removed))); errkind.Of(err) {
+		outcome, err := fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(r.getBaseKey(removed)))
+		switch errkind.Of(err) {
 		case errkind.None:
+			fs.Namespace.MarkUnlinked(outcome.Target)
 			check.recordRemoval(removed.getKey())
 		case errkind.Stale:
 			return r.keepRefusedScene(err, check.bases, removed)
@@ -159,6 +161,7 @@ func (r *request) rename(source, target dentry, mode namespace.RenameMode) error
 	case err != nil:
 		return err
 	}
+	r.fs.Namespace.MarkUnlinked(outcome.Target)
 	isExchange := mode == namespace.RenameExchange
 	if isExchange {
 		check.recordPlacement(source.getKey(), outcome.Target)

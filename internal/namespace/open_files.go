@@ -69,7 +69,15 @@ func (t *openFileTable) observe(node tree.Node) {
 	for _, file := range t.findMutable(node.Identity) {
 		if node.Exists() {
 			file.adopt(node)
-		} else {
+		}
+	}
+}
+
+// MarkUnlinked lets the open files of target be written without a commit, if the mount has just deleted it. After any
+// other deletion their saves are refused and kept.
+func (n *Namespace) MarkUnlinked(target tree.Node) {
+	for _, file := range n.openFiles.findMutable(target.Identity) {
+		if !target.Exists() {
 			file.updateState(func(state *FileState) { state.IsUnlinked = true })
 		}
 	}
