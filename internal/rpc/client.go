@@ -60,6 +60,7 @@ type clientConnection struct {
 }
 
 func (c *clientConnection) dialAndRead() {
+	startTime := time.Now()
 	established, err := c.pool.dial(c.pool.lifetime, c.key.address)
 	if err != nil {
 		c.close(err)
@@ -67,6 +68,7 @@ func (c *clientConnection) dialAndRead() {
 		return
 	}
 	defer established.socket.Close()
+	c.pool.metrics.dialSeconds.Observe(time.Since(startTime).Seconds())
 	c.pool.metrics.connections.Inc()
 	defer c.pool.metrics.connections.Dec()
 

@@ -144,6 +144,7 @@ func (p *connectionPool) call(ctx context.Context, address string, method *Metho
 	if err := method.CheckRequestSize(size); err != nil {
 		return err
 	}
+	defer p.metrics.observeCall(method, time.Now())
 	results := resultChannels.Get().(chan callResult)
 	connection, callID, isBusy, err := p.beginRequest(address, method, results)
 	if err != nil {
