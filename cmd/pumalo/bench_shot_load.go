@@ -56,17 +56,23 @@ mounts a further phase loads pinned trees.`,
 
 func newHotShotCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "hot-shot",
-		Short:   "Load one just-published shot with many readers at once",
+		Use:   "hot-shot",
+		Short: "Load one just-published shot with many readers at once",
+		Long: `Each round of hot-shot publishes two new shots of equal shape. Up to five mounts load the first in turn, while
+the others are idle. All readers then load the second at once. With --metrics, the report compares the bytes that the
+busiest peer sent with the mean, in the round where that ratio was highest.`,
 		Example: "  pumalo bench hot-shot --mounts /mnt/a,/mnt/b --readers 100",
 	}
-	config := shotload.NewConfig()
-	readerCount := command.Flags().Int("readers", 500, "readers on all mounts together")
-	roundCount := command.Flags().Int("rounds", 5, "number of shots to publish in turn")
-	addShotFlags(command, &config)
+	config := shotload.HotShotConfig{Config: shotload.NewConfig()}
+	flags := command.Flags()
+	flags.IntVar(&config.ReaderCount, "readers", 500, "readers on all mounts together")
+	flags.IntVar(&config.RoundCount, "rounds", 5, "number of rounds")
+	flags.StringVar((*string)(&config.Content), "content", string(shotload.ShotContent),
+		"what is read: a shot, a directory of --files-per-shot files of 8 KiB, or a whole texture of --max-file-size")
+	addShotFlags(command, &config.Config)
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
 		config.Timeout = env.timeout
-		return shotload.RunHotShot(ctx, config, bench.ConvertMounts(mounts), *readerCount, *roundCount)
+		return shotload.RunHotShot(ctx, config, bench.ConvertMounts(mounts))
 	})
 	return command
 }

@@ -12,6 +12,7 @@ import (
 
 const (
 	servedBytesCounter = "bytes_served"
+	servedBytesRatio   = "bytes_served_max_over_mean"
 	scrapeTimeout      = 10 * time.Second
 )
 
@@ -39,18 +40,20 @@ func (r *Run) MeasureCounters(ctx context.Context, traffic func()) error {
 		return err
 	}
 	traffic()
+	periodIndex := r.counterPeriodCount
+	r.counterPeriodCount++
 	return RunParallel(ctx, SetupThreadCount, len(before), func(index int) error {
 		after, err := scrapeCounters(ctx, r.MetricsAddresses[index])
 		if err != nil {
 			r.PrintProgress("leaving out a peer's counters: %v", err)
 			return nil
 		}
-		increases := map[string][]float64{}
+		increases := map[CounterKey][]float64{}
 		for name, value := range after {
 			if value < before[index][name] {
 				return nil
 			}
-			increases[name] = []float64{value - before[index][name]}
+			increases[CounterKey{name, periodIndex}] = []float64{value - before[index][name]}
 		}
 		r.Recorder.mutex.Lock()
 		defer r.Recorder.mutex.Unlock()

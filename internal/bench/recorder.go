@@ -40,7 +40,13 @@ type Recorder struct {
 	Failures map[Failure]int
 	Examples []string
 	// Counters holds the increase of each counter on each peer.
-	Counters map[string][]float64
+	Counters map[CounterKey][]float64
+}
+
+// CounterKey names a counter during one call of Run.MeasureCounters.
+type CounterKey struct {
+	Name        string
+	PeriodIndex int
 }
 
 // Series is the latencies of one class of operations.
@@ -113,12 +119,12 @@ func (r *Recorder) Merge(other *Recorder) {
 	r.addCountersLocked(other.Counters)
 }
 
-func (r *Recorder) addCountersLocked(counters map[string][]float64) {
+func (r *Recorder) addCountersLocked(counters map[CounterKey][]float64) {
 	if r.Counters == nil {
-		r.Counters = map[string][]float64{}
+		r.Counters = map[CounterKey][]float64{}
 	}
-	for name, increases := range counters {
-		r.Counters[name] = append(r.Counters[name], increases...)
+	for key, increases := range counters {
+		r.Counters[key] = append(r.Counters[key], increases...)
 	}
 }
 
@@ -157,14 +163,16 @@ func (r *Recorder) BuildReport(workload string, options Options, mountCount int)
 		WrongAnswerCount: failures[Stale] + failures[Mixed] + failures[Corrupt],
 		ErrorCount:       failures[CallFailed] + failures[TimedOut],
 	}
-	for name, increases := range r.Counters {
+	for key, increases := range r.Counters {
+		total := 0.0
 		for _, increase := range increases {
-			report.Values[name] += increase
+			total += increase
 		}
-	}
-	if total := report.Values[servedBytesCounter]; total > 0 {
-		increases := r.Counters[servedBytesCounter]
-		report.Values[servedBytesCounter+"_max_over_mean"] = slices.Max(increases) * float64(len(increases)) / total
+		report.Values[key.Name] += total
+		// Each period has another busiest peer, which a ratio of the sums would hide.
+		if key.Name == servedBytesCounter && total > 0 {
+			report.Values[servedBytesRatio] = max(report.Values[servedBytesRatio], slices.Max(increases)*float64(len(increases))/total)
+		}
 	}
 	if options.RequireAtomicSaves {
 		report.WrongAnswerCount += failures[RemoteOverlap]

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +31,8 @@ type Run struct {
 	Recorder Recorder
 	History  History
 
-	mounts       []FileSystem
-	barrierCount int
+	mounts                           []FileSystem
+	barrierCount, counterPeriodCount int
 }
 
 // StartRun creates the run's directory.
@@ -46,7 +47,7 @@ func StartRun(options Options, mounts []FileSystem) (*Run, error) {
 	if _, err := mounts[0].GetSize(run.getMessagePath("started", run.MachineIndex)); err == nil {
 		return nil, errkind.Invalid.Errorf("directory %s holds an earlier run: choose another run name", run.GetDirectory())
 	}
-	if err := mounts[0].MakeDirectories(run.GetDirectory() + "/machines"); err != nil {
+	if err := mounts[0].MakeDirectories(filepath.Dir(run.getMessagePath("started", run.MachineIndex))); err != nil {
 		return nil, err
 	}
 	return run, run.sendMessage("started", nil)
@@ -63,8 +64,9 @@ func (r *Run) GetMount(mountIndex int) FileSystem {
 	return r.mounts[mountIndex/r.MachineCount]
 }
 
+// getMessagePath gives each machine its own directory, so that machines that wait at a barrier cause no traffic.
 func (r *Run) getMessagePath(topic string, machineIndex int) string {
-	return fmt.Sprintf("%s/machines/%s-%d", r.GetDirectory(), topic, machineIndex)
+	return fmt.Sprintf("%s/machines/%d/%s", r.GetDirectory(), machineIndex, topic)
 }
 
 func (r *Run) sendMessage(topic string, data []byte) error {

@@ -93,6 +93,9 @@ type dataset struct {
 
 func newDataset(config *Config, root string, mountCount int) *dataset {
 	d := &dataset{config: config, root: root, mountCount: mountCount}
+	if config.omitsLibrary {
+		return d
+	}
 	random := rand.New(rand.NewPCG(config.Seed, libraryStream))
 	for assetIndex := range libraryAssetCount {
 		asset := directory{path: fmt.Sprintf("%s/library/group%02d/asset%03d/model/v001", root, assetIndex/10, assetIndex), mountIndex: assetIndex % mountCount}
@@ -141,12 +144,20 @@ func newFile(random *rand.Rand, pathWithoutSuffix string, size int64) *file {
 
 // newShot lays out a shot of fileCount files, of which up to a third are library assets.
 func (d *dataset) newShot(shotIndex, fileCount int, maxSize int64) *shot {
-	random := rand.New(rand.NewPCG(d.config.Seed, firstShotStream+uint64(shotIndex)))
-	s := &shot{
+	return d.populateShot(d.newEmptyShot(shotIndex), shotIndex, fileCount, maxSize)
+}
+
+func (d *dataset) newEmptyShot(shotIndex int) *shot {
+	return &shot{
 		path:       fmt.Sprintf("%s/shots/sq%02d/sh%04d", d.root, shotIndex/10, shotIndex),
 		mountIndex: shotIndex % d.mountCount,
 		isWarm:     make([]atomic.Bool, d.mountCount),
 	}
+}
+
+// populateShot adds files to s and returns it. Shots of equal shapeIndex have the same file sizes and assets.
+func (d *dataset) populateShot(s *shot, shapeIndex, fileCount int, maxSize int64) *shot {
+	random := rand.New(rand.NewPCG(d.config.Seed, firstShotStream+uint64(shapeIndex)))
 	var assetIndexes []int
 	for len(assetIndexes) < min(assetsPerShot, fileCount/3/filesPerAsset) {
 		if assetIndex := bench.DrawZipf(random, len(d.library)); !slices.Contains(assetIndexes, assetIndex) {

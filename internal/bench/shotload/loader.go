@@ -67,6 +67,9 @@ func (l *loader) loadFile(r *reference) error {
 
 	extents, buffer := l.extents[:0], l.buffer[:]
 	for _, s := range r.spans {
+		if s.length > int64(len(buffer)) {
+			buffer = make([]byte, s.length)
+		}
 		extents = append(extents, bench.Extent{Offset: s.offset, Data: buffer[:s.length:s.length]})
 		buffer = buffer[s.length:]
 	}

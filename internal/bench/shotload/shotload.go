@@ -75,6 +75,9 @@ type Config struct {
 	// PinMount, if not nil, returns the tree of this machine's nth mount as of the call. It adds a
 	// phase of pinned loads.
 	PinMount func(ctx context.Context, localIndex int) (bench.FileSystem, error)
+
+	// omitsLibrary starts the run with an empty data set.
+	omitsLibrary bool
 }
 
 // NewConfig returns the standard workload.
@@ -134,25 +137,6 @@ func Run(ctx context.Context, config Config, mounts []bench.FileSystem) (*bench.
 			return err
 		}
 		return p.runLargeShot(ctx)
-	})
-}
-
-// RunHotShot publishes roundCount shots in turn, each of which readerCount readers, spread over the
-// mounts, load at once. One reader alone loads a further shot first, for comparison.
-func RunHotShot(ctx context.Context, config Config, mounts []bench.FileSystem, readerCount, roundCount int) (*bench.Report, error) {
-	if readerCount < 1 || roundCount < 1 {
-		return nil, errkind.Invalid.Errorf("reader count %d and round count %d must be positive", readerCount, roundCount)
-	}
-	config.ShotCount, config.LargeShotFileCount = 1, 0
-	return runJob(ctx, "hot-shot", config, mounts, func(p phase) error {
-		if v := p.views[len(p.views)-1]; v.FileSystem != nil {
-			p.loadShot(ctx, p.dataset.shots[0], v, time.Now(), 1, "one-reader")
-		}
-		return p.run.MeasureCounters(ctx, func() {
-			for round := 0; round < roundCount && p.run.WaitForMachines(ctx) == nil; round++ {
-				p.publishAndLoad(ctx, p.addPublishedShot(), (readerCount+len(p.views)-1)/len(p.views))
-			}
-		})
 	})
 }
 

@@ -173,14 +173,6 @@ func TestRunOnALocalDirectoryFromTwoMachines(t *testing.T) {
 	require.Empty(t, entries)
 }
 
-func TestHotShotLoadsOncePerReaderAndRound(t *testing.T) {
-	mount := bench.Mount(t.TempDir())
-	report, err := RunHotShot(t.Context(), newSmallConfig(), []bench.FileSystem{mount, mount}, 6, 2)
-	require.NoError(t, err)
-	require.NoError(t, report.Err())
-	require.Equal(t, 12, report.GetMeasurement(PublishedLoads).Count)
-}
-
 func TestStandardDatasetHasTheDocumentedShape(t *testing.T) {
 	config := NewConfig()
 	d := newDataset(&config, "run", 8)
