@@ -27,6 +27,12 @@ func (c *Client) Drain(ctx context.Context) error {
 	return c.callWithoutTimeout(ctx, localapipb.DrainMethod, &localapipb.Empty{}, &localapipb.Empty{})
 }
 
+// AcceptLoss declares that the absent holders of the Status's unreachable and recreated buckets will not return, which
+// ends those problems. It deletes nothing. The caller must be root or the user that runs the peer.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	return c.callWrite(ctx, localapipb.AcceptLossMethod, &localapipb.Empty{}, &localapipb.Empty{})
+}
+
 // GetStoredBytes returns the size of the blocks that the peer stores for the cluster, without its cache.
 func (c *Client) GetStoredBytes(ctx context.Context) (int64, error) {
 	var response localapipb.StoreUsage

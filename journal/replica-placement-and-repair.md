@@ -60,8 +60,25 @@ ratio was 1.17.
 - **Release without the releasing mark.** With that check disabled, five peers that release one block concurrently left
   one copy. `TestConcurrentReleasesLeaveThreeCopies` detects it.
 
+## Buckets that lose all members
+
+If all members of a bucket stayed away and something was written to it, new members took it over as complete. `status`
+then showed no problem, and a read by version ID answered "not found". Reading the code showed two more ways to the same
+state: a recruit whose last source failed, and a partial holder that found no member, each became complete after the
+grace period. The difficulty is to tell a bucket that has lost its members from one that never had any.
+
+| Option | Outcome |
+|---|---|
+| Compare bucket sizes, which are about equal | Not built: useless with few blocks, and the deficit fades as the cluster grows |
+| A ring record for each recreated bucket | Not built: repair must work without the ring |
+| "Some sampled peer started with buckets", which creation already used | Wrong both ways. A cluster whose peers never restarted counted as new, so even a reader's hint load recreated buckets; and a failed write on two peers, followed by a restart, made a new cluster count as old |
+| A flag that every bucket has had a member, passed on in surveys; and a flag for each member that descends from the first ones | Chosen (`continuity.go`). It adds no message |
+
+A returning holder must not resign or finish a drain before another member has caught up from it, or its blocks would
+be handed over while the bucket stayed marked.
+
 ## Limits
 
-If all members of a bucket stay away and something is written to it, new members take the bucket over. `status` then
-counts it as healthy, and only `fsck` reports the older blocks as missing. They are merged again when a former member
-returns. A bucket that was placed while a zone was absent moves into that zone only through ordinary rebalancing.
+A former member that left long before the others also clears the mark, although it lacks the blocks written in between:
+no reachable peer knows when the others left. Only `fsck` finds those. A bucket that was placed while a zone was absent
+moves into that zone only through ordinary rebalancing.

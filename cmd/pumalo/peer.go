@@ -12,8 +12,8 @@ import (
 func init() { registerCommand(groupCluster, newPeerCommand) }
 
 func newPeerCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "peer", Short: "Run or drain this workstation's peer", Example: "  pumalo peer drain"}
-	command.AddCommand(newRunCommand(env, rpc.RolePeer), &cobra.Command{
+	command := &cobra.Command{Use: "peer", Short: "Run or drain this workstation's peer, or accept the loss of others", Example: "  pumalo peer drain"}
+	command.AddCommand(newRunCommand(env, rpc.RolePeer), newAcceptLossCommand(env), &cobra.Command{
 		Use:   "drain",
 		Short: "Move this peer's blocks to other peers",
 		Long: `Move every block that this peer stores to other peers, so that it can leave without any block ever having fewer than
@@ -24,6 +24,29 @@ the peer to normal service.`,
 		RunE:    func(command *cobra.Command, _ []string) error { return runDrain(command.Context(), env) },
 	})
 	return command
+}
+
+func newAcceptLossCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept-loss",
+		Short: "Declare that the absent holders of unreachable and recreated buckets will not return",
+		Long: `When all holders of a bucket are absent, "pumalo status" reports it as unreachable or recreated until one returns. If
+their disks are lost, this command ends that report for the whole cluster, and "pumalo fsck" then lists the affected
+files. It deletes nothing: the blocks of a holder that does return become readable again.`,
+		Example: "  pumalo peer accept-loss && pumalo fsck",
+		Args:    requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			peer, err := env.connect(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := peer.AcceptLoss(command.Context()); err != nil {
+				return err
+			}
+			printLine(env.stdout, "No bucket is unreachable or recreated now. `pumalo fsck` lists the files that lack a block.")
+			return nil
+		},
+	}
 }
 
 func runDrain(ctx context.Context, env *environment) error {

@@ -37,8 +37,8 @@ peer answers, also if the report lists problems.`,
 			printRingStatus(output, report.Ring)
 			printLine(output, "Peers:\t%d answering, %d absent", report.PeerCount, len(report.AbsentPeers))
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
-			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d moving\n",
-				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.MovingBuckets)
+			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
+				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.RecreatedBuckets, report.MovingBuckets)
 			if *shouldListPeers {
 				printPeers(output, report.Storage)
 			}

@@ -110,9 +110,14 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 	case s.FreeBytes < (s.UsedBytes+s.FreeBytes)/100*minFreePercent:
 		problems.add(Warning, addSpace, "Less than %d%% of the peers' space is free.", minFreePercent)
 	}
+	recoverBlocks := startPeers + " If their disks are lost, run `pumalo peer accept-loss`; `pumalo fsck` then lists the affected files."
 	if s.UnreachableBuckets > 0 {
-		problems.add(Critical, startPeers+" `pumalo fsck` lists the affected files.",
+		problems.add(Critical, recoverBlocks,
 			"No peer that answers holds %d of the %d buckets, so their blocks cannot be read.", s.UnreachableBuckets, s.BucketCount)
+	}
+	if s.RecreatedBuckets > 0 {
+		problems.add(Critical, recoverBlocks,
+			"%d of the %d buckets were recreated while all of their holders were absent, so their older blocks may be unavailable.", s.RecreatedBuckets, s.BucketCount)
 	}
 	if s.UnderReplicatedBuckets > 0 {
 		problems.add(Warning, "Repair starts after repair_grace_period (a minute by default), if enough peers have space. "+

@@ -34,6 +34,7 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.Peers[1].FreeBytes = 0 }, Critical, "1 of 3 are full"},
 		{func(r *Report) { r.UsedBytes = 1 << 40 }, Warning, "Less than 10%"},
 		{func(r *Report) { r.UnreachableBuckets, r.Ring.Members[0].Problem = 1, "is slow" }, Critical, "absent peers: ws9"},
+		{func(r *Report) { r.RecreatedBuckets = 2 }, Critical, "may be unavailable.Start the absent peers: ws9"},
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
 		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},

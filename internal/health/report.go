@@ -45,6 +45,7 @@ type Storage struct {
 	BucketCount            int `json:"bucket_count"`             // zero before the first write
 	UnderReplicatedBuckets int `json:"under_replicated_buckets"` // includes the unreachable ones
 	UnreachableBuckets     int `json:"unreachable_buckets"`
+	RecreatedBuckets       int `json:"recreated_buckets"` // their holders all began after the former ones had gone
 	MovingBuckets          int `json:"moving_buckets"`
 
 	UsedBytes int64 `json:"used_bytes"`

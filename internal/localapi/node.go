@@ -13,6 +13,7 @@ import (
 type Node interface {
 	GetStatus(ctx context.Context) (*health.Report, error)
 	Drain(ctx context.Context) error
+	AcceptLoss(ctx context.Context) error
 	GetStoredBytes() int64
 	// CreateBuckets assigns a new cluster's buckets now, instead of at its first writes.
 	CreateBuckets(ctx context.Context) error
@@ -20,9 +21,10 @@ type Node interface {
 
 func init() {
 	addMethod(localapipb.GetStatusMethod, (*Server).handleGetStatus)
-	addMethod(localapipb.DrainMethod, (*Server).handleDrain)
 	addMethod(localapipb.GetStoreUsageMethod, (*Server).handleGetStoreUsage)
-	addMethod(localapipb.CreateBucketsMethod, (*Server).handleCreateBuckets)
+	addNodeCommand(localapipb.DrainMethod, Node.Drain)
+	addNodeCommand(localapipb.AcceptLossMethod, Node.AcceptLoss)
+	addNodeCommand(localapipb.CreateBucketsMethod, Node.CreateBuckets)
 }
 
 func (s *Server) handleGetStatus(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.StatusResponse, error) {
@@ -34,18 +36,14 @@ func (s *Server) handleGetStatus(ctx context.Context, _ *rpc.Caller, _ *localapi
 	return &localapipb.StatusResponse{ReportJson: encoded}, err
 }
 
-func (s *Server) handleDrain(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.Empty, error) {
-	if err := requireAdministrator(caller); err != nil {
-		return nil, err
-	}
-	return &localapipb.Empty{}, s.Node.Drain(ctx)
-}
-
-func (s *Server) handleCreateBuckets(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.Empty, error) {
-	if err := requireAdministrator(caller); err != nil {
-		return nil, err
-	}
-	return &localapipb.Empty{}, s.Node.CreateBuckets(ctx)
+// addNodeCommand adds a method without parameters or results, which only an administrator may call.
+func addNodeCommand(method *rpc.Method, run func(Node, context.Context) error) {
+	addMethod(method, func(s *Server, ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.Empty, error) {
+		if err := requireAdministrator(caller); err != nil {
+			return nil, err
+		}
+		return &localapipb.Empty{}, run(s.Node, ctx)
+	})
 }
 
 func (s *Server) handleGetStoreUsage(context.Context, *rpc.Caller, *localapipb.Empty) (*localapipb.StoreUsage, error) {

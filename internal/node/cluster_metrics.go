@@ -50,6 +50,7 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	addGauge("peers", "Peers that answer.", float64(report.PeerCount))
 	addGauge("under_replicated_buckets", "Buckets with fewer than three complete copies.", float64(report.UnderReplicatedBuckets))
 	addGauge("unreachable_buckets", "Buckets of which no holder answers.", float64(report.UnreachableBuckets))
+	addGauge("recreated_buckets", "Buckets that were recreated while all of their holders were absent, and may lack blocks.", float64(report.RecreatedBuckets))
 	addGauge("used_bytes", "Bytes of all copies of all blocks.", float64(report.UsedBytes))
 	addGauge("free_bytes", "Bytes that the peers still accept.", float64(report.FreeBytes))
 	problems := factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "problems", Help: "Problems that `pumalo status` lists."}, []string{"severity"})

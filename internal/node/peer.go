@@ -164,6 +164,9 @@ func (p *peer) getCapacity(ctx context.Context) (totalBytes, freeBytes int64, er
 // Drain implements localapi.Node.
 func (p *peer) Drain(ctx context.Context) error { return p.blocks.Drain(ctx) }
 
+// AcceptLoss implements localapi.Node.
+func (p *peer) AcceptLoss(ctx context.Context) error { return p.blocks.AcceptLoss(ctx) }
+
 // CreateBuckets implements localapi.Node.
 func (p *peer) CreateBuckets(ctx context.Context) error { return p.blocks.LoadHints(ctx) }
 

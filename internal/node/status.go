@@ -52,7 +52,8 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 	storage := health.Storage{
 		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
 		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
-		MovingBuckets: status.MovingBucketCount, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{},
+		RecreatedBuckets: status.RecreatedBucketCount, MovingBuckets: status.MovingBucketCount,
+		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{},
 	}
 	hasAnswered := map[string]bool{}
 	for _, answer := range status.Peers {

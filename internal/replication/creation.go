@@ -50,7 +50,7 @@ func (s *Service) handleCreate(ctx context.Context, _ *rpc.Caller, request *repl
 // of which this peer is the root. In any other, the members of a vacant bucket are probably just restarting, so it
 // is created only for a writer.
 func (s *Service) createBuckets(ctx context.Context, buckets []bucket, onlyInNewCluster bool) error {
-	if onlyInNewCluster && s.holdings.isRestarted {
+	if onlyInNewCluster && s.holdings.isClusterInitialized() {
 		return nil
 	}
 	if s.placementLock.Acquire(ctx, 1) != nil {
@@ -69,7 +69,8 @@ func (s *Service) createBuckets(ctx context.Context, buckets []bucket, onlyInNew
 	if count := s.countCopies(mapSlice(candidates, func(c *candidate) *peer { return c.peer })); count < CopyCount {
 		return errkind.Unavailable.Errorf("%d peers on distinct machines are reachable, and %d are required", count, CopyCount)
 	}
-	if !slices.ContainsFunc(candidates, func(c *candidate) bool { return c.load.IsRestarted }) {
+	isInitialized := s.holdings.isClusterInitialized() // the candidates may have reported it
+	if !isInitialized {
 		vacant, err = s.selectVacant(ctx, filterSlice(s.layout.listBuckets(), func(b bucket) bool {
 			_, isRoot := s.config.Overlay.GetNextHop(b.getKey())
 			return isRoot
@@ -83,7 +84,7 @@ func (s *Service) createBuckets(ctx context.Context, buckets []bucket, onlyInNew
 	// One member set for each peer's share of the buckets keeps the number of sets near the number of peers.
 	groupCount := (len(vacant)*s.estimatePeerCount()-1)/s.layout.count + 1
 	for group := range slices.Chunk(vacant, (len(vacant)-1)/groupCount+1) {
-		if err := s.recruitMembers(ctx, recruitment{buckets: group, isNew: true}, candidates); err != nil {
+		if err := s.recruitMembers(ctx, recruitment{buckets: group, isNew: true, isRecreated: isInitialized}, candidates); err != nil {
 			return err
 		}
 	}

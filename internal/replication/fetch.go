@@ -27,13 +27,16 @@ type fetchProgress struct {
 	relay            *peer // if not nil, the next peer to ask
 	failureCount     int   // holders that gave no answer
 	isDeniedByMember bool  // a complete member lacks the block
+
+	isDeniedByContinuousMember bool
 }
 
 // startRound forgets earlier attempts.
 func (p *fetchProgress) startRound(locations []location, isLocatedAtRoots bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.locations, p.isLocatedAtRoots, p.tried, p.failureCount, p.isDeniedByMember = locations, isLocatedAtRoots, nil, 0, false
+	p.locations, p.isLocatedAtRoots, p.tried, p.failureCount = locations, isLocatedAtRoots, nil, 0
+	p.isDeniedByMember, p.isDeniedByContinuousMember = false, false
 }
 
 func (p *fetchProgress) allowRetry(source *peer) {

@@ -48,6 +48,7 @@ func (s *Service) applyFetchResult(ctx context.Context, target fetchTarget, f *f
 	case result.IsBucketComplete:
 		f.mu.Lock()
 		f.isDeniedByMember = true
+		f.isDeniedByContinuousMember = f.isDeniedByContinuousMember || !result.IsBucketRecreated
 		f.mu.Unlock()
 	case !result.IsFound:
 		s.hints.markStale(s.layout.getBucket(f.hash))

@@ -88,7 +88,7 @@ func listHashes(fetches []*fetch) []id.Hash {
 }
 
 // Get returns a block that it has verified against hash. The bytes are shared and immutable. It fails with
-// errkind.NotFound if a complete member of the bucket and every other reachable peer lack the block, and with
+// errkind.NotFound if a continuous member of the bucket and every other reachable peer lack the block, and with
 // errkind.Unavailable if the peers that could have it do not answer.
 func (s *Service) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	if data, isCached := s.getFromMemory(hash); isCached {
@@ -127,8 +127,8 @@ func (s *Service) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, erro
 	return blocks, nil
 }
 
-// FetchUncached is GetMany for a scan: it adds nothing to the cache. A block for which Get would fail with
-// errkind.NotFound gives a nil element.
+// FetchUncached is GetMany for a scan: it adds nothing to the cache. A block that a complete member of its bucket and
+// every other reachable peer lack gives a nil element.
 func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
 	fetches := mapSlice(hashes, func(hash id.Hash) *fetch { return newFetch(hash, true) })
 	s.runFetches(ctx, fetches)

@@ -62,6 +62,8 @@ func (t *hintTable) getLocations(b bucket) []location {
 	return nil
 }
 
+func (t *hintTable) isVacant(b bucket) bool { return countMembers(t.getLocations(b)) == 0 }
+
 func (t *hintTable) recordMisses(count int) {
 	if t.missCount.Add(int64(count)) >= bulkLoadMissCount {
 		t.refreshSignal.Notify()
@@ -132,17 +134,20 @@ func (s *Service) locateBuckets(ctx context.Context, buckets []bucket, locate lo
 // LoadHints locates every bucket, so that later reads and writes go directly to the holders. In a new cluster, it
 // first has the buckets' roots recruit their members. It runs by itself once a peer is in use.
 func (s *Service) LoadHints(ctx context.Context) error {
-	if _, err := s.locateBuckets(ctx, s.layout.listBuckets(), s.config.Overlay.Locate); err != nil {
+	buckets := s.layout.listBuckets()
+	if _, err := s.locateBuckets(ctx, buckets, s.config.Overlay.Locate); err != nil {
 		return err
 	}
-	return s.resolveMembers(ctx, s.layout.listBuckets(), true)
+	err := s.resolveMembers(ctx, buckets, true)
+	s.holdings.observeInitialization(!slices.ContainsFunc(buckets, s.hints.isVacant))
+	return err
 }
 
 // resolveMembers asks the roots about those of buckets whose hints have too few members, and has the roots create
 // those without any.
 func (s *Service) resolveMembers(ctx context.Context, buckets []bucket, onlyInNewCluster bool) error {
 	buckets = filterSlice(buckets, func(b bucket) bool { return countMembers(s.hints.getLocations(b)) < CopyCount })
-	vacant := filterSlice(buckets, func(b bucket) bool { return countMembers(s.hints.getLocations(b)) == 0 })
+	vacant := filterSlice(buckets, s.hints.isVacant)
 	createErr := s.routeCreation(ctx, vacant, onlyInNewCluster)
 	if _, err := s.locateBuckets(ctx, buckets, s.config.Overlay.LocateManyAtRoots); err != nil {
 		return err

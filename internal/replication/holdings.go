@@ -14,9 +14,10 @@ import (
 type holding struct {
 	state bucketState
 	// memberSince orders the members of a bucket, in Unix seconds. The newest is the first to resign as a surplus.
-	memberSince int64
-	partners    []*peer // other peers that are or may be members; the slice is immutable
-	isSettled   bool    // the last survey found exactly CopyCount members, all complete and staying
+	memberSince  int64
+	isContinuous bool    // see continuity.go
+	partners     []*peer // other peers that are or may be members; the slice is immutable
+	isSettled    bool    // the last survey found exactly CopyCount members, all complete and staying
 
 	blockCount  int
 	byteCount   int64
@@ -38,13 +39,14 @@ func (h *holding) addPartner(partner *peer) {
 type holdings struct {
 	layout       bucketLayout
 	isRestarted  bool             // the peer started with buckets
-	saveSignal   goroutine.Signal // a membership began or ended
+	saveSignal   goroutine.Signal // the content of the bucket state file changed
 	changeSignal goroutine.Signal // a member changed its state
 
-	mu          sync.Mutex
-	buckets     []holding
-	stateCounts [stateCount]int
-	isDraining  bool
+	mu            sync.Mutex
+	buckets       []holding
+	stateCounts   [stateCount]int
+	isDraining    bool
+	isInitialized bool // see continuity.go
 }
 
 func newHoldings(layout bucketLayout) *holdings {
@@ -82,7 +84,7 @@ func (h *holdings) selectBuckets(isSelected func(*holding) bool) []bucket {
 func (h *holdings) setStateLocked(b bucket, state bucketState) {
 	held := &h.buckets[b]
 	if held.state.isMember() != state.isMember() {
-		held.memberSince = time.Now().Unix()
+		held.memberSince, held.isContinuous = time.Now().Unix(), false
 		h.saveSignal.Notify()
 	}
 	if held.state.isMember() || state.isMember() {
@@ -182,7 +184,7 @@ func (h *holdings) endWrite(buckets []bucket) {
 
 // joinBuckets makes this peer a member of buckets in the given state, unless it is draining or is already a member
 // of more than maxBucketCount.
-func (h *holdings) joinBuckets(buckets []bucket, state bucketState, partners []*peer, maxBucketCount int) bool {
+func (h *holdings) joinBuckets(buckets []bucket, state bucketState, isContinuous bool, partners []*peer, maxBucketCount int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.isDraining || h.stateCounts[stateJoining]+h.stateCounts[stateComplete] > maxBucketCount {
@@ -193,6 +195,7 @@ func (h *holdings) joinBuckets(buckets []bucket, state bucketState, partners []*
 			h.setStateLocked(b, stateComplete)
 		} else if !current.isMember() {
 			h.setStateLocked(b, state)
+			h.buckets[b].isContinuous = isContinuous
 		}
 		for _, partner := range partners {
 			h.buckets[b].addPartner(partner)

@@ -20,26 +20,36 @@ func appendChecksum(data []byte) []byte {
 
 func TestMembershipFileFormat(t *testing.T) {
 	layout := newBucketLayout(12)
-	body, err := hex.DecodeString("504d424b" + "01" + "0c" + "00000fff" + "0000000000000007")
+	body, err := hex.DecodeString("504d424b" + "02" + "0c" + "01" + "00000fff" + "0000000000000007" + "00")
 	require.NoError(t, err)
-	require.Equal(t, appendChecksum(body), encodeMemberships(layout, []membership{{4095, 7}}))
+	require.Equal(t, appendChecksum(body), savedState{true, []membership{{4095, 7, false}}}.encode(layout))
 
-	_, err = decodeMemberships(layout, body)
+	_, err = decodeSavedState(layout, body)
 	require.ErrorIs(t, err, errkind.Corrupt)
-	_, err = decodeMemberships(newBucketLayout(13), appendChecksum(body))
+	_, err = decodeSavedState(newBucketLayout(13), appendChecksum(body))
 	require.ErrorIs(t, err, errkind.Invalid)
 	body[len(membershipMagic)]++
-	_, err = decodeMemberships(layout, appendChecksum(body))
+	_, err = decodeSavedState(layout, appendChecksum(body))
 	require.ErrorIs(t, err, errkind.Unsupported)
 }
 
-func FuzzDecodeMemberships(f *testing.F) {
+func TestMembershipFileOfVersion1IsRead(t *testing.T) {
+	body, err := hex.DecodeString("504d424b" + "01" + "0c" + "00000fff" + "0000000000000007")
+	require.NoError(t, err)
+	saved, err := decodeSavedState(newBucketLayout(12), appendChecksum(body))
+	require.NoError(t, err)
+	require.Equal(t, savedState{true, []membership{{4095, 7, true}}}, saved)
+}
+
+func FuzzDecodeSavedState(f *testing.F) {
 	layout := newBucketLayout(12)
-	seed := encodeMemberships(layout, []membership{{1, 2}, {3, 4}})
+	seed := savedState{false, []membership{{1, 2, true}, {3, 4, false}}}.encode(layout)
 	f.Add(seed[:len(seed)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if memberships, err := decodeMemberships(layout, appendChecksum(body)); err == nil {
-			require.Equal(t, appendChecksum(body), encodeMemberships(layout, memberships))
+		if saved, err := decodeSavedState(layout, appendChecksum(body)); err == nil {
+			decoded, err := decodeSavedState(layout, saved.encode(layout))
+			require.NoError(t, err)
+			require.Equal(t, saved, decoded)
 		}
 	})
 }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	searchTopic = "replication.search"
-	statusTopic = "replication.status"
+	searchTopic     = "replication.search"
+	statusTopic     = "replication.status"
+	acceptLossTopic = "replication.acceptLoss"
 
 	hashSize = len(id.Hash{})
 
@@ -44,6 +45,7 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(s.config.Transport, donateMethod, s.handleDonate)
 	s.config.Overlay.HandleMulticast(searchTopic, s.handleSearch)
 	s.config.Overlay.HandleMulticast(statusTopic, s.handleStatus)
+	s.config.Overlay.HandleMulticast(acceptLossTopic, s.handleAcceptLoss)
 }
 
 // checkTarget refuses a request that is meant for an earlier node at this address.

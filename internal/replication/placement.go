@@ -48,7 +48,7 @@ func (s *Service) getLoad() *replicationpb.Load {
 	return &replicationpb.Load{
 		Contact: s.self.encoded, BucketCount: uint32(counts[stateJoining] + counts[stateComplete]), BucketBits: uint32(s.layout.bits),
 		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
-		UptimeSeconds: int64(s.getUptime().Seconds()), IsDraining: isDraining, IsRestarted: s.holdings.isRestarted,
+		UptimeSeconds: int64(s.getUptime().Seconds()), IsDraining: isDraining, IsClusterInitialized: s.holdings.isClusterInitialized(),
 		IsCatchingUp: counts[stateJoining] > 0,
 	}
 }
@@ -88,6 +88,7 @@ func (s *Service) sampleCandidates(ctx context.Context, neighborCount int, inclu
 			c.load = s.getLoad()
 		} else if load := new(replicationpb.Load); s.callPeer(ctx, c.peer, getLoadMethod, &replicationpb.Empty{}, load) == nil {
 			c.load = load
+			s.holdings.observeInitialization(load.IsClusterInitialized)
 		}
 	})
 	return filterSlice(candidates, func(c *candidate) bool {
@@ -101,7 +102,8 @@ type recruitment struct {
 	members       []*peer // the reachable members that stay
 	replacesSelf  bool    // this peer is a member, and leaves
 	requiredBytes int64
-	isNew         bool
+	isNew         bool // no member is reachable
+	isRecreated   bool // isNew, and there have been members before
 }
 
 func (r *recruitment) addBucket(b bucket, byteCount int64) {
@@ -158,7 +160,7 @@ func (s *Service) assignBuckets(ctx context.Context, r recruitment, chosen *cand
 	request := &replicationpb.AssignRequest{
 		Target: chosen.ID[:], Buckets: encodeBuckets(r.buckets),
 		Members:        mapSlice(r.members, func(member *peer) *replicationpb.Contact { return member.encoded }),
-		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew,
+		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew, IsRecreated: r.isRecreated,
 	}
 	if r.replacesSelf {
 		request.Members = append(request.Members, s.self.encoded)
@@ -209,7 +211,7 @@ func (s *Service) handleAssign(ctx context.Context, _ *rpc.Caller, request *repl
 	if request.IsNew {
 		state = stateComplete
 	}
-	isAccepted := s.holdings.joinBuckets(buckets, state, partners, int(request.MaxBucketCount))
+	isAccepted := s.holdings.joinBuckets(buckets, state, request.IsNew && !request.IsRecreated, partners, int(request.MaxBucketCount))
 	if isAccepted {
 		err = s.syncPublications(ctx, buckets)
 	}

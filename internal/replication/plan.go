@@ -50,6 +50,9 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		history.nextLocateTime, history.locateInterval = 0, 0
 	}
 	age := p.now - history.changeTime
+	if slices.ContainsFunc(view.members, func(member memberView) bool { return member.isContinuous && member.digest == view.self.digest }) {
+		p.holdings.markContinuous(view.bucket)
+	}
 
 	switch state := view.self.state; {
 	case state == statePartial:
@@ -87,11 +90,14 @@ func (p *roundPlan) planPartial(view *bucketView, age time.Duration) {
 		}})
 	case len(view.members) == 0 && age >= p.config.RepairGracePeriod:
 		p.holdings.changeState(view.bucket, statePartial, stateJoining) // no member is left to repair these blocks
+		if !p.holdings.isClusterInitialized() {
+			p.holdings.markContinuous(view.bucket)
+		}
 	}
 }
 
 func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
-	if p.countCopies(view.listSuccessors()) >= CopyCount {
+	if p.countCopies(view.listSuccessors()) >= CopyCount && !view.isOnlyContinuousMember() {
 		p.holdings.changeState(view.bucket, stateLeaving, statePartial)
 	} else if isIrreplaceable {
 		p.holdings.changeState(view.bucket, stateLeaving, stateComplete)
@@ -110,7 +116,7 @@ func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
 		}
 	}
 	isWorthKeeping := view.self.state == stateComplete && view.byteCount >= trivialBytes && age < surplusPeriod && p.hasSurplusSpace
-	return p.countCopies(older) >= CopyCount && (len(older) > CopyCount || !isWorthKeeping)
+	return p.countCopies(older) >= CopyCount && (len(older) > CopyCount || !isWorthKeeping) && !view.isOnlyContinuousMember()
 }
 
 // planJoining catches up from one complete member. If there is none, as after a restart of the whole cluster, it
@@ -144,7 +150,7 @@ func (p *roundPlan) planReconciliation(view *bucketView, history *bucketHistory)
 
 func (p *roundPlan) addPull(view *bucketView, sources []*peer) {
 	p.transfers = append(p.transfers, transfer{view.bucket, len(view.listCompleteMembers()), func(ctx context.Context) error {
-		return p.pullBucket(ctx, view.bucket, sources)
+		return p.pullBucket(ctx, view.bucket, sources, view.listContinuousMembers())
 	}})
 }
 

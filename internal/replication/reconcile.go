@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -56,9 +57,13 @@ func (s *Service) handleList(_ context.Context, _ *rpc.Caller, request *replicat
 
 // pullBucket copies the blocks of b that sources have and this peer lacks. A joining member is then complete, or
 // gives up its membership if the blocks do not fit.
-func (s *Service) pullBucket(ctx context.Context, b bucket, sources []*peer) (err error) {
+func (s *Service) pullBucket(ctx context.Context, b bucket, sources, continuousMembers []*peer) (err error) {
 	for _, source := range sources {
-		err = errors.Join(err, s.pullRange(ctx, source, b, s.layout.getRange(b)))
+		pullErr := s.pullRange(ctx, source, b, s.layout.getRange(b))
+		if pullErr == nil && slices.Contains(continuousMembers, source) {
+			s.holdings.markContinuous(b)
+		}
+		err = errors.Join(err, pullErr)
 	}
 	if err == nil {
 		s.holdings.changeState(b, stateJoining, stateComplete)

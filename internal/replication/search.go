@@ -36,7 +36,7 @@ func (s *Service) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 		elapsed := s.getUptime() - startTime
 		for _, f := range selectUnfinished(fetches) {
 			if f.isAbsent(elapsed) {
-				s.fetches.finishFetch(f, nil, errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash))
+				s.fetches.finishFetch(f, nil, f.newAbsenceError())
 			} else if elapsed >= unavailableTimeout {
 				s.fetches.finishFetch(f, nil, errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer",
 					f.hash, s.layout.getBucket(f.hash)))
@@ -58,6 +58,17 @@ func (p *fetchProgress) isAbsent(elapsed time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.isLocatedAtRoots && p.isDeniedByMember && (p.failureCount == 0 || p.failureCount < CopyCount && elapsed >= unavailableTimeout)
+}
+
+// newAbsenceError describes an absent block. In a recreated bucket, that is no proof that it does not exist, but a scan
+// must continue past it.
+func (f *fetch) newAbsenceError() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.isDeniedByContinuousMember || f.isScan {
+		return errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash)
+	}
+	return errkind.Unavailable.Errorf("block %s is on no reachable peer, and all former holders of its bucket are absent", f.hash)
 }
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.

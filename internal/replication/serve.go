@@ -40,8 +40,9 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 		case size >= maxBatchBytes:
 			result.IsDeferred = true
 		default:
-			result.Data, result.IsFound = s.readForPeer(hash)
-			result.IsBucketComplete = !result.IsFound && s.holdings.getState(s.layout.getBucket(hash)).isComplete()
+			if result.Data, result.IsFound = s.readForPeer(hash); !result.IsFound {
+				result.IsBucketComplete, result.IsBucketRecreated = s.holdings.getCompleteness(s.layout.getBucket(hash))
+			}
 			size += len(result.Data)
 		}
 	}

@@ -38,6 +38,9 @@ type ClusterStatus struct {
 	UnderReplicatedBucketCount int
 	// UnreachableBucketCount buckets have no reachable holder.
 	UnreachableBucketCount int
+	// RecreatedBucketCount buckets have reachable holders, but only ones that began after all members had gone, so
+	// older blocks may be unavailable. See AcceptLoss.
+	RecreatedBucketCount int
 	// MovingBucketCount buckets have a holder that is catching up or handing over.
 	MovingBucketCount int
 	// CopysetCount is the number of distinct sets of complete members.
@@ -46,14 +49,19 @@ type ClusterStatus struct {
 
 // GetClusterStatus asks every peer by multicast.
 func (s *Service) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
-	result, err := s.config.Overlay.Multicast(ctx, statusTopic, nil)
+	census, err := s.takeCensus(ctx)
 	if err != nil {
 		return ClusterStatus{}, err
 	}
-	census := statusCensus{
-		service: s, status: ClusterStatus{IsComplete: result.IsComplete},
-		completeMembers: make([][]*peer, s.layout.count), isMoving: make([]bool, s.layout.count),
+	return census.buildStatus(), nil
+}
+
+func (s *Service) takeCensus(ctx context.Context) (*statusCensus, error) {
+	result, err := s.config.Overlay.Multicast(ctx, statusTopic, nil)
+	if err != nil {
+		return nil, err
 	}
+	census := &statusCensus{service: s, status: ClusterStatus{IsComplete: result.IsComplete}, buckets: make([]bucketCensus, s.layout.count)}
 	hasReplied := map[overlay.ID]bool{}
 	for _, reply := range result.Replies {
 		if hasReplied[reply.Contact.ID] {
@@ -61,18 +69,23 @@ func (s *Service) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 		}
 		hasReplied[reply.Contact.ID] = true
 		if err := census.addReply(reply); err != nil {
-			return ClusterStatus{}, fmt.Errorf("status of peer %s: %w", reply.Contact.Name, err)
+			return nil, fmt.Errorf("status of peer %s: %w", reply.Contact.Name, err)
 		}
 	}
-	return census.buildStatus(), nil
+	return census, nil
 }
 
 // statusCensus accumulates the replies to a status multicast.
 type statusCensus struct {
-	service         *Service
-	status          ClusterStatus
-	completeMembers [][]*peer // by bucket
-	isMoving        []bool
+	service              *Service
+	status               ClusterStatus
+	buckets              []bucketCensus
+	isClusterInitialized bool
+}
+
+type bucketCensus struct {
+	completeMembers               []*peer
+	isMoving, hasContinuousMember bool
 }
 
 func (c *statusCensus) addReply(reply overlay.Reply) error {
@@ -86,13 +99,18 @@ func (c *statusCensus) addReply(reply overlay.Reply) error {
 	}
 	sender := c.service.getPeer(reply.Contact)
 	for index, b := range buckets {
-		if c.status.BucketCount = c.service.layout.count; index < len(message.CompleteBuckets) {
-			c.completeMembers[b] = append(c.completeMembers[b], sender)
+		counted := &c.buckets[b]
+		if c.status.BucketCount = len(c.buckets); index < len(message.CompleteBuckets) {
+			counted.completeMembers = append(counted.completeMembers, sender)
 		} else {
-			c.isMoving[b] = true
+			counted.isMoving = true
+		}
+		if _, isDiscontinuous := slices.BinarySearch(message.DiscontinuousBuckets, uint32(b)); !isDiscontinuous {
+			counted.hasContinuousMember = true
 		}
 	}
 	load := message.GetLoad()
+	c.isClusterInitialized = c.isClusterInitialized || load.GetIsClusterInitialized()
 	c.status.Peers = append(c.status.Peers, PeerStatus{
 		Contact: reply.Contact, BucketCount: int(load.GetBucketCount()), BlockCount: load.GetBlockCount(), UsedBytes: load.GetLiveBytes(),
 		FreeBytes: load.GetFreeBytes(), CapacityBytes: load.GetCapacityBytes(), Uptime: time.Duration(load.GetUptimeSeconds()) * time.Second,
@@ -108,13 +126,19 @@ func (c *statusCensus) buildStatus() ClusterStatus {
 	status := c.status
 	slices.SortFunc(status.Peers, func(a, b PeerStatus) int { return cmp.Compare(a.Contact.Name, b.Contact.Name) })
 	copysets := map[memberSetKey]struct{}{}
-	for b, members := range c.completeMembers[:status.BucketCount] {
-		if len(members) == 0 && !c.isMoving[b] {
+	for _, counted := range c.buckets[:status.BucketCount] {
+		members := counted.completeMembers
+		if len(members) == 0 && !counted.isMoving {
 			status.UnreachableBucketCount++
-		} else if c.service.countCopies(members) < CopyCount {
+			continue
+		}
+		if c.isClusterInitialized && !counted.hasContinuousMember {
+			status.RecreatedBucketCount++
+		}
+		if c.service.countCopies(members) < CopyCount {
 			status.UnderReplicatedBucketCount++
 		}
-		if c.isMoving[b] {
+		if counted.isMoving {
 			status.MovingBucketCount++
 		}
 		if len(members) > 0 {
@@ -125,12 +149,20 @@ func (c *statusCensus) buildStatus() ClusterStatus {
 	return status
 }
 
+// listLostBuckets returns the unreachable and the recreated buckets.
+func (c *statusCensus) listLostBuckets() []bucket {
+	return filterSlice(c.service.layout.listBuckets()[:c.status.BucketCount], func(b bucket) bool { return !c.buckets[b].hasContinuousMember })
+}
+
 func (s *Service) handleStatus(context.Context, []byte) []byte {
 	reply := &replicationpb.StatusReply{
 		Load:            s.getLoad(),
 		CompleteBuckets: encodeBuckets(s.holdings.selectBuckets(func(held *holding) bool { return held.state.isComplete() })),
 		MovingBuckets: encodeBuckets(s.holdings.selectBuckets(func(held *holding) bool {
 			return held.state != stateNone && held.state != stateComplete
+		})),
+		DiscontinuousBuckets: encodeBuckets(s.holdings.selectBuckets(func(held *holding) bool {
+			return held.state != stateNone && !held.isContinuous
 		})),
 	}
 	payload, _ := reply.MarshalVT() // cannot fail

@@ -17,9 +17,10 @@ const surveyTimeout = 3 * time.Second
 // memberView is one holder's state of a bucket.
 type memberView struct {
 	*peer
-	state       bucketState
-	digest      uint64
-	memberSince int64
+	state        bucketState
+	digest       uint64
+	memberSince  int64
+	isContinuous bool
 }
 
 // bucketView is what one survey has learned of a bucket that this peer holds.
@@ -56,7 +57,7 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 	s.holdings.mu.Lock()
 	for index, b := range buckets {
 		held := &s.holdings.buckets[b]
-		view := &bucketView{bucket: b, self: memberView{s.self, held.state, held.digest, held.memberSince}, byteCount: held.byteCount}
+		view := &bucketView{bucket: b, self: memberView{s.self, held.state, held.digest, held.memberSince, held.isContinuous}, byteCount: held.byteCount}
 		if views[index] = view; held.state.isMember() {
 			view.members = append(make([]memberView, 0, CopyCount), view.self)
 		}
@@ -75,7 +76,8 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 			if err != nil {
 				view.unreachable = append(view.unreachable, partner)
 			} else if state := bucketState(response.States[index]); state.isMember() {
-				view.members = append(view.members, memberView{partner, state, response.Digests[index], response.MemberSince[index]})
+				isContinuous := !slices.Contains(response.DiscontinuousBuckets, uint32(view.bucket))
+				view.members = append(view.members, memberView{partner, state, response.Digests[index], response.MemberSince[index], isContinuous})
 			} else {
 				view.nonMembers = append(view.nonMembers, partner)
 			}
@@ -99,7 +101,7 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 func (s *Service) surveyPartner(partner *peer, views []*bucketView) (*replicationpb.SurveyResponse, error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, surveyTimeout)
 	defer cancel()
-	request := &replicationpb.SurveyRequest{Target: partner.ID[:], Sender: s.self.encoded}
+	request := &replicationpb.SurveyRequest{Target: partner.ID[:], Sender: s.self.encoded, IsClusterInitialized: s.holdings.isClusterInitialized()}
 	for _, view := range views {
 		request.Buckets, request.States = append(request.Buckets, uint32(view.bucket)), append(request.States, byte(view.self.state))
 	}
@@ -110,6 +112,7 @@ func (s *Service) surveyPartner(partner *peer, views []*bucketView) (*replicatio
 	if count := len(views); len(response.States) != count || len(response.Digests) != count || len(response.MemberSince) != count {
 		return nil, errkind.Invalid.Errorf("peer %s did not describe each of %d buckets", partner.Name, count)
 	}
+	s.holdings.observeInitialization(response.IsClusterInitialized)
 	return &response, nil
 }
 
@@ -130,11 +133,16 @@ func (s *Service) handleSurvey(_ context.Context, _ *rpc.Caller, request *replic
 		return nil, errkind.Invalid.Errorf("survey has %d states for %d buckets", len(request.States), count)
 	}
 	response := &replicationpb.SurveyResponse{States: make([]byte, count), Digests: make([]uint64, count), MemberSince: make([]int64, count)}
+	s.holdings.observeInitialization(request.IsClusterInitialized)
 	s.holdings.mu.Lock()
 	defer s.holdings.mu.Unlock()
+	response.IsClusterInitialized = s.holdings.isInitialized
 	for index, b := range buckets {
 		held := &s.holdings.buckets[b]
 		response.States[index], response.Digests[index], response.MemberSince[index] = byte(held.state), held.digest, held.memberSince
+		if held.state.isMember() && !held.isContinuous {
+			response.DiscontinuousBuckets = append(response.DiscontinuousBuckets, uint32(b))
+		}
 		if bucketState(request.States[index]).isMember() {
 			held.addPartner(sender)
 		}

@@ -71,7 +71,7 @@ func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
 
 func (b *outgoingBlock) start() {
 	s := b.upload.service
-	if countMembers(s.hints.getLocations(b.bucket)) > 0 {
+	if !s.hints.isVacant(b.bucket) {
 		b.startRound(nil)
 		return
 	}

@@ -18,6 +18,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "All holders of some blocks are off. Start the peers that `pumalo status` names."}
+      - alert: PumaloBucketsRecreated
+        expr: min(pumalo_cluster_recreated_buckets) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Older blocks may be unavailable, because all of their holders are off. Start the peers that `pumalo status` names."}
       - alert: PumaloClusterMetricsMissing
         expr: absent(pumalo_cluster_peers)
         for: 10m

@@ -6,4 +6,5 @@ var (
 	DrainMethod         = NewMethod(871, "Drain")         // Empty -> Empty
 	GetStoreUsageMethod = NewMethod(872, "GetStoreUsage") // Empty -> StoreUsage
 	CreateBucketsMethod = NewMethod(873, "CreateBuckets") // Empty -> Empty
+	AcceptLossMethod    = NewMethod(874, "AcceptLoss")    // Empty -> Empty
 )

@@ -402,15 +402,16 @@ func (x *FetchResponse) GetResults() []*FetchResult {
 }
 
 type FetchResult struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	IsFound          bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
-	Data             []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsBucketComplete bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"` // set only if the block is not found
-	IsDeferred       bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                     // request it again: the response is full, or the relay is still fetching it
-	IsHot            bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
-	Relay            *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"` // a recent reader of a hot block
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IsFound           bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	Data              []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsBucketComplete  bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"` // set only if the block is not found
+	IsDeferred        bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                     // request it again: the response is full, or the relay is still fetching it
+	IsHot             bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	Relay             *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`                                                     // a recent reader of a hot block
+	IsBucketRecreated bool                   `protobuf:"varint,7,opt,name=is_bucket_recreated,json=isBucketRecreated,proto3" json:"is_bucket_recreated,omitempty"` // with is_bucket_complete: the member is not continuous
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FetchResult) Reset() {
@@ -483,6 +484,13 @@ func (x *FetchResult) GetRelay() *Contact {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *FetchResult) GetIsBucketRecreated() bool {
+	if x != nil {
+		return x.IsBucketRecreated
+	}
+	return false
 }
 
 type ConfirmRequest struct {
@@ -651,20 +659,20 @@ func (x *CreateRequest) GetOnlyInNewCluster() bool {
 
 // Load is what placement knows of a peer.
 type Load struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Contact       *Contact               `protobuf:"bytes,1,opt,name=contact,proto3" json:"contact,omitempty"`
-	BucketCount   uint32                 `protobuf:"varint,2,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"` // buckets of which it is a member and is not leaving
-	BlockCount    int64                  `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	LiveBytes     int64                  `protobuf:"varint,4,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	CapacityBytes int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	UptimeSeconds int64                  `protobuf:"varint,7,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
-	IsDraining    bool                   `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	IsRestarted   bool                   `protobuf:"varint,9,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"` // it started with buckets
-	BucketBits    uint32                 `protobuf:"varint,10,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
-	IsCatchingUp  bool                   `protobuf:"varint,11,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // it has a joining bucket
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Contact              *Contact               `protobuf:"bytes,1,opt,name=contact,proto3" json:"contact,omitempty"`
+	BucketCount          uint32                 `protobuf:"varint,2,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"` // buckets of which it is a member and is not leaving
+	BlockCount           int64                  `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	LiveBytes            int64                  `protobuf:"varint,4,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	FreeBytes            int64                  `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	CapacityBytes        int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UptimeSeconds        int64                  `protobuf:"varint,7,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	IsDraining           bool                   `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsClusterInitialized bool                   `protobuf:"varint,9,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
+	BucketBits           uint32                 `protobuf:"varint,10,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
+	IsCatchingUp         bool                   `protobuf:"varint,11,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // it has a joining bucket
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -753,9 +761,9 @@ func (x *Load) GetIsDraining() bool {
 	return false
 }
 
-func (x *Load) GetIsRestarted() bool {
+func (x *Load) GetIsClusterInitialized() bool {
 	if x != nil {
-		return x.IsRestarted
+		return x.IsClusterInitialized
 	}
 	return false
 }
@@ -780,7 +788,8 @@ type AssignRequest struct {
 	Buckets        []uint32               `protobuf:"varint,2,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
 	Members        []*Contact             `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	MaxBucketCount uint32                 `protobuf:"varint,4,opt,name=max_bucket_count,json=maxBucketCount,proto3" json:"max_bucket_count,omitempty"` // refuse if Load.bucket_count has grown beyond this
-	IsNew          bool                   `protobuf:"varint,5,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`                              // the buckets have no earlier member to copy from
+	IsNew          bool                   `protobuf:"varint,5,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`                              // the buckets have no reachable member to copy from
+	IsRecreated    bool                   `protobuf:"varint,6,opt,name=is_recreated,json=isRecreated,proto3" json:"is_recreated,omitempty"`            // with is_new: they have had members before
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -850,6 +859,13 @@ func (x *AssignRequest) GetIsNew() bool {
 	return false
 }
 
+func (x *AssignRequest) GetIsRecreated() bool {
+	if x != nil {
+		return x.IsRecreated
+	}
+	return false
+}
+
 type AssignResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsAccepted    bool                   `protobuf:"varint,1,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
@@ -903,12 +919,13 @@ func (x *AssignResponse) GetLoad() *Load {
 }
 
 type StatusReply struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Load            *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	CompleteBuckets []uint32               `protobuf:"varint,2,rep,packed,name=complete_buckets,json=completeBuckets,proto3" json:"complete_buckets,omitempty"`
-	MovingBuckets   []uint32               `protobuf:"varint,3,rep,packed,name=moving_buckets,json=movingBuckets,proto3" json:"moving_buckets,omitempty"` // partial, joining or leaving
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Load                 *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	CompleteBuckets      []uint32               `protobuf:"varint,2,rep,packed,name=complete_buckets,json=completeBuckets,proto3" json:"complete_buckets,omitempty"`
+	MovingBuckets        []uint32               `protobuf:"varint,3,rep,packed,name=moving_buckets,json=movingBuckets,proto3" json:"moving_buckets,omitempty"`                      // partial, joining or leaving
+	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of the above of which it is not a continuous member, ascending
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
@@ -962,19 +979,71 @@ func (x *StatusReply) GetMovingBuckets() []uint32 {
 	return nil
 }
 
-type SurveyRequest struct {
+func (x *StatusReply) GetDiscontinuousBuckets() []uint32 {
+	if x != nil {
+		return x.DiscontinuousBuckets
+	}
+	return nil
+}
+
+type AcceptLossRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Sender        *Contact               `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	Buckets       []uint32               `protobuf:"varint,3,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
-	States        []byte                 `protobuf:"bytes,4,opt,name=states,proto3" json:"states,omitempty"` // the sender's, one for each bucket
+	Buckets       []uint32               `protobuf:"varint,1,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AcceptLossRequest) GetBuckets() []uint32 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+type SurveyRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Target               []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Sender               *Contact               `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Buckets              []uint32               `protobuf:"varint,3,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	States               []byte                 `protobuf:"bytes,4,opt,name=states,proto3" json:"states,omitempty"` // the sender's, one for each bucket
+	IsClusterInitialized bool                   `protobuf:"varint,5,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1055,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1068,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SurveyRequest) GetTarget() []byte {
@@ -1030,19 +1099,28 @@ func (x *SurveyRequest) GetStates() []byte {
 	return nil
 }
 
-// SurveyResponse has one element in each field for each requested bucket.
+func (x *SurveyRequest) GetIsClusterInitialized() bool {
+	if x != nil {
+		return x.IsClusterInitialized
+	}
+	return false
+}
+
+// SurveyResponse has one element in each of its first three fields for each requested bucket.
 type SurveyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
-	Digests       []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
-	MemberSince   []int64                `protobuf:"varint,3,rep,packed,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	States               []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
+	Digests              []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	MemberSince          []int64                `protobuf:"varint,3,rep,packed,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
+	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of which it is a member, but not a continuous one
+	IsClusterInitialized bool                   `protobuf:"varint,5,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1132,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1145,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SurveyResponse) GetStates() []byte {
@@ -1091,6 +1169,20 @@ func (x *SurveyResponse) GetMemberSince() []int64 {
 	return nil
 }
 
+func (x *SurveyResponse) GetDiscontinuousBuckets() []uint32 {
+	if x != nil {
+		return x.DiscontinuousBuckets
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetIsClusterInitialized() bool {
+	if x != nil {
+		return x.IsClusterInitialized
+	}
+	return false
+}
+
 // ListRequest names the hashes whose first bits equal those of prefix.
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1102,7 +1194,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1206,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1219,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetPrefix() uint64 {
@@ -1157,7 +1249,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1261,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1274,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetChildDigests() []uint64 {
@@ -1222,7 +1314,7 @@ type DonateResponse struct {
 
 func (x *DonateResponse) Reset() {
 	*x = DonateResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1326,7 @@ func (x *DonateResponse) String() string {
 func (*DonateResponse) ProtoMessage() {}
 
 func (x *DonateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1339,7 @@ func (x *DonateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DonateResponse.ProtoReflect.Descriptor instead.
 func (*DonateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DonateResponse) GetHasDonated() bool {
@@ -1285,7 +1377,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
 	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\"J\n" +
 	"\rFetchResponse\x129\n" +
-	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"\xd5\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"\x85\x02\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
@@ -1293,7 +1385,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\vis_deferred\x18\x04 \x01(\bR\n" +
 	"isDeferred\x12\x15\n" +
 	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x121\n" +
-	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\"|\n" +
+	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\x12.\n" +
+	"\x13is_bucket_recreated\x18\a \x01(\bR\x11isBucketRecreated\"|\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -1304,7 +1397,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"are_stored\x18\x01 \x03(\bR\tareStored\"X\n" +
 	"\rCreateRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12-\n" +
-	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\x98\x03\n" +
+	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\xab\x03\n" +
 	"\x04Load\x125\n" +
 	"\acontact\x18\x01 \x01(\v2\x1b.pumalo.replication.ContactR\acontact\x12!\n" +
 	"\fbucket_count\x18\x02 \x01(\rR\vbucketCount\x12\x1f\n" +
@@ -1317,35 +1410,42 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12%\n" +
 	"\x0euptime_seconds\x18\a \x01(\x03R\ruptimeSeconds\x12\x1f\n" +
 	"\vis_draining\x18\b \x01(\bR\n" +
-	"isDraining\x12!\n" +
-	"\fis_restarted\x18\t \x01(\bR\visRestarted\x12\x1f\n" +
+	"isDraining\x124\n" +
+	"\x16is_cluster_initialized\x18\t \x01(\bR\x14isClusterInitialized\x12\x1f\n" +
 	"\vbucket_bits\x18\n" +
 	" \x01(\rR\n" +
 	"bucketBits\x12$\n" +
-	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\"\xb9\x01\n" +
+	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\"\xdc\x01\n" +
 	"\rAssignRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x125\n" +
 	"\amembers\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\amembers\x12(\n" +
 	"\x10max_bucket_count\x18\x04 \x01(\rR\x0emaxBucketCount\x12\x15\n" +
-	"\x06is_new\x18\x05 \x01(\bR\x05isNew\"_\n" +
+	"\x06is_new\x18\x05 \x01(\bR\x05isNew\x12!\n" +
+	"\fis_recreated\x18\x06 \x01(\bR\visRecreated\"_\n" +
 	"\x0eAssignResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12,\n" +
-	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\x8d\x01\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xc2\x01\n" +
 	"\vStatusReply\x12,\n" +
 	"\x04load\x18\x01 \x01(\v2\x18.pumalo.replication.LoadR\x04load\x12)\n" +
 	"\x10complete_buckets\x18\x02 \x03(\rR\x0fcompleteBuckets\x12%\n" +
-	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBuckets\"\x8e\x01\n" +
+	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBuckets\x123\n" +
+	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\"-\n" +
+	"\x11AcceptLossRequest\x12\x18\n" +
+	"\abuckets\x18\x01 \x03(\rR\abuckets\"\xc4\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x123\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1b.pumalo.replication.ContactR\x06sender\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06states\x18\x04 \x01(\fR\x06states\"e\n" +
+	"\x06states\x18\x04 \x01(\fR\x06states\x124\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\xd0\x01\n" +
 	"\x0eSurveyResponse\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12!\n" +
-	"\fmember_since\x18\x03 \x03(\x03R\vmemberSince\"9\n" +
+	"\fmember_since\x18\x03 \x03(\x03R\vmemberSince\x123\n" +
+	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\x124\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"9\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\x06R\x06prefix\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"y\n" +
@@ -1370,28 +1470,29 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
-	(*Empty)(nil),           // 0: pumalo.replication.Empty
-	(*Contact)(nil),         // 1: pumalo.replication.Contact
-	(*Block)(nil),           // 2: pumalo.replication.Block
-	(*StoreRequest)(nil),    // 3: pumalo.replication.StoreRequest
-	(*StoreResponse)(nil),   // 4: pumalo.replication.StoreResponse
-	(*FetchRequest)(nil),    // 5: pumalo.replication.FetchRequest
-	(*FetchResponse)(nil),   // 6: pumalo.replication.FetchResponse
-	(*FetchResult)(nil),     // 7: pumalo.replication.FetchResult
-	(*ConfirmRequest)(nil),  // 8: pumalo.replication.ConfirmRequest
-	(*ConfirmResponse)(nil), // 9: pumalo.replication.ConfirmResponse
-	(*CreateRequest)(nil),   // 10: pumalo.replication.CreateRequest
-	(*Load)(nil),            // 11: pumalo.replication.Load
-	(*AssignRequest)(nil),   // 12: pumalo.replication.AssignRequest
-	(*AssignResponse)(nil),  // 13: pumalo.replication.AssignResponse
-	(*StatusReply)(nil),     // 14: pumalo.replication.StatusReply
-	(*SurveyRequest)(nil),   // 15: pumalo.replication.SurveyRequest
-	(*SurveyResponse)(nil),  // 16: pumalo.replication.SurveyResponse
-	(*ListRequest)(nil),     // 17: pumalo.replication.ListRequest
-	(*ListResponse)(nil),    // 18: pumalo.replication.ListResponse
-	(*DonateResponse)(nil),  // 19: pumalo.replication.DonateResponse
+	(*Empty)(nil),             // 0: pumalo.replication.Empty
+	(*Contact)(nil),           // 1: pumalo.replication.Contact
+	(*Block)(nil),             // 2: pumalo.replication.Block
+	(*StoreRequest)(nil),      // 3: pumalo.replication.StoreRequest
+	(*StoreResponse)(nil),     // 4: pumalo.replication.StoreResponse
+	(*FetchRequest)(nil),      // 5: pumalo.replication.FetchRequest
+	(*FetchResponse)(nil),     // 6: pumalo.replication.FetchResponse
+	(*FetchResult)(nil),       // 7: pumalo.replication.FetchResult
+	(*ConfirmRequest)(nil),    // 8: pumalo.replication.ConfirmRequest
+	(*ConfirmResponse)(nil),   // 9: pumalo.replication.ConfirmResponse
+	(*CreateRequest)(nil),     // 10: pumalo.replication.CreateRequest
+	(*Load)(nil),              // 11: pumalo.replication.Load
+	(*AssignRequest)(nil),     // 12: pumalo.replication.AssignRequest
+	(*AssignResponse)(nil),    // 13: pumalo.replication.AssignResponse
+	(*StatusReply)(nil),       // 14: pumalo.replication.StatusReply
+	(*AcceptLossRequest)(nil), // 15: pumalo.replication.AcceptLossRequest
+	(*SurveyRequest)(nil),     // 16: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),    // 17: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),       // 18: pumalo.replication.ListRequest
+	(*ListResponse)(nil),      // 19: pumalo.replication.ListResponse
+	(*DonateResponse)(nil),    // 20: pumalo.replication.DonateResponse
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
@@ -1421,7 +1522,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
