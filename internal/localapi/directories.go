@@ -67,7 +67,7 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if err != nil {
 		return nil, err
 	}
-	if err := s.Namespace.SaveOpenFiles(ctx, source.Node.Identity); err != nil {
+	if _, err := s.Namespace.SaveOpenFiles(ctx, source.Node.Identity); err != nil {
 		return nil, err
 	}
 	mode := namespace.RenameReplace

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/process"
 )
@@ -62,22 +63,31 @@ func (r *request) saveUnlessIdle(handle *fileHandle) error {
 	return r.save(handle)
 }
 
-// waitForReleases lets the writable handles whose last close has returned leave the inode, because their RELEASE
-// races with the requests that follow that close. The caller holds openMu, which is released during the wait.
-func (i *inode) waitForReleases(excluded *fileHandle) {
+// waitForRelease reports whether a writable handle has left its inode. It waits if the last close may have returned,
+// because the RELEASE races with the requests that follow that close.
+func (h *fileHandle) waitForRelease() bool {
+	select {
+	case <-h.released:
+		return true
+	case <-time.After(h.getReleaseTimeout()):
+		return false
+	}
+}
+
+func (h *fileHandle) getReleaseTimeout() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Until(h.releaseDeadline)
+}
+
+// waitForReleases is waitForRelease for each writable handle. The caller holds openMu, which is released during the wait.
+func (i *inode) waitForReleases() {
 	for _, handle := range slices.Clone(i.handles) {
-		handle.mu.Lock()
-		timeout := time.Until(handle.releaseDeadline)
-		handle.mu.Unlock()
-		if !handle.isWritable || handle == excluded || timeout <= 0 {
-			continue
+		if handle.isWritable && handle.getReleaseTimeout() > 0 {
+			i.openMu.Unlock()
+			handle.waitForRelease()
+			i.openMu.Lock()
 		}
-		i.openMu.Unlock()
-		select {
-		case <-handle.released:
-		case <-time.After(timeout):
-		}
-		i.openMu.Lock()
 	}
 }
 
@@ -94,12 +104,11 @@ func (r *request) mayDeferSave(handle *fileHandle) bool {
 	if hasWritten || closerID == 0 {
 		return false
 	}
-	r.inode.openMu.Lock()
-	r.inode.waitForReleases(handle)
-	isAmbiguous := r.inode.hasWriter(func(other *fileHandle) bool { return other != handle && other.opener.processID == openerID })
-	r.inode.openMu.Unlock()
-	if isAmbiguous {
-		return false
+	// /proc shows the same inode number for every descriptor of the file, whichever version it has open.
+	for _, other := range r.fs.findWritableHandles(r.inode.identity, openerID) {
+		if other != handle && !other.waitForRelease() {
+			return false
+		}
 	}
 	result, inodeNumber := make(chan bool, 1), r.inode.identity.InodeNumber()
 	go func() { result <- process.HoldsWritableDescriptor(openerID, inodeNumber) }()
@@ -131,6 +140,25 @@ func (r *request) save(handle *fileHandle) error {
 		handle.advanceBase(&r.fs.inodes, replaced)
 	}
 	return nil
+}
+
+// saveOpenFiles commits the uncommitted writes to a file that the caller is about to rename or link.
+func (r *request) saveOpenFiles(identity id.Identity) error {
+	isSaved, err := r.fs.Namespace.SaveOpenFiles(r, identity)
+	if isSaved {
+		for _, handle := range r.fs.findWritableHandles(identity, r.getThread().processID) {
+			if !handle.isIdle() {
+				handle.advanceBase(&r.fs.inodes)
+			}
+		}
+	}
+	return err
+}
+
+func (fs *fileSystem) findWritableHandles(identity id.Identity, openerID uint32) []*fileHandle {
+	return fs.files.findAll(func(handle *fileHandle) bool {
+		return handle.isWritable && handle.inode.identity == identity && handle.opener.processID == openerID
+	})
 }
 
 // Fsync implements fuse.RawFileSystem.

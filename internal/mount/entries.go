@@ -70,7 +70,7 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.kind != currentFile {
 			return syscall.EXDEV
 		}
-		if err := fs.Namespace.SaveOpenFiles(r, source.identity); err != nil {
+		if err := r.saveOpenFiles(source.identity); err != nil {
 			return err
 		}
 		linked, err := fs.Namespace.Link(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, source.identity)
@@ -139,7 +139,11 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 				return err
 			}
 		}
-		if err := fs.Namespace.SaveOpenFiles(r, fs.inodes.findIdentity(source)); err != nil {
+		err := r.saveOpenFiles(fs.inodes.findIdentity(source))
+		if err == nil && mode == namespace.RenameExchange {
+			err = r.saveOpenFiles(fs.inodes.findIdentity(target))
+		}
+		if err != nil {
 			return err
 		}
 		return r.rename(source, target, mode)

@@ -55,6 +55,8 @@ type inode struct {
 	readahead readahead
 	// hasMappedWrites reports writes from a mapping, which the kernel sends through any writable handle.
 	hasMappedWrites atomic.Bool
+	// activeMoveCount is positive while a lock replaces the content, and the kernel may still have old pages.
+	activeMoveCount atomic.Int32
 }
 
 // inodeTable has every inode that the kernel knows.
@@ -98,7 +100,7 @@ func (t *inodeTable) addLocked(added *inode) *inode {
 // attachLocked counts one reply that gives child to the kernel under entry.
 func (t *inodeTable) attachLocked(entry dentry, child *inode) {
 	child.lookupCount++
-	if count := len(child.dentries); count == 0 || child.dentries[count-1] != entry {
+	if known := entry.parent.children[entry.name]; child.getDentryLocked() != entry || known[len(known)-1] != child {
 		entry.unlink(child)
 		entry.link(child)
 	}

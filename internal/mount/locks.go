@@ -82,7 +82,11 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) fuse.
 		if r.inode.kind != currentFile {
 			return nil
 		}
-		return r.setLock(fs.files.get(input.Fh), decodeLock(input))
+		handle, lock := fs.files.get(input.Fh), decodeLock(input)
+		if lock.Type == namespace.Unlock && handle.isWritable && !fs.Namespace.HoldsLock(r.inode.identity, lock.Owner) {
+			return r.saveUnlessIdle(handle) // The lock may have expired, and its release is still an acknowledgement.
+		}
+		return r.setLock(handle, lock)
 	})
 }
 
@@ -131,16 +135,30 @@ func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 			return err
 		}
 	}
+	if _, err := handle.file.Save(r); err != nil {
+		return err
+	}
+	isOutdated, err := handle.file.IsOutdated(r)
+	if isOutdated {
+		err = r.moveToCurrentVersion(handle)
+	}
+	if err == nil {
+		handle.advanceBase(&r.fs.inodes)
+	}
+	return err
+}
+
+// moveToCurrentVersion replaces the content of an outdated file. The kernel writes back the dirty pages of a mapping as
+// it drops them, so it must drop them before the move: they are a stale save of the old version.
+func (r *request) moveToCurrentVersion(handle *fileHandle) error {
 	if err := r.waitForUnlockedReaders(handle); err != nil {
 		return err
 	}
-	isChanged, err := handle.file.Refresh(r)
-	if err != nil {
+	r.fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
+	r.inode.activeMoveCount.Add(1)
+	defer r.inode.activeMoveCount.Add(-1)
+	if isChanged, err := handle.file.Refresh(r); !isChanged {
 		return err
-	}
-	handle.advanceBase(&r.fs.inodes)
-	if !isChanged {
-		return nil
 	}
 	return r.replaceCachedContent(handle.file)
 }
@@ -148,12 +166,6 @@ func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
 // waitForUnlockedReaders returns once the file of handle can move to the current version without mixing two versions
 // for another process, which shares its pages.
 func (r *request) waitForUnlockedReaders(handle *fileHandle) error {
-	if !handle.hasUnlockedReader() {
-		return nil
-	}
-	if isOutdated, err := handle.file.IsOutdated(r); !isOutdated {
-		return err
-	}
 	for timeout := time.After(unlockedReaderTimeout); handle.hasUnlockedReader(); {
 		select {
 		case <-time.After(minLockPollInterval):

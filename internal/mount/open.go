@@ -142,7 +142,7 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 	opened.openMu.Lock()
 	defer opened.openMu.Unlock()
 	if intent.truncates && slices.ContainsFunc(opened.handles, func(other *fileHandle) bool { return !other.isWritable }) {
-		opened.waitForReleases(nil)
+		opened.waitForReleases()
 	}
 	if !intent.isNew {
 		state, err := r.getFileState(opened)

@@ -42,6 +42,9 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 		}
 		isAppend := input.Flags&unix.O_APPEND != 0 && !isMapped
 		defer handle.changeCount.Add(1)
+		if isMapped && r.inode.activeMoveCount.Load() > 0 {
+			return handle.file.RefuseWrite(handle.writer, errkind.Stale.Errorf("a mapping was written while a lock moved its file to a newer version"))
+		}
 		err := handle.file.Write(r, r.noteWriter(handle), data, offset, isAppend)
 		if isAppend && handle.file.GetState().Size != offset+int64(len(data)) {
 			// The kernel appended at the size from before a lock moved the file to another version. It holds the

@@ -43,6 +43,11 @@ func (f *File) Write(ctx context.Context, writer Writer, data []byte, offset int
 	})
 }
 
+// RefuseWrite fails a write with refusal, and so every later write and save.
+func (f *File) RefuseWrite(writer Writer, refusal error) error {
+	return f.modify(writer, func(*fileEdit) error { return refusal })
+}
+
 // Truncate sets the size of the file.
 func (f *File) Truncate(ctx context.Context, writer Writer, size int64) error {
 	return f.modify(writer, func(edit *fileEdit) error {

@@ -85,13 +85,14 @@ func (n *Namespace) MarkUnlinked(target tree.Node) {
 
 // SaveOpenFiles commits this workstation's uncommitted writes to identity. A file that is renamed before it is
 // closed would otherwise appear to other workstations under its new name with its old content.
-func (n *Namespace) SaveOpenFiles(ctx context.Context, identity id.Identity) error {
+func (n *Namespace) SaveOpenFiles(ctx context.Context, identity id.Identity) (isSaved bool, err error) {
 	for _, file := range n.openFiles.findMutable(identity) {
 		if file.GetState().IsDirty {
 			if _, err := file.Save(ctx); err != nil {
-				return err
+				return isSaved, err
 			}
+			isSaved = true
 		}
 	}
-	return nil
+	return isSaved, nil
 }

@@ -19,7 +19,7 @@ const blockSize = version.BlockSize
 
 // pythonPrelude precedes each script that needs a process of its own, or a mapping.
 const pythonPrelude = `
-import errno, fcntl, mmap, os, struct, subprocess
+import contextlib, errno, fcntl, mmap, os, struct, subprocess
 A, B = os.environ["A"], os.environ["B"]
 def read_file(path):
     with open(path, "rb") as file: return file.read()

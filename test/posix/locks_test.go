@@ -174,6 +174,8 @@ try:
         successor.write(b"winner")
 finally:
     os.kill(int(os.environ["PEER_PID"]), signal.SIGCONT)
+with open(A + "/f", "rb") as reader: fcntl.flock(reader, fcntl.LOCK_SH) # The peer learns that it has lost the first lock.
+assert_errno(errno.ESTALE, fcntl.flock, holder, fcntl.LOCK_UN)
 assert_errno(errno.ESTALE, holder.close)
 assert read_file(A + "/f") == b"winner"`)
 }
