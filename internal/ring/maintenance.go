@@ -23,8 +23,6 @@ const (
 	// prunesPerRetention is how often the history is swept during one retention period.
 	prunesPerRetention = 4
 	maxFirstPruneDelay = 10 * time.Minute
-	// prunedBytesPerSecond is how fast a sweep moves through the database, unless the next is due before it would end.
-	prunedBytesPerSecond = 16 << 20
 )
 
 // runPeriodically ends the replica if step fails.
@@ -84,12 +82,11 @@ func (r *replica) pruneHistory() {
 	// The first sweep comes early, so that a member which restarts often still prunes.
 	lastPruneTime := time.Now().Add(min(0, maxFirstPruneDelay-r.store.GetSummary().Retention/prunesPerRetention))
 	r.runPeriodically(maintenanceInterval, "prune the history", func() error {
-		interval := r.store.GetSummary().Retention / prunesPerRetention
-		if time.Since(lastPruneTime) < interval {
+		if time.Since(lastPruneTime) < r.store.GetSummary().Retention/prunesPerRetention {
 			return nil
 		}
 		lastPruneTime = time.Now()
-		rowCount, err := r.store.Prune(r.lifetime, min(interval, time.Duration(r.store.GetDiskSize()/prunedBytesPerSecond)*time.Second))
+		rowCount, err := r.store.Prune(r.lifetime)
 		r.metrics.prunedRows.Add(float64(rowCount))
 		return err
 	})

@@ -29,6 +29,8 @@ var reducedLimits = []patch{
 	{"internal/ring/raftlog/log.go", "\tpaddingSize ", "paddingSize = 8 << 10; _"},
 	{"internal/ring/maintenance.go", "\tlaggingLogSize ", "laggingLogSize = 16 << 10; _"},
 	{"internal/ring/maintenance.go", "\tmaxUnflushedLogSize ", "maxUnflushedLogSize = 32 << 10; _"},
+	{"internal/ring/state/generations.go", "\tmaxGenerationRows ", "maxGenerationRows = 64; _"},
+	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
 	{"internal/replication/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
 	{"internal/replication/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
 }

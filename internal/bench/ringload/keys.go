@@ -52,12 +52,12 @@ func (k *keySpace) newSwap(key int, expectedCount, newCount uint32) *pointer.Tra
 	return &pointer.Transaction{Swaps: []pointer.Swap{{Identity: k.getIdentity(key), Expected: k.getVersion(key, expectedCount), New: k.getVersion(key, newCount)}}}
 }
 
-func (k *keySpace) visitRanges(ctx context.Context, clients []Client, visit func(ctx context.Context, client Client, startKey, endKey int) error) error {
+func (k *keySpace) visitRanges(ctx context.Context, clients []Client, keyCount int, visit func(ctx context.Context, client Client, startKey, endKey int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(len(clients))
-	for startKey := 0; startKey < len(k.states) && groupContext.Err() == nil; startKey += rangeSize {
+	for startKey := 0; startKey < keyCount && groupContext.Err() == nil; startKey += rangeSize {
 		group.Go(func() error {
-			return visit(groupContext, clients[startKey/rangeSize%len(clients)], startKey, min(startKey+rangeSize, len(k.states)))
+			return visit(groupContext, clients[startKey/rangeSize%len(clients)], startKey, min(startKey+rangeSize, keyCount))
 		})
 	}
 	return errors.Join(group.Wait(), ctx.Err())
@@ -67,6 +67,17 @@ func (k *keySpace) createRange(ctx context.Context, client Client, startKey, end
 	transaction := &pointer.Transaction{Swaps: make([]pointer.Swap, 0, rangeSize)}
 	for key := startKey; key < endKey; key++ {
 		transaction.Swaps = append(transaction.Swaps, pointer.Swap{Identity: k.getIdentity(key), New: k.getVersion(key, 0)})
+	}
+	_, err := client.Commit(ctx, transaction)
+	return err
+}
+
+// swapRange must not run beside other calls for its keys.
+func (k *keySpace) swapRange(ctx context.Context, client Client, startKey, endKey int) error {
+	transaction := &pointer.Transaction{Swaps: make([]pointer.Swap, 0, rangeSize)}
+	for key := startKey; key < endKey; key++ {
+		swapCount := k.states[key].Add(2) / 2
+		transaction.Swaps = append(transaction.Swaps, k.newSwap(key, swapCount-1, swapCount).Swaps...)
 	}
 	_, err := client.Commit(ctx, transaction)
 	return err

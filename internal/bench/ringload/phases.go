@@ -96,7 +96,7 @@ func (r *runner) measureFailover(ctx context.Context, name string, fail, repair 
 	return err
 }
 
-// measureRecovery kills a follower under load, passes its data directory to damage, and times its return.
+// measureRecovery kills a follower, passes its data directory to damage, and times its return under load.
 func (r *runner) measureRecovery(ctx context.Context, name string, damage func(dataDirectory string) error) error {
 	leaderIndex, err := r.waitUntilHealthy(ctx)
 	if err != nil {
@@ -104,13 +104,14 @@ func (r *runner) measureRecovery(ctx context.Context, name string, damage func(d
 	}
 	r.recordMemberSizes()
 	followerIndex := (leaderIndex + 1) % r.MemberCount
+	if err := r.system.KillMember(ctx, followerIndex); err != nil {
+		return err
+	}
+	// This precedes the load, because removing gigabytes can stall the disk that the other members share.
+	if err := damage(r.system.GetDataDirectory(followerIndex)); err != nil {
+		return err
+	}
 	_, err = r.runLoad(ctx, load{"commit_during_" + name, r.keys.swapKey, r.CallerCount, r.Rate}, func(ctx context.Context) error {
-		if err := r.system.KillMember(ctx, followerIndex); err != nil {
-			return err
-		}
-		if err := damage(r.system.GetDataDirectory(followerIndex)); err != nil {
-			return err
-		}
 		startTime := time.Now()
 		if err := r.system.StartMember(ctx, followerIndex); err != nil {
 			return err

@@ -44,6 +44,7 @@ type Options struct {
 	Phases                   []string
 	MemberCount              int
 	IdentityCount            int
+	HistoryCount             int
 	ClientCount, CallerCount int
 	Rate                     float64 // calls per second; zero: each caller sends its next call at once
 	Duration                 time.Duration
@@ -57,6 +58,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 		"comma-separated `phases`, in order, of: "+strings.Join(slices.Sorted(maps.Keys(phases)), ", "))
 	flags.IntVar(&o.MemberCount, "members", 5, "number of members")
 	flags.IntVar(&o.IdentityCount, "identities", 200_000, "number of pointers, which are created first")
+	flags.IntVar(&o.HistoryCount, "history", 0, "number of replaced pointers, which are created next, by swapping each pointer in turn")
 	flags.IntVar(&o.ClientCount, "clients", 16, "number of clients, each with its own connections, as a peer has")
 	flags.IntVar(&o.CallerCount, "callers", 2048, "number of concurrent calls, over all clients")
 	flags.Float64Var(&o.Rate, "rate", 0, "calls per second, timed from their intended start (default: as many as possible)")
@@ -73,6 +75,9 @@ func (o *Options) Validate() error {
 	}
 	if o.MemberCount < 3 || o.ClientCount < 1 || o.CallerCount < 1 || o.FailoverCount < 1 || o.Duration <= 0 || !(o.Rate >= 0) {
 		return errkind.Invalid.Errorf("--members must be at least 3, and --clients, --callers, --failovers, --duration and --rate positive")
+	}
+	if o.HistoryCount < 0 {
+		return errkind.Invalid.Errorf("--history %d is negative", o.HistoryCount)
 	}
 	if minimum := 2 * (o.CallerCount + backgroundWriterCount); o.IdentityCount < minimum {
 		return errkind.Invalid.Errorf("--identities is %d; %d callers need at least %d", o.IdentityCount, o.CallerCount, minimum)
@@ -113,8 +118,14 @@ func Run(ctx context.Context, system System, options Options) (*bench.Report, er
 
 func (r *runner) runPhases(ctx context.Context) error {
 	fmt.Fprintf(r.Progress, "creating %d pointers\n", r.IdentityCount)
-	if err := r.keys.visitRanges(ctx, r.clients, r.keys.createRange); err != nil {
+	if err := r.keys.visitRanges(ctx, r.clients, r.IdentityCount, r.keys.createRange); err != nil {
 		return fmt.Errorf("create the pointers: %w", err)
+	}
+	for remainingCount := r.HistoryCount; remainingCount > 0; remainingCount -= r.IdentityCount {
+		fmt.Fprintf(r.Progress, "replacing %d more pointers\n", remainingCount)
+		if err := r.keys.visitRanges(ctx, r.clients, min(remainingCount, r.IdentityCount), r.keys.swapRange); err != nil {
+			return fmt.Errorf("create the history: %w", err)
+		}
 	}
 	for _, name := range r.Phases {
 		fmt.Fprintln(r.Progress, "phase", name)
@@ -124,5 +135,5 @@ func (r *runner) runPhases(ctx context.Context) error {
 	}
 	fmt.Fprintln(r.Progress, "checking every pointer")
 	r.recordMemberSizes()
-	return r.keys.visitRanges(ctx, r.clients, r.keys.checkRange)
+	return r.keys.visitRanges(ctx, r.clients, r.IdentityCount, r.keys.checkRange)
 }

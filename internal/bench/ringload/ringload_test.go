@@ -19,7 +19,7 @@ import (
 
 func TestEveryPhaseRunsOnRealProcesses(t *testing.T) {
 	directory := testcluster.MakeDirectory(t)
-	output := testcluster.InstallProgram(t).MustRun(t, "bench", "ring", "--json", "--dir", directory, "--identities", "5000", "--callers", "64",
+	output := testcluster.InstallProgram(t).MustRun(t, "bench", "ring", "--json", "--dir", directory, "--identities", "5000", "--history", "7500", "--callers", "64",
 		"--clients", "2", "--duration", "500ms", "--failovers", "1", "--phases", "single,commits,reads,kill-leader,pause-leader,restart,catch-up")
 	var report bench.Report
 	require.NoError(t, json.Unmarshal([]byte(output), &report))

@@ -139,8 +139,7 @@ func (s *Store) commitTransactionLocked(transaction *ringpb.Transaction) {
 		row := historyRow{identity: id.Identity(swap), Pointer: pointer.Pointer{
 			Version: id.Version(swap[ringpb.ConditionSize:]), Index: id.CommitIndex(s.metadata.CommitIndex), UnixNano: s.metadata.UnixNano,
 		}}
-		s.pointers.put(row)
-		s.pending.history = append(s.pending.history, row)
+		s.pending.history = append(s.pending.history, linkedRow{row, s.pointers.put(row)})
 	}
 	for _, write := range transaction.RecordWrites {
 		s.writeRecordLocked(write)

@@ -28,6 +28,10 @@ func deriveIdentity(key int) id.Identity {
 	return id.Identity(data[:])
 }
 
+func deriveSwap(key int, variant uint32) pointer.Swap {
+	return pointer.Swap{Identity: deriveIdentity(key), Expected: derivePseudorandom(key, variant-1), New: derivePseudorandom(key, variant)}
+}
+
 // BenchmarkHistory applies b.N swaps to a store on disk. The first fifth create the identities, and the others have
 // Zipf popularity. It then reads the past, restarts, and prunes. Run it with -benchtime 50000000x or similar.
 func BenchmarkHistory(b *testing.B) {
@@ -43,7 +47,7 @@ func BenchmarkHistory(b *testing.B) {
 			key = bench.DrawZipf(random, len(swapCounts))
 		}
 		swapCounts[key]++
-		swap := pointer.Swap{Identity: deriveIdentity(key), Expected: derivePseudorandom(key, swapCounts[key]-1), New: derivePseudorandom(key, swapCounts[key])}
+		swap := deriveSwap(key, swapCounts[key])
 		if transactions = append(transactions, &pointer.Transaction{Swaps: []pointer.Swap{swap}}); len(transactions) == entrySize || i == b.N-1 {
 			require.Empty(b, s.applyBatch(s.newBatch(transactions...)).Refusals)
 			transactions = transactions[:0]
@@ -72,7 +76,7 @@ func BenchmarkHistory(b *testing.B) {
 	reportDuration("s/restart", time.Second, s.reopen)
 	s.expireHistory()
 	reportDuration("s/prune", time.Second, func() {
-		_, err := s.Prune(b.Context(), 0)
+		_, err := s.Prune(b.Context())
 		require.NoError(b, err)
 	})
 }

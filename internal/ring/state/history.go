@@ -1,13 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -18,37 +15,6 @@ import (
 // scanPageRows is the number of history rows that one page of ScanRetained covers.
 const scanPageRows = 32768
 
-// openIterator returns an iterator over a snapshot of the database that has every commit up to index.
-func (s *Store) openIterator(index id.CommitIndex, start, end []byte) (*pebble.Iterator, error) {
-	if s.writtenIndex.Load() < uint64(index) {
-		if err := s.WritePending(); err != nil {
-			return nil, err
-		}
-	}
-	return s.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-}
-
-// scanHistory passes the rows from key start until key end to visit, until that returns false. replacingIndex is the
-// index of the identity's previous row in the scan, or notReplaced.
-func (s *Store) scanHistory(index id.CommitIndex, start, end []byte, visit func(row historyRow, replacingIndex id.CommitIndex) bool) error {
-	iterator, err := s.openIterator(index, start, end)
-	if err != nil {
-		return err
-	}
-	previous := historyRow{Pointer: pointer.Pointer{Index: notReplaced}}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		row, err := decodeHistoryRow(iterator.Key(), iterator.Value())
-		if row.identity != previous.identity {
-			previous.Index = notReplaced
-		}
-		if err != nil || !visit(row, previous.Index) {
-			return errors.Join(err, iterator.Close())
-		}
-		previous = row
-	}
-	return iterator.Close()
-}
-
 // ReadAt returns the pointers of identities as of index, in packed form.
 func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, error) {
 	pointers := make([]pointer.Pointer, len(identities))
@@ -57,10 +23,8 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 		pointers[i] = s.pointers.get(identity)
 	}
 	s.mutex.RUnlock()
-	if slices.ContainsFunc(pointers, func(current pointer.Pointer) bool { return current.Index > index }) {
-		if err := s.replaceLaterPointers(index, identities, pointers); err != nil {
-			return nil, err
-		}
+	if err := s.replaceLaterPointers(index, identities, pointers); err != nil {
+		return nil, err
 	}
 
 	// An index that is retained after the reads was not pruned during them.
@@ -74,26 +38,41 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 	return packed, err
 }
 
+// replaceLaterPointers replaces those of pointers, which are current, that are later than index.
 func (s *Store) replaceLaterPointers(index id.CommitIndex, identities []id.Identity, pointers []pointer.Pointer) error {
-	iterator, err := s.openIterator(index, []byte{prefixHistory}, []byte{prefixHistory + 1})
-	if err != nil {
-		return err
+	// A busy identity has a row in the generation of index. The others are followed back from their current pointers.
+	for _, maxStartIndex := range []id.CommitIndex{index, notReplaced} {
+		var newestIndex id.CommitIndex
+		for _, current := range pointers {
+			newestIndex = max(newestIndex, current.Index)
+		}
+		if newestIndex <= index {
+			return nil
+		}
+		view, err := s.openView(min(newestIndex, maxStartIndex))
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(identities) && err == nil; i++ {
+			if pointers[i].Index <= index {
+				continue
+			}
+			var found pointer.Pointer
+			err = view.followLinks(rowKey{identities[i], index}, min(pointers[i].Index, maxStartIndex), func(row historyRow, _ id.CommitIndex) bool {
+				found = row.Pointer
+				return false
+			})
+			if err == nil {
+				pointers[i] = found
+			} else if errors.Is(err, errNoRow) && maxStartIndex == index {
+				err = nil
+			}
+		}
+		if err := errors.Join(err, view.close()); err != nil {
+			return err
+		}
 	}
-	for i := 0; i < len(identities) && err == nil; i++ {
-		if pointers[i].Index <= index {
-			continue
-		}
-		pointers[i] = pointer.Pointer{}
-		if !iterator.SeekGE(appendHistoryKey(nil, identities[i], index)) {
-			err = iterator.Error() // the next seek would clear it
-			continue
-		}
-		var row historyRow
-		if row, err = decodeHistoryRow(iterator.Key(), iterator.Value()); row.identity == identities[i] {
-			pointers[i] = row.Pointer
-		}
-	}
-	return errors.Join(err, iterator.Close())
+	return nil
 }
 
 // ReadHistory returns up to limit retained pointers of identity from index backward, in packed form.
@@ -101,35 +80,29 @@ func (s *Store) ReadHistory(identity id.Identity, index id.CommitIndex, limit in
 	s.mutex.RLock()
 	retained, newestIndex := s.getRetainedLocked(), s.pointers.get(identity).Index
 	s.mutex.RUnlock()
-	iterator, err := s.openIterator(newestIndex, appendHistoryKey(nil, identity, notReplaced), appendHistoryKey(nil, identity, 0))
+	view, err := s.openView(newestIndex)
 	if err != nil {
 		return nil, err
 	}
-	// The scan starts one row early, to learn when the first requested row was replaced.
-	start := appendHistoryKey(nil, identity, index)
-	if iterator.SeekLT(start) {
-		start = slices.Clone(iterator.Key())
-	}
-	if err := iterator.Close(); err != nil {
-		return nil, err
-	}
 	var packed []byte
-	err = s.scanHistory(newestIndex, start, appendHistoryKey(nil, identity, 0), func(row historyRow, replacingIndex id.CommitIndex) bool {
+	err = view.followLinks(rowKey{identity, index}, newestIndex, func(row historyRow, replacingIndex id.CommitIndex) bool {
 		isExpiredDeletion := hideExpiredDeletion(row.Pointer, id.CommitIndex(retained.Horizon)).Index == 0
-		if row.Index <= index && isVisible(retained, row.Index, replacingIndex) && !isExpiredDeletion {
+		if isVisible(retained, row.Index, replacingIndex) && !isExpiredDeletion {
 			packed = ringpb.AppendPointer(packed, row.Pointer)
 		}
 		return len(packed) < limit*ringpb.PointerSize && isVisible(retained, 0, row.Index)
 	})
-	return packed, err
+	return packed, errors.Join(err, view.close())
 }
 
 // ResolveTime returns the last index committed at or before unixNano, which must precede the last applied entry.
 func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
-	iterator, err := s.openIterator(s.GetSummary().CommitIndex, []byte{prefixTime}, encodeTimeKey(max(unixNano, 0)+1))
+	view, err := s.openView(s.GetSummary().CommitIndex)
 	if err != nil {
 		return 0, err
 	}
+	iterator := view.iterator
+	iterator.SetBounds([]byte{prefixTime}, encodeTimeKey(max(unixNano, 0)+1))
 	s.mutex.RLock()
 	horizon, retention := s.metadata.Samples[0], time.Duration(s.metadata.RetentionNanoseconds)
 	s.mutex.RUnlock()
@@ -138,7 +111,7 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 		index = max(index, binary.BigEndian.Uint64(iterator.Value()))
 	}
 	formatTime := func(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
-	switch err := iterator.Close(); {
+	switch err := view.close(); {
 	case err != nil:
 		return 0, err
 	case index == 0:
@@ -151,31 +124,31 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 }
 
 // ScanRetained returns one page of the versions that garbage collection must keep, in packed form. See
-// pointer.Ring.ScanRetained. A cursor is the key of the last row of the previous page.
+// pointer.Ring.ScanRetained. A cursor is the key that the last row of the previous page has in the base.
 func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (versions, nextCursor []byte, err error) {
 	if partition >= partitionCount {
 		return nil, nil, errkind.Invalid.Errorf("partition %d is not below the partition count %d", partition, partitionCount)
 	}
-	start, end := getPartitionStart(partition, partitionCount), getPartitionStart(partition+1, partitionCount)
+	scanned := getPartitionRange(partition, partitionCount)
 	switch {
 	case len(cursor) == 0:
 		versions = s.listPinnedVersions(partition, partitionCount)
-	case len(cursor) != historyKeySize || bytes.Compare(cursor, start) < 0 || bytes.Compare(cursor, end) >= 0:
+	case len(cursor) != 1+rowKeySize || decodeRowKey(cursor).compare(scanned.start) < 0 || decodeRowKey(cursor).compare(scanned.end) >= 0:
 		return nil, nil, errkind.Invalid.Errorf("cursor %x is not in partition %d of %d", cursor, partition, partitionCount)
 	default:
-		start = cursor
+		scanned.start = decodeRowKey(cursor)
 	}
 	s.mutex.RLock()
 	stored, newestIndex := s.getStoredLocked(), id.CommitIndex(s.metadata.CommitIndex)
 	s.mutex.RUnlock()
 	rowCount := 0
-	err = s.scanHistory(newestIndex, start, end, func(row historyRow, replacingIndex id.CommitIndex) bool {
-		isRepeated := rowCount == 0 && bytes.Equal(cursor, appendHistoryKey(nil, row.identity, row.Index))
+	err = s.scanHistory(newestIndex, scanned, func(row historyRow, replacingIndex id.CommitIndex) bool {
+		isRepeated := row.getKey() == scanned.start
 		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) {
 			versions = append(versions, row.Version[:]...)
 		}
 		if rowCount++; rowCount == scanPageRows {
-			nextCursor = appendHistoryKey(nil, row.identity, row.Index)
+			nextCursor = baseGeneration.appendKey(nil, row.getKey())
 		}
 		return nextCursor == nil
 	})

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,11 +16,20 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/pacedfs"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
-// seekThreshold is the number of one identity's rows after which a seek to the next identity is cheaper than stepping.
-const seekThreshold = 16
+const (
+	databaseFormat = pebble.FormatValueSeparation
+	tableBlockSize = 16 << 10
+
+	// tableFileSize is small because a sync of the Raft log can wait while the disk discards a removed file.
+	tableFileSize = 8 << 20
+
+	// writtenBytesPerSecond limits flushes, and separately compactions. It allows about 800,000 swaps a second.
+	writtenBytesPerSecond = 64 << 20
+)
 
 type databaseLogger struct{ logger *slog.Logger }
 
@@ -47,14 +58,14 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 	}
 	options := &pebble.Options{
 		FS: config.FS, Logger: logger, ErrorIfNotExists: mustExist,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FormatMajorVersion:          databaseFormat,
 		DisableWAL:                  true,
 		CacheSize:                   384 << 20, // memtables are charged to the cache
 		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       20, // ten flushes at a time, which writes fewer bytes (journal/ring-state.md)
 		L0StopWritesThreshold:       256,
-		LBaseMaxBytes:               512 << 20,
+		LBaseMaxBytes:               1 << 50, // no middle levels, which would only copy a generation again
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
@@ -67,8 +78,12 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 			},
 		},
 	}
-	options.Levels[0].BlockSize = 16 << 10
-	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].BlockSize = tableBlockSize
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = tableFileSize
+	}
+	options.Experimental.SpanPolicyFunc = findTableBoundary
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }                               // that would need the write-ahead log
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // rows are mostly hashes
 	return pebble.Open(config.Directory, options)
 }
@@ -88,12 +103,17 @@ func Create(config Config, membership *ringpb.Membership, retention time.Duratio
 
 // Open loads the store that Create or Store.WriteCheckpoint wrote.
 func Open(config Config) (*Store, error) {
-	database, err := openDatabase(config, true)
+	pacingContext, stopPacing := context.WithCancel(context.Background())
+	pacedConfig := config
+	pacedConfig.FS = pacedfs.New(pacingContext, config.FS, writtenBytesPerSecond)
+	database, err := openDatabase(pacedConfig, true)
 	if err != nil {
+		stopPacing()
 		return nil, fmt.Errorf("open the database in %s: %w", config.Directory, err)
 	}
 	s := &Store{
-		config: config, database: database, writeSemaphore: make(chan struct{}, 1),
+		config: config, database: database, pacedFS: pacedConfig.FS, stopPacing: stopPacing,
+		viewSemaphore: make(chan struct{}, 1), writeSemaphore: make(chan struct{}, 1),
 		metadata: &ringpb.Metadata{}, records: newRecordTable(), sessions: map[sessionID]*ringpb.Session{}, pending: newPendingWrites(),
 	}
 	if err := s.load(); err != nil {
@@ -114,6 +134,10 @@ func (s *Store) load() error {
 	}
 	if len(s.metadata.Samples) == 0 || s.metadata.Membership == nil {
 		return errkind.Corrupt.Errorf("the metadata row is missing or incomplete")
+	}
+	s.metadata.FormatVersion = formatVersion
+	if err := s.generations.load(s.database, s.metadata); err != nil {
+		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -156,28 +180,17 @@ func (s *Store) loadSession(key, value []byte) error {
 
 // loadPointers fills one shard with the newest history row of each identity.
 func (s *Store) loadPointers(shard uint32) error {
-	iterator, err := s.database.NewIter(&pebble.IterOptions{
-		LowerBound: getPartitionStart(shard, shardCount), UpperBound: getPartitionStart(shard+1, shardCount),
-	})
+	view, err := s.openView(0)
 	if err != nil {
 		return err
 	}
-	var identity id.Identity
-	rowCount := 0 // of identity
-	for isValid := iterator.First(); isValid; {
-		row, err := decodeHistoryRow(iterator.Key(), iterator.Value())
-		if err != nil {
-			return errors.Join(err, iterator.Close())
-		}
-		if rowCount == 0 || row.identity != identity {
-			identity, rowCount = row.identity, 0
-			s.pointers.put(row)
-		}
-		if rowCount++; rowCount == seekThreshold {
-			isValid = iterator.SeekGE(appendHistoryKey(nil, identity, 0))
-		} else {
-			isValid = iterator.Next()
-		}
+	for view.generations = range slices.Chunk(view.generations, 1) { // oldest first, which needs no merge
+		err = errors.Join(err, view.scanRange(getPartitionRange(shard, shardCount), func(row historyRow, replacingIndex id.CommitIndex) bool {
+			if replacingIndex == notReplaced {
+				s.pointers.put(row)
+			}
+			return true
+		}))
 	}
-	return iterator.Close()
+	return errors.Join(err, view.close())
 }

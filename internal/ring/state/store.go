@@ -4,6 +4,7 @@
 package state
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -33,21 +34,28 @@ type sessionID = [ringpb.SessionSize]byte
 
 // Store is safe for concurrent use, but only one goroutine may apply entries.
 type Store struct {
-	config   Config
-	database *pebble.DB
+	config     Config
+	database   *pebble.DB
+	pacedFS    vfs.FS // of database
+	stopPacing context.CancelFunc
+
+	// viewSemaphore keeps a view from opening during IngestAndExcise, which removes the old rows before it publishes the
+	// new ones.
+	viewSemaphore chan struct{}
 
 	writeSemaphore chan struct{} // serializes WritePending
 	writtenIndex   atomic.Uint64 // the last commit index that database reads reflect
 	durableIndex   atomic.Uint64 // a log index that is flushed
 	membership     atomic.Pointer[ringpb.Membership]
 
-	mutex    sync.RWMutex
-	metadata *ringpb.Metadata
-	pointers pointerTable
-	records  recordTable
-	sessions map[sessionID]*ringpb.Session
-	pending  pendingWrites
-	isClosed bool
+	mutex       sync.RWMutex
+	metadata    *ringpb.Metadata
+	pointers    pointerTable
+	records     recordTable
+	sessions    map[sessionID]*ringpb.Session
+	generations generationList
+	pending     pendingWrites
+	isClosed    bool
 }
 
 // Summary is the scalar state after one entry.
@@ -118,5 +126,6 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	s.pointers.release()
 	s.mutex.Unlock()
+	s.stopPacing()
 	return s.database.Close()
 }

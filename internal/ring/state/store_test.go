@@ -2,13 +2,16 @@ package state
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -87,6 +90,23 @@ func (s *testStore) scanRetained() (versions []id.Version) {
 	return versions
 }
 
+// crashingDisk loses power after remainingWrites, which its user notices only at the next newConfig.
+type crashingDisk struct {
+	memory          *vfs.MemFS
+	remainingWrites atomic.Int64
+}
+
+func (d *crashingDisk) newConfig() Config {
+	d.remainingWrites.Store(0)
+	countWrite := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && d.remainingWrites.Add(-1) == 0 {
+			d.memory = d.memory.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return nil
+	})
+	return Config{FS: errorfs.Wrap(d.memory, countWrite), Directory: "/", Logger: slog.New(slog.DiscardHandler)}
+}
+
 // historyModel keeps every state in full.
 type historyModel struct {
 	*testStore
@@ -131,7 +151,10 @@ func (m *historyModel) checkAnswers(t *rapid.T) {
 		packed, err := m.ReadHistory(identity, id.CommitIndex(len(m.states)-1), len(m.states))
 		require.NoError(t, err)
 		history, _ := ringpb.UnpackPointers(packed)
-		for _, entry := range history {
+		for i, entry := range history {
+			remainder, err := m.ReadHistory(identity, entry.Index-1, len(m.states))
+			require.NoError(t, err)
+			require.Equal(t, string(packed[(i+1)*ringpb.PointerSize:]), string(remainder), "history before index %d", entry.Index)
 			listed = append(listed, entry.Version)
 		}
 	}
@@ -140,8 +163,9 @@ func (m *historyModel) checkAnswers(t *rapid.T) {
 
 func TestHistoryAgreesWithAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		disk := &crashingDisk{memory: vfs.NewCrashableMem()}
 		m := &historyModel{
-			testStore: newTestStore(t), identities: []id.Identity{{}, {15: 1}, {0: 255}},
+			testStore: createTestStore(t, disk.newConfig()), identities: []id.Identity{{}, {15: 1}, getPartitionRange(0, 1).end.identity},
 			states: [][]id.Version{make([]id.Version, 3)}, times: []time.Duration{0}, pins: map[string]id.CommitIndex{},
 		}
 		defer func() { require.NoError(t, m.Close()) }()
@@ -163,11 +187,19 @@ func TestHistoryAgreesWithAModel(t *testing.T) {
 				m.applyBatch(m.newBatch())
 			},
 			"prune": func(t *rapid.T) {
-				_, err := m.Prune(t.Context(), 0)
+				_, err := m.Prune(t.Context())
 				require.NoError(t, err)
 				if rapid.Bool().Draw(t, "shouldReopen") {
 					m.reopen()
 				}
+			},
+			"crashDuringPrune": func(t *rapid.T) {
+				require.NoError(t, m.Flush(t.Context()))
+				disk.remainingWrites.Store(rapid.Int64Range(1, 40).Draw(t, "writeCount"))
+				_, err := m.Prune(t.Context())
+				require.NoError(t, errors.Join(err, m.Close()))
+				m.Store, err = Open(disk.newConfig())
+				require.NoError(t, err)
 			},
 			"": m.checkAnswers,
 		})
@@ -190,7 +222,7 @@ func TestLongHistoryIsPagedLoadedAndPruned(t *testing.T) {
 	require.Equal(t, 2, s.CountPointers())
 
 	s.expireHistory()
-	rowCount, err := s.Prune(t.Context(), 0)
+	rowCount, err := s.Prune(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, versionCount+1, rowCount)
 	require.Equal(t, 1, s.CountPointers())

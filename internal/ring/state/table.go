@@ -42,7 +42,8 @@ func (t *pointerTable) get(identity id.Identity) pointer.Pointer {
 	return shard.slots[shard.findSlot(identity)].Pointer
 }
 
-func (t *pointerTable) put(row historyRow) {
+// put returns the index of the pointer that row replaces, or zero.
+func (t *pointerTable) put(row historyRow) (previousIndex id.CommitIndex) {
 	shard := &t[row.identity[0]]
 	// The shards fill at the same rate. Different limits keep them from all growing at once.
 	maxLoad := 0.65 + 0.2*float64(row.identity[0])/shardCount
@@ -53,7 +54,8 @@ func (t *pointerTable) put(row historyRow) {
 	if slot.Index == 0 {
 		shard.count++
 	}
-	*slot = row
+	previousIndex, *slot = slot.Index, row
+	return previousIndex
 }
 
 // remove deletes an identity that is in the table.

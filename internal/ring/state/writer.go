@@ -1,8 +1,6 @@
 package state
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -23,7 +21,8 @@ type timeRow struct {
 // pendingWrites is what has changed in memory since the last write to the database.
 type pendingWrites struct {
 	hasChanges bool
-	history    []historyRow
+	history    []linkedRow
+	generation generation // of history; takePending sets it
 	times      []timeRow
 	recordKeys map[string]struct{}
 	sessionIDs map[sessionID]struct{}
@@ -51,15 +50,10 @@ func (s *Store) WritePending() error {
 		return nil
 	}
 	// The memtable inserts ascending keys faster than random ones.
-	slices.SortFunc(pending.history, func(first, second historyRow) int {
-		if order := bytes.Compare(first.identity[:], second.identity[:]); order != 0 {
-			return order
-		}
-		return cmp.Compare(second.Index, first.Index)
-	})
+	slices.SortFunc(pending.history, func(first, second linkedRow) int { return first.getKey().compare(second.getKey()) })
 	var key, value []byte
 	for _, row := range pending.history {
-		key, value = appendHistoryKey(key[:0], row.identity, row.Index), appendHistoryValue(value[:0], row.Pointer)
+		key, value = pending.generation.appendKey(key[:0], row.getKey()), pending.generation.appendValue(value[:0], &row)
 		_ = batch.Set(key, value, nil)
 	}
 	for _, row := range pending.times {
@@ -80,6 +74,7 @@ func (s *Store) takePending(batch *pebble.Batch) (pending pendingWrites, commitI
 		return pendingWrites{}, 0
 	}
 	pending, s.pending = s.pending, newPendingWrites()
+	pending.generation = s.generations.addRows(len(pending.history), s.metadata)
 	_ = batch.Set([]byte{prefixMetadata}, encodeMessage(s.metadata), nil)
 	for recordKey := range pending.recordKeys {
 		key := append([]byte{prefixRecord}, recordKey...)
