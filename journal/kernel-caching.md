@@ -67,7 +67,7 @@ another workstation has just walked through it.
 
 ## What remains
 
-A hold does not cover a hint when read leases are disabled, when a ring failover or a suspend falls within the hint's 170 ms,
+A hold does not cover a hint when read leases are disabled, when a suspend falls within the hint's 170 ms,
 or when the caller takes over 10 ms to receive it. The calls above can then still be answered from an outdated entry for the
 rest of that time. All other calls are verified as before.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
@@ -145,6 +146,21 @@ func TestNewLeaderReclaimsLeases(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		_, isLeased := h.read(carried)
 		require.True(h.t, isLeased)
+	})
+}
+
+func TestHoldOutlastsAFailover(t *testing.T) {
+	runWithHolder(t, func(h *holder) {
+		directory, leader := id.NewIdentity(), h.waitForLeader()
+		h.reader.HoldName(directory)
+		time.Sleep(10 * oneWayDelay)
+		holdDuration := h.reader.HoldName(directory)
+		require.Equal(h.t, lease.MaxHold, holdDuration)
+		require.GreaterOrEqual(h.t, measureDuration(func() {
+			leader.Kill()
+			require.Less(h.t, h.measureCommit(), lease.Duration/10, "a swap does not wait for the hold")
+			h.mustCommit(&pointer.Transaction{UnlinkedDirectories: []id.Identity{directory}})
+		}), holdDuration)
 	})
 }
 

@@ -47,7 +47,9 @@ type Cache struct {
 	reads        []*Read
 	// revokedHoldExpiry is when the last hold on a revoked name ends.
 	revokedHoldExpiry time.Duration
-	requestedNames    map[id.Identity]bool
+	// sessionHoldExpiry is when the last hold ends, and endedHoldExpiry the last of an earlier session.
+	sessionHoldExpiry, endedHoldExpiry time.Duration
+	requestedNames                     map[id.Identity]bool
 }
 
 type entry struct {
@@ -151,8 +153,11 @@ func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []by
 
 func (c *Cache) handleRevocations(_ context.Context, _ *rpc.Caller, revocations *ringpb.Revocations) (*ringpb.Empty, error) {
 	c.mutex.Lock()
-	_, err := c.applyRevocationsLocked(revocations)
+	isCurrent, err := c.applyRevocationsLocked(revocations)
 	holdExpiry := c.revokedHoldExpiry
+	if !isCurrent {
+		holdExpiry = c.endedHoldExpiry
+	}
 	c.mutex.Unlock()
 	time.Sleep(holdExpiry - c.clock())
 	return &ringpb.Empty{}, err
@@ -202,6 +207,7 @@ func (c *Cache) startSessionLocked(term uint64, sessionNumber uint32) {
 	if len(c.entries) > 0 {
 		go c.requestAgain(c.entries)
 	}
+	c.endedHoldExpiry = c.sessionHoldExpiry
 	c.term, c.sessionNumber, c.appliedCount, c.expiry, c.entries = term, sessionNumber, 0, 0, map[id.Identity]*entry{}
 }
 

@@ -34,6 +34,7 @@ func (c *Cache) BeginCommit(ctx context.Context, transaction *pointer.Transactio
 	var holdExpiry time.Duration
 	for _, directory := range transaction.UnlinkedDirectories {
 		c.commitCounts[getNameKey(directory)]++
+		holdExpiry = max(holdExpiry, c.endedHoldExpiry)
 		if leased := c.entries[getNameKey(directory)]; leased != nil {
 			holdExpiry = max(holdExpiry, leased.holdExpiry)
 		}

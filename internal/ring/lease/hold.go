@@ -39,6 +39,7 @@ func (c *Cache) HoldName(directory id.Identity) time.Duration {
 		return 0
 	}
 	leased.lastUse, leased.holdExpiry = now, min(now+MaxHold, c.expiry)
+	c.sessionHoldExpiry = max(c.sessionHoldExpiry, leased.holdExpiry)
 	return leased.holdExpiry - now
 }
 

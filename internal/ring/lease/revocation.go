@@ -67,16 +67,17 @@ func listChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
 //
 // It waits for at most MaxWait, and cannot be canceled, because the next batch relies on these revocations.
 func (t *Table) BeginChange(batch *ringpb.Batch) error {
-	revocations, hasSwaps := t.revoke(batch)
+	revocationLists, hasSwaps := t.revoke(batch)
 	if hasSwaps {
 		<-t.reclaimed
 	}
-	for _, pending := range revocations {
-		for acknowledged := t.watchAcknowledgement(pending); acknowledged != nil; acknowledged = t.watchAcknowledgement(pending) {
-			if err := t.wait(acknowledged, pending.expiry); err != nil {
-				return err
-			}
+	for _, revocations := range revocationLists {
+		if err := t.waitForRevocations(revocations); err != nil {
+			return err
 		}
+	}
+	if slices.ContainsFunc(batch.Transactions, func(transaction *ringpb.Transaction) bool { return len(transaction.UnlinkedDirectories) > 0 }) {
+		_ = t.wait(nil, t.holdExpiry) // It fails only once the table is closed.
 	}
 	return t.checkOpen()
 }
@@ -95,12 +96,14 @@ func (t *Table) EndChange(batch *ringpb.Batch) {
 	}
 }
 
-func (t *Table) revoke(batch *ringpb.Batch) (revocations []revocation, hasSwaps bool) {
+// revoke returns the incomplete revocations of each identity that batch changes. Other batches share the lists.
+func (t *Table) revoke(batch *ringpb.Batch) (revocationLists [][]revocation, hasSwaps bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
 	for identity := range listChangedKeys(batch) {
 		state := t.changing[identity]
+		state.revocations = skipCompleteLocked(state.revocations)
 		previousCount := len(state.revocations)
 		t.removeHoldersLocked(identity, func(holder *session) bool {
 			if holder.token == batch.LeaseToken {
@@ -120,23 +123,39 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocations []revocation, hasSwaps 
 		}
 		state.batchCount++
 		t.changing[identity] = state
-		revocations, hasSwaps = append(revocations, state.revocations...), true
+		if hasSwaps = true; len(state.revocations) > 0 {
+			revocationLists = append(revocationLists, state.revocations)
+		}
 	}
-	return revocations, hasSwaps
+	return revocationLists, hasSwaps
 }
 
-// watchAcknowledgement returns a channel that the holder's next acknowledgement closes, or nil if pending is complete.
-func (t *Table) watchAcknowledgement(pending revocation) <-chan struct{} {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if pending.holder.acknowledgedCount >= pending.count {
-		return nil
+// skipCompleteLocked returns revocations from the first incomplete one on.
+func skipCompleteLocked(revocations []revocation) []revocation {
+	for index, pending := range revocations {
+		if pending.holder.acknowledgedCount < pending.count && time.Until(pending.expiry) > 0 {
+			return revocations[index:]
+		}
 	}
-	if time.Until(pending.expiry) <= 0 {
-		t.config.Metrics.expiries.Inc()
-		return nil
+	return nil
+}
+
+func (t *Table) waitForRevocations(revocations []revocation) error {
+	for {
+		t.mutex.Lock()
+		if revocations = skipCompleteLocked(revocations); revocations == nil {
+			t.mutex.Unlock()
+			return nil
+		}
+		acknowledged, expiry := revocations[0].holder.acknowledged, revocations[0].expiry
+		t.mutex.Unlock()
+		if err := t.wait(acknowledged, expiry); err != nil {
+			return err
+		}
+		if time.Until(expiry) <= 0 {
+			t.config.Metrics.expiries.Inc()
+		}
 	}
-	return pending.holder.acknowledged
 }
 
 // wait returns when event is closed, or at deadline.

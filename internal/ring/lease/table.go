@@ -37,6 +37,8 @@ type TableConfig struct {
 type Table struct {
 	config    TableConfig
 	reclaimed chan struct{} // closed once no lease of an earlier term is in use
+	// holdExpiry is when the holds of earlier terms end, which reclaiming does not wait for.
+	holdExpiry time.Time
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -81,7 +83,8 @@ func NewTable(ctx context.Context, config TableConfig) *Table {
 		t.holders[index] = map[id.Identity][]uint32{}
 	}
 	for token := range config.Roster {
-		t.roster.entries[token] = &rosterEntry{expiry: time.Now().Add(MaxWait)}
+		t.holdExpiry = time.Now().Add(MaxWait)
+		t.roster.entries[token] = &rosterEntry{expiry: t.holdExpiry}
 	}
 	go t.reclaimLeases()
 	return t
