@@ -60,6 +60,17 @@ func (d *dataDirectory) contains(name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// sumFileSizes returns the bytes in the subdirectory name. What is missing or unreadable counts as empty.
+func (d *dataDirectory) sumFileSizes(name string) (size uint64) {
+	fileNames, _ := d.fs.List(d.getPath(name))
+	for _, fileName := range fileNames {
+		if info, err := d.fs.Stat(d.getPath(name, fileName)); err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	return size
+}
+
 // replace durably moves the subdirectory source to target, which it removes first.
 func (d *dataDirectory) replace(source, target string) error {
 	if err := d.fs.RemoveAll(d.getPath(target)); err != nil {

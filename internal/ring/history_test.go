@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 )
 
@@ -145,5 +146,16 @@ func TestOverwritingReachesASteadyStateSize(t *testing.T) {
 			peakSizes[round/60] = max(peakSizes[round/60], measureDirectorySize(f.Members[0].Disk, ringtest.DataDirectory+"/state"))
 		}
 		require.Less(f.t, peakSizes[2], peakSizes[0]*5/4, "%v", peakSizes)
+	})
+}
+
+func TestStatusCountsTheLogAsDiskUse(t *testing.T) {
+	runWithRing(t, ringtest.Options{}, func(f *fixture) {
+		const swapCount = 1000
+		for range swapCount {
+			f.incrementCounter()
+		}
+		status := f.waitUntilHealthy(len(f.Members))
+		require.Greater(f.t, status.Members[0].DiskBytes, uint64(swapCount*ringpb.SwapSize), "the swaps are only in the log so far")
 	})
 }

@@ -52,7 +52,7 @@ func (r *replica) maintainLeases() {
 func (r *replica) truncateLog() {
 	r.runPeriodically(maintenanceInterval, "truncate the Raft log", func() error {
 		r.metrics.pointers.Set(float64(r.store.CountPointers()))
-		r.metrics.diskBytes.Set(float64(r.store.GetDiskSize()))
+		r.metrics.diskBytes.Set(float64(r.measureDiskSize()))
 		checkpointIndex := r.expireCheckpoints()
 		r.mutex.Lock()
 		replicatedIndex, releasedIndex := r.messenger.replicatedIndex, r.node.BasicStatus().Applied

@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		term:           newGauge("term", "The Raft term, which each election increases."),
 		commitIndex:    newGauge("commit_index", "The last transaction that this member has applied."),
 		pointers:       newGauge("pointers", "Identities in memory."),
-		diskBytes:      newGauge("disk_bytes", "Size of the state database."),
+		diskBytes:      newGauge("disk_bytes", "Size of the member's data directory."),
 		appliedEntries: newCounter("applied_entries_total", "Raft entries applied."),
 		pointerReads:   newCounter("pointer_reads_total", "Current pointers answered."),
 		refusedBatches: newCounter("overload_refusals_total", "Batches refused because the proposal queue was full."),

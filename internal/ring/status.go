@@ -11,7 +11,7 @@ const removedProblem = "was removed from the ring. Stop it, or empty its data di
 func (r *replica) getStatus() *ringpb.MemberStatus {
 	status := &ringpb.MemberStatus{
 		Header: r.newHeader(), Membership: r.store.GetMembership(), PointerCount: uint64(r.store.CountPointers()),
-		OldestRetainedIndex: uint64(r.store.GetSummary().Horizon), DiskBytes: r.store.GetDiskSize(),
+		OldestRetainedIndex: uint64(r.store.GetSummary().Horizon), DiskBytes: r.measureDiskSize(),
 	}
 	self := status.Membership.FindByID(r.memberID)
 	r.mutex.Lock()
@@ -42,4 +42,13 @@ func (r *replica) getStatus() *ringpb.MemberStatus {
 		status.Problem = "knows no leader"
 	}
 	return status
+}
+
+// measureDiskSize returns the size of the data directory, without the checkpoints, which are hard links to the state.
+func (r *replica) measureDiskSize() uint64 {
+	size := r.store.GetDiskSize() // saves listing thousands of files
+	for _, name := range []string{logDirectory, incomingDirectory, logDirectory + damagedSuffix, stateDirectory + damagedSuffix} {
+		size += r.server.directory.sumFileSizes(name)
+	}
+	return size
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"lukechampine.com/blake3"
 
@@ -16,7 +17,10 @@ import (
 )
 
 // backupTrailerName is the last file of a backup. It carries the format version, and holds the hash of the other files.
-const backupTrailerName = "pumalo-ring-backup-1"
+const (
+	backupTrailerName   = backupTrailerPrefix + "1"
+	backupTrailerPrefix = "pumalo-ring-backup-"
+)
 
 // FileSink consumes one file of a checkpoint.
 type FileSink func(name string, size int64, content io.Reader) error
@@ -106,6 +110,9 @@ func ReadBackup(input io.Reader, sink FileSink) error {
 		}
 		if header.Name == backupTrailerName {
 			break
+		}
+		if strings.HasPrefix(header.Name, backupTrailerPrefix) {
+			return errkind.Unsupported.Errorf("the ring backup has the format %q, expected %q", header.Name, backupTrailerName)
 		}
 		if err := sink(header.Name, header.Size, io.TeeReader(archive, hash)); errors.Is(err, io.ErrUnexpectedEOF) {
 			return errkind.Corrupt.Errorf("the ring backup ends within file %q", header.Name)

@@ -41,6 +41,9 @@ func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 func (s *Store) WritePending() error {
 	s.writeSemaphore <- struct{}{}
 	defer func() { <-s.writeSemaphore }()
+	if s.writeErr != nil {
+		return s.writeErr
+	}
 
 	// Set and Delete fail only on an indexed batch.
 	batch := s.database.NewBatch()
@@ -59,8 +62,8 @@ func (s *Store) WritePending() error {
 	for _, row := range pending.times {
 		_ = batch.Set(encodeTimeKey(row.unixNano), binary.BigEndian.AppendUint64(value[:0], row.commitIndex), nil)
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
+	if s.writeErr = batch.Commit(pebble.NoSync); s.writeErr != nil {
+		return s.writeErr
 	}
 	s.writtenIndex.Store(commitIndex)
 	return nil
