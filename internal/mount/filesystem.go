@@ -74,6 +74,9 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	if errkind.Of(err) == errkind.Canceled && r.Err() == nil { // EINTR is only for a caller that received a signal
 		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
 	}
+	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
+		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.PinnedIndex, err)
+	}
 	r.finish()
 	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.
 		return fuse.Status(errno)

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -27,6 +28,15 @@ func TestPinnedMountKeepsItsTreeThroughSavesAndACrash(t *testing.T) {
 	sh.MustRun(`pumalo mount --at now 'job 1'`)
 	cluster.Stop("peer1")
 	assert.NotContains(t, sh.MustRun(`cat /proc/self/mountinfo`), sh.Directory)
+}
+
+func TestExpiredPinnedMountReportsNoFileAsMissing(t *testing.T) {
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2, Retention: 4 * time.Second})
+	sh.MustRun(`echo old >"$A/f"; pumalo mount --at now --json job | tr -dc 0-9 >commit_index`)
+	cluster.Pause("peer1")
+	sh.WithSocket(cluster.GetNode("peer2").Socket).MustRun(`while pumalo stat /f --at @$(cat commit_index); do echo new >"$B/f"; sleep 0.2; done`)
+	cluster.Resume("peer1")
+	sh.AssertFailure(`cat job/f`, 1, "Input/output error")
 }
 
 func TestUserMountsOnlyOnTheirOwnDirectory(t *testing.T) {
