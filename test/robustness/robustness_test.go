@@ -91,10 +91,15 @@ func startRun(t *testing.T) *run {
 			assert.NoError(t, os.RemoveAll(r.evidenceDirectory))
 		}
 	})
-	options := testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Retention: retention, Configure: configureNode}
+	options := testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Retention: retention}
 	if err := mount.CheckAvailable(); err != nil {
 		t.Logf("using only the Go client: %v", err)
 		options.Mounts = 0
+	}
+	options.Configure = func(name string, config *node.Config) {
+		if configureNode(config); options.Mounts > 0 && name == fmt.Sprint("peer", options.Peers+1) { // the audit's peer
+			config.Peer.Mount = config.DataDirectory + "-mount"
+		}
 	}
 	r.cluster = testcluster.Start(t, options)
 	for _, described := range r.cluster.Nodes {
@@ -104,7 +109,7 @@ func startRun(t *testing.T) *run {
 }
 
 // configureNode makes the caches too small to hide a lost block.
-func configureNode(_ string, config *node.Config) {
+func configureNode(config *node.Config) {
 	if config.Peer != nil {
 		config.Peer.MemoryCache, config.Peer.DiskCache = 8<<20, 8<<20
 		config.Peer.RepairGracePeriod, config.Peer.DisableReadLeases = node.Duration(3*time.Second), *noLeasesFlag

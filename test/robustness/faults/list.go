@@ -25,6 +25,7 @@ func List(random *rand.Rand) []Fault {
 		first[0],
 		{Name: "pause ring majority", resources: memberProcesses, selectNodes: selectMajority, inject: pauseNodes, minDuration: majorityLossDuration, losesMajority: true},
 		{Name: "isolate ring majority", resources: firewall, selectNodes: selectMajority, inject: isolateEachNode, minDuration: majorityLossDuration, losesMajority: true},
+		{Name: "all peers on the minority side", resources: firewall, selectNodes: selectMajority, inject: partitionBothWays, minDuration: majorityLossDuration, losesMajority: true},
 		{Name: "wipe members", resources: memberProcesses, selectNodes: selectMinority, inject: wipeDisks, restarts: true, losesData: true},
 		{Name: "reboot members", resources: memberProcesses, selectNodes: selectMinority, inject: rebootNodes, restarts: true},
 		{Name: "reboot all", resources: memberProcesses | peerProcesses, selectNodes: selectAll, inject: rebootNodes, restarts: true},

@@ -46,6 +46,10 @@ const (
 	ReadPinned     Kind = "read-pinned"     // Key had Value at CommitIndex
 	ReadLastKnown  Kind = "read-last-known" // Key is at CommitIndex; the client saw it at SeenIndex after Since
 
+	Pin             Kind = "pin"               // the current tree was mounted at CommitIndex
+	ReadPinnedMount Kind = "read-pinned-mount" // is ReadPinned, in a mount that was requested at Since
+	ReadRefused     Kind = "read-refused"      // the conflicts have Value for the save of Expected, which began at Call
+
 	Audit Kind = "audit" // Client has read every key that exists
 
 	Fault      Kind = "fault"       // the fault named by Method impaired Nodes, at most from Call to Return
@@ -92,7 +96,9 @@ type Operation struct {
 	Since time.Duration `json:"since,omitempty"`
 	// RetainedUntil is the earliest time at which the version that is read may expire.
 	RetainedUntil time.Duration `json:"retained_until,omitempty"`
-	Nodes         []string      `json:"nodes,omitempty"`
+	// Retention is the cluster's retention period, for a read that depends on a pin.
+	Retention time.Duration `json:"retention,omitempty"`
+	Nodes     []string      `json:"nodes,omitempty"`
 	// Restarts states that a Fault may have ended the processes of its Nodes.
 	Restarts bool `json:"restarts,omitempty"`
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // Audit reads every key under config.Root, after all traffic has ended. The checkers take a key that it does not find
-// to be absent.
+// to be absent. It needs a mount if any traffic had one.
 func Audit(ctx context.Context, config Config) error {
 	w, err := newWorker(ctx, config)
 	if err != nil {
@@ -25,15 +25,15 @@ func Audit(ctx context.Context, config Config) error {
 	}
 	defer w.closeClients()
 	audit := w.Recorder.Begin(history.Operation{Kind: history.Audit})
-	keys, err := w.listKeys(w.Root, keyDepth)
+	reads, err := w.listReads(w.Root, keyDepth)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
-	for _, key := range keys {
+	for _, runRead := range reads {
 		group.Go(func() error {
-			if read := w.auditKey(key); read.Outcome != history.Succeeded {
+			if read := runRead(); read.Outcome != history.Succeeded {
 				return fmt.Errorf("a read of the audit failed: %s", read)
 			}
 			return nil
@@ -46,24 +46,30 @@ func Audit(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (w *worker) listKeys(directory string, depth int) (keys []string, err error) {
-	if depth == 0 {
-		return []string{directory}, nil
+// listReads returns a read for each key that is depth levels below filePath, and for each attribute on the way.
+func (w *worker) listReads(filePath string, depth int) (reads []func() *history.Operation, err error) {
+	for _, listed := range listAttributes(filePath) {
+		if w.Mount != "" {
+			reads = append(reads, func() *history.Operation { return w.readAttribute(filePath, listed) })
+		}
 	}
-	names, err := w.listNames(directory, w.Mount != "")
+	if depth == 0 {
+		return append(reads, func() *history.Operation { return w.auditKey(filePath) }), nil
+	}
+	names, err := w.listNames(filePath, w.Mount != "")
 	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", directory, err)
+		return nil, fmt.Errorf("list %s: %w", filePath, err)
 	}
 	for _, name := range names {
 		if !strings.HasPrefix(name, temporaryPrefix) {
-			found, err := w.listKeys(directory+"/"+name, depth-1)
+			found, err := w.listReads(filePath+"/"+name, depth-1)
 			if err != nil {
 				return nil, err
 			}
-			keys = append(keys, found...)
+			reads = append(reads, found...)
 		}
 	}
-	return keys, nil
+	return reads, nil
 }
 
 func (w *worker) auditKey(key string) *history.Operation {
@@ -71,6 +77,8 @@ func (w *worker) auditKey(key string) *history.Operation {
 	switch path.Base(path.Dir(path.Dir(key))) {
 	case logsDirectory:
 		return w.readLog(key, w.Mount != "", true)
+	case namesDirectory:
+		return w.readName(key, w.Mount != "")
 	case parentsDirectory:
 		filePath += parentValuePath
 	case publishedDirectory:

@@ -19,6 +19,7 @@ const (
 	multiBlockSize
 
 	sizeClassBitCount = 2
+	valueBitCount     = 53 // survives tools that read JSON numbers as floating point
 	valueSize         = 8
 	blockSize         = 256 << 10
 	// The second block of a file is one of sharedBlockCount, so that saves reuse blocks that are about to be collected.
@@ -38,8 +39,8 @@ func drawValue(maxClass sizeClass) history.Value {
 	for class < maxClass && rand.N(3) == 0 {
 		class++
 	}
-	// 53 bits survive tools that read JSON numbers as floating point.
-	return history.Value(1<<52 | rand.Uint64N(1<<50)<<sizeClassBitCount | uint64(class))
+	const highBit = 1 << (valueBitCount - 1)
+	return history.Value(highBit | rand.Uint64N(highBit>>sizeClassBitCount)<<sizeClassBitCount | uint64(class))
 }
 
 func getSize(value history.Value) int64 {

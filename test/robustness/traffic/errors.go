@@ -14,7 +14,7 @@ import (
 var errorCodes = map[error]string{
 	client.ErrStale: "ErrStale", client.ErrUnavailable: "ErrUnavailable", client.ErrOutcomeUnknown: "ErrOutcomeUnknown",
 	client.ErrOverloaded: "ErrOverloaded", client.ErrExpired: "ErrExpired", client.ErrNotFound: "ErrNotFound",
-	client.ErrExists: "ErrExists", client.ErrNoSpace: "ErrNoSpace", errInvalidContent: "invalid content",
+	client.ErrExists: "ErrExists", client.ErrNoSpace: "ErrNoSpace", errInvalidContent: "invalid content", errNotMounted: "not mounted",
 }
 
 // refusalCodes are the errors that state that the precondition of an operation was false.

@@ -79,6 +79,19 @@ func (w *worker) getFileSize(filePath string, usesMount bool) (int64, error) {
 	return info.Size, nil
 }
 
+func (w *worker) readSymlink(filePath string, usesMount bool) (string, error) {
+	if usesMount {
+		buffer := make([]byte, unix.NAME_MAX)
+		length, err := unix.Readlink(filePath, buffer)
+		return string(buffer[:max(length, 0)]), err
+	}
+	info, err := w.client.Stat(w.ctx, "/"+filePath, client.NoFollow())
+	if err != nil {
+		return "", err
+	}
+	return info.SymlinkTarget, nil
+}
+
 func (w *worker) listNames(directory string, usesMount bool) (names []string, err error) {
 	if usesMount {
 		return readDirectory(directory)

@@ -83,6 +83,7 @@ func (w *worker) saveByRename(key string, base history.Value) {
 	rename := w.recordChange(kind, "mount rename", key, base, value, func(*history.Operation) error { return renameWithFlags(temporaryPath, key, flags) })
 	if rename.Outcome == history.Refused {
 		_ = unix.Unlink(temporaryPath) // only saves space
+		w.readRefusedSave(rename)
 	}
 }
 
@@ -91,11 +92,17 @@ func (w *worker) saveInPlace(key string, base history.Value) {
 	switch {
 	case base == history.Absent:
 		w.createExclusively(key, value)
-	case drawPercent(40):
+	case drawPercent(50):
 		openTime := w.getTime()
 		if descriptor, err := unix.Open(key, unix.O_RDWR, 0); err == nil {
-			w.overwriteDescriptor("mount overwrite and fsync", key, descriptor, openTime, func() error { return unix.Fsync(descriptor) })
-			_ = unix.Close(descriptor) // fsync was the acknowledgement
+			if drawPercent(30) {
+				w.overwriteDescriptor("mount mapping and msync", key, descriptor, openTime, saveByMapping)
+			} else {
+				w.overwriteDescriptor("mount overwrite and fsync", key, descriptor, openTime, func(descriptor int, content []byte) error {
+					return cmp.Or(replaceContent(descriptor, content), unix.Fsync(descriptor))
+				})
+			}
+			_ = unix.Close(descriptor) // the sync was the acknowledgement
 		}
 	default:
 		// A reader on the same mount must keep its version through a truncating save.
@@ -112,8 +119,8 @@ func (w *worker) saveInPlace(key string, base history.Value) {
 }
 
 // overwriteDescriptor reads descriptor, which was at the current version at some time after since, and replaces its
-// content. commit acknowledges the save.
-func (w *worker) overwriteDescriptor(method, key string, descriptor int, since time.Duration, commit func() error) {
+// content by calling save.
+func (w *worker) overwriteDescriptor(method, key string, descriptor int, since time.Duration, save func(descriptor int, content []byte) error) {
 	read := w.recordCall(history.Operation{Kind: history.Read, Method: method, Key: key, Call: since}, func(operation *history.Operation) (err error) {
 		operation.Value, err = decodeContent(readDescriptor(descriptor))
 		return err
@@ -123,9 +130,7 @@ func (w *worker) overwriteDescriptor(method, key string, descriptor int, since t
 	}
 	value := drawValue(multiBlockSize)
 	swap := history.Operation{Kind: history.Swap, Method: method, Key: key, Call: since, Expected: read.Value, Value: value, Size: getSize(value)}
-	w.recordCall(swap, func(*history.Operation) error {
-		return cmp.Or(writeDescriptor(descriptor, encodeContent(value)), unix.Ftruncate(descriptor, swap.Size), commit())
-	})
+	w.readRefusedSave(w.recordCall(swap, func(*history.Operation) error { return save(descriptor, encodeContent(value)) }))
 }
 
 // createExclusively records two changes, because the open commits an empty file.

@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/test/robustness/history"
@@ -34,10 +36,11 @@ func (w *worker) stepLockedFile(directory string) {
 			}
 			_, grantTime := w.Recorder.Clock.GetBounds()
 			lock := w.Recorder.Begin(history.Operation{Kind: history.Lock, Method: "mount " + method.name, Key: key, Since: requestTime, Call: grantTime})
-			w.overwriteDescriptor(lock.Method, key, descriptor, requestTime, func() error {
+			w.overwriteDescriptor(lock.Method, key, descriptor, requestTime, func(descriptor int, content []byte) error {
+				writeErr := replaceContent(descriptor, content)
 				lock.Return = w.getTime()
 				w.Recorder.End(lock, history.Succeeded)
-				return method.unlock(descriptor)
+				return cmp.Or(writeErr, method.unlock(descriptor))
 			})
 			return nil
 		})

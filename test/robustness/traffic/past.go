@@ -30,6 +30,7 @@ type observedVersion struct {
 
 type observedPublish struct {
 	key         string
+	value       history.Value
 	commitIndex uint64
 	callTime    time.Duration
 }
@@ -61,14 +62,18 @@ func (w *worker) stepVersionRead(string) {
 			operation.Value, err = decodeContent(w.readPastFile(".pumalo/versions/" + operation.Version))
 			return err
 		}
-		file, err := w.pastClient.OpenVersion(w.ctx, version.id)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		operation.Value, err = decodeContent(io.ReadAll(file))
+		operation.Value, err = decodeContent(w.readVersion(version.id))
 		return err
 	})
+}
+
+func (w *worker) readVersion(versionID client.VersionID) ([]byte, error) {
+	file, err := w.pastClient.OpenVersion(w.ctx, versionID)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 func (w *worker) stepPublish(directory string) {
@@ -80,7 +85,7 @@ func (w *worker) stepPublish(directory string) {
 	defer os.RemoveAll(localDirectory)
 	for _, relativePath := range publishedPaths {
 		localPath := localDirectory + relativePath
-		if os.MkdirAll(filepath.Dir(localPath), 0o755) != nil || os.WriteFile(localPath, encodeContent(value), 0o644) != nil {
+		if os.MkdirAll(filepath.Dir(localPath), directoryMode) != nil || os.WriteFile(localPath, encodeContent(value), fileMode) != nil {
 			return
 		}
 	}
@@ -92,12 +97,26 @@ func (w *worker) stepPublish(directory string) {
 	if publish.Outcome != history.Succeeded {
 		return
 	}
-	w.publishes.addItem(observedPublish{key, publish.CommitIndex, publish.Call}, publish.Call+min(w.Retention, maxCatalogAge))
+	w.publishes.addItem(observedPublish{key, value, publish.CommitIndex, publish.Call}, publish.Call+min(w.Retention, maxCatalogAge))
 	if drawPercent(10) {
 		if snapshot, err := w.client.CreateSnapshot(w.ctx, "robustness-"+rand.Text(), ""); err == nil {
 			w.snapshots.addItem(observedSnapshot{key, snapshot.Name, uint64(snapshot.CommitIndex)}, publish.Call+min(3*w.Retention, maxCatalogAge))
 		}
 	}
+}
+
+// stepRestore brings back an earlier publish, whose blocks may be close to their collection, and reads the result.
+func (w *worker) stepRestore(string) {
+	publish, _ := w.publishes.drawItem(w.getTime())
+	if publish == nil {
+		return
+	}
+	w.recordChange(history.Write, "client restore", publish.key, 0, publish.value, func(operation *history.Operation) error {
+		result, err := w.client.Restore(w.ctx, "/"+publish.key, fmt.Sprint("@", publish.commitIndex), client.RestoreOptions{})
+		operation.CommitIndex, operation.RetainedUntil = uint64(result.CommitIndex), publish.callTime+w.Retention
+		return err
+	})
+	w.readValue(publish.key, publish.key+publishedPaths[mathrand.N(len(publishedPaths))], w.Mount != "")
 }
 
 // stepPinnedRead reads a directory at the commit index of a publish, or just before it.
@@ -128,9 +147,14 @@ func (w *worker) readPinned(method, key, when string, commitIndex uint64, retain
 		return content, err
 	}
 	operation := history.Operation{Kind: history.ReadPinned, Method: formatMethod(method, usesMount), Key: key, CommitIndex: commitIndex, RetainedUntil: retainedUntil}
+	w.recordPublishedRead(operation, readContent)
+}
+
+// recordPublishedRead reads every file of the published directory operation.Key.
+func (w *worker) recordPublishedRead(operation history.Operation, readContent func(filePath string) ([]byte, error)) {
 	w.recordCall(operation, func(operation *history.Operation) error {
 		for index, relativePath := range publishedPaths {
-			value, err := decodeContent(readContent(key + relativePath))
+			value, err := decodeContent(readContent(operation.Key + relativePath))
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ func enterMount(directory string) error {
 
 // withDescriptor opens path, calls use, and closes it. It returns the first error.
 func withDescriptor(path string, flags int, use func(descriptor int) error) error {
-	descriptor, err := unix.Open(path, flags, 0o644)
+	descriptor, err := unix.Open(path, flags, fileMode)
 	if err != nil {
 		return fmt.Errorf("open: %w", err)
 	}
@@ -53,18 +53,47 @@ func readDescriptor(descriptor int) (content []byte, err error) {
 	}
 }
 
-// readMapping has the kernel copy mapping, so that a failed page fault is EFAULT rather than SIGBUS, and a blocked one
-// does not block Go's garbage collector.
-func readMapping(mapping []byte) ([]byte, error) {
+// withMemoryFile calls use on a file that has content. Mappings are copied through one, by the kernel, so that a failed page
+// fault is EFAULT rather than SIGBUS, and a blocked one does not block Go's garbage collector.
+func withMemoryFile(content []byte, use func(descriptor int) error) error {
 	descriptor, err := unix.MemfdCreate("mapping", 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer unix.Close(descriptor)
-	if err := writeDescriptor(descriptor, mapping); err != nil {
-		return nil, err
+	if err := writeDescriptor(descriptor, content); err != nil {
+		return err
 	}
-	return readDescriptor(descriptor)
+	return use(descriptor)
+}
+
+func readMapping(mapping []byte) (content []byte, err error) {
+	err = withMemoryFile(mapping, func(descriptor int) error {
+		content, err = readDescriptor(descriptor)
+		return err
+	})
+	return content, err
+}
+
+func replaceContent(descriptor int, content []byte) error {
+	return cmp.Or(writeDescriptor(descriptor, content), unix.Ftruncate(descriptor, int64(len(content))))
+}
+
+// saveByMapping is replaceContent through a shared mapping and msync. It first empties the file, so that no page fault needs a
+// block, whose absence would end the save halfway.
+func saveByMapping(descriptor int, content []byte) error {
+	if err := cmp.Or(unix.Ftruncate(descriptor, 0), unix.Ftruncate(descriptor, int64(len(content)))); err != nil {
+		return err
+	}
+	mapping, err := unix.Mmap(descriptor, 0, len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	copyErr := withMemoryFile(content, func(source int) error {
+		_, err := unix.Pread(source, mapping, 0)
+		return err
+	})
+	return cmp.Or(unix.Msync(mapping, unix.MS_SYNC), copyErr, unix.Munmap(mapping))
 }
 
 func writeFile(path string, flags int, content []byte) error {

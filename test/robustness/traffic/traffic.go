@@ -13,7 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/test/robustness/history"
 )
 
@@ -21,6 +24,9 @@ const (
 	generationLength = 10 * time.Second
 	errorBackoff     = 100 * time.Millisecond
 	temporaryPrefix  = "tmp-"
+	keysPerDirectory = 4
+	fileMode         = 0o644
+	directoryMode    = 0o755
 )
 
 // Config describes one client process.
@@ -42,10 +48,11 @@ type worker struct {
 	// pastClient has the default timeout, because its reads are required to succeed.
 	client, pastClient *client.Client
 
-	versions  catalog[observedVersion]
-	publishes catalog[observedPublish]
-	snapshots catalog[observedSnapshot]
-	openFiles catalog[openFile]
+	versions     catalog[observedVersion]
+	publishes    catalog[observedPublish]
+	snapshots    catalog[observedSnapshot]
+	openFiles    catalog[openFile]
+	pinnedMounts catalog[pinnedMount]
 }
 
 // workload is a loop of steps on the keys in one directory.
@@ -62,6 +69,7 @@ const (
 	lockedDirectory    = "locked"
 	parentsDirectory   = "parents"
 	entriesDirectory   = "entries"
+	namesDirectory     = "names"
 	createdDirectory   = "created"
 	logsDirectory      = "logs"
 	publishedDirectory = "published"
@@ -72,7 +80,11 @@ func (w *worker) listWorkloads() []workload {
 		{renamedDirectory, 1, w.stepRenamedFile}, {inPlaceDirectory, 1, w.stepInPlaceFile}, {parentsDirectory, 1, w.stepParent},
 		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
 		{publishedDirectory, 20, w.stepPublish}, {"", 2, w.stepVersionRead}, {"", 4, w.stepPinnedRead}, {"", 4, w.stepLastKnownRead},
-		{"", 10, w.stepSnapshotRead},
+		{"", 10, w.stepSnapshotRead}, {namesDirectory, 2, w.stepName}, {"", 60, w.stepRestore},
+	}
+	if w.Mount != "" {
+		workloads = append(workloads, workload{namesDirectory, 4, w.stepAttribute}, workload{lockedDirectory, 4, w.stepFileAttribute},
+			workload{publishedDirectory, 200, w.stepPinnedMount}, workload{"", 10, w.stepPinnedMountRead})
 	}
 	if w.WritesMount {
 		return append(workloads, workload{lockedDirectory, 3, w.stepLockedFile})
@@ -85,7 +97,7 @@ func (w *worker) listWorkloads() []workload {
 	return workloads
 }
 
-// Run generates traffic until ctx ends. It changes the working directory of the process.
+// Run generates traffic until ctx ends. It changes the working directory and the umask of the process.
 func Run(ctx context.Context, config Config) error {
 	w, err := newWorker(ctx, config)
 	if err != nil {
@@ -97,12 +109,13 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() { w.runWorkload(ctx, load) })
 	}
 	group.Wait()
-	return nil
+	return w.removePinnedMounts()
 }
 
 func newWorker(ctx context.Context, config Config) (w *worker, err error) {
 	w = &worker{Config: config, ctx: context.WithoutCancel(ctx)}
 	if w.Mount != "" {
+		unix.Umask(0)
 		if err := enterMount(w.Mount); err != nil {
 			return nil, err
 		}
@@ -120,10 +133,10 @@ func (w *worker) closeClients() {
 }
 
 func (w *worker) runWorkload(ctx context.Context, load workload) {
-	for directory := ""; ctx.Err() == nil; time.Sleep(mathrand.N(2 * w.Interval * load.intervalFactor)) {
-		if next := fmt.Sprintf("%s/%s/%d", w.Root, load.directory, w.getTime()/generationLength); load.directory != "" && next != directory {
+	for directory := ""; ctx.Err() == nil; goroutine.Sleep(ctx, mathrand.N(2*w.Interval*load.intervalFactor)) {
+		if next := w.formatDirectory(load.directory, w.getTime()); load.directory != "" && next != directory {
 			// After a failure the previous generation stays in use, so that calls continue during an outage.
-			if err := w.client.MkdirAll(w.ctx, "/"+next, 0o755); err == nil {
+			if err := w.client.MkdirAll(w.ctx, "/"+next, directoryMode); err == nil {
 				directory = next
 			} else if directory == "" {
 				continue
@@ -131,6 +144,11 @@ func (w *worker) runWorkload(ctx context.Context, load workload) {
 		}
 		load.runStep(directory)
 	}
+}
+
+// formatDirectory returns the directory of the generation that a workload uses at useTime.
+func (w *worker) formatDirectory(workloadDirectory string, useTime time.Duration) string {
+	return fmt.Sprintf("%s/%s/%d", w.Root, workloadDirectory, useTime/generationLength)
 }
 
 // getTime returns a lower bound of the present time.
@@ -157,10 +175,17 @@ func (w *worker) recordChange(kind history.Kind, method, key string, expected, v
 	return w.recordCall(history.Operation{Kind: kind, Method: method, Key: key, Expected: expected, Value: value, Size: getSize(value)}, call)
 }
 
-// drawKey returns one of four keys, with uneven probabilities. The busiest changes too often for a read lease, and the
+func (w *worker) recordRead(method, key string, read func() (history.Value, error)) *history.Operation {
+	return w.recordCall(history.Operation{Kind: history.Read, Method: method, Key: key}, func(operation *history.Operation) (err error) {
+		operation.Value, err = read()
+		return err
+	})
+}
+
+// drawKey returns one of keysPerDirectory keys, with uneven probabilities. The busiest changes too often for a read lease, and the
 // others are mostly leased.
 func drawKey(directory string) string {
-	return history.FormatEntryKey(directory, mathrand.N(1+mathrand.N(4)))
+	return history.FormatEntryKey(directory, mathrand.N(1+mathrand.N(keysPerDirectory)))
 }
 
 func drawTemporaryPath(key string) string {

@@ -13,7 +13,7 @@ import (
 const toleratedFailureCount = 2
 
 // pastReadKinds need no ring majority.
-var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadLastKnown}
+var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadPinnedMount, history.ReadLastKnown}
 
 // timeline is the faults of a history.
 type timeline []*history.Operation
@@ -51,12 +51,29 @@ func checkRetainedReads(operations []*history.Operation, faults timeline) (detai
 			continue
 		}
 		peers, members := faults.listImpairedNodes(read.Call, read.Return)
-		needsMember := read.Kind == history.ReadPinned || read.Kind == history.ReadLastKnown
+		needsMember := read.Kind != history.ReadVersion && read.Kind != history.ReadDescriptor
+		// A peer restores its pinned mounts after a crash, and removes them when it is stopped.
+		endsAtRestart := read.Since != 0 && (read.Kind != history.ReadPinnedMount || read.ErrorCode == "not mounted")
 		switch {
 		case slices.Contains(peers, read.Peer), len(peers) > toleratedFailureCount:
 		case needsMember && len(members) > toleratedFailureCount: // the others may not have applied the commit index
-		case read.Since != 0 && faults.hasRestarted(read.Peer, read.Since, read.Return):
+		case read.Kind == history.ReadPinnedMount && faults.mayHaveLostPin(read):
+		case endsAtRestart && faults.hasRestarted(read.Peer, read.Since, read.Return):
 		default:
+			details = append(details, fmt.Sprintf("with only %v impaired: %s", slices.Concat(peers, members), read))
+		}
+	}
+	return details
+}
+
+// checkRefusedSaves requires that the bytes of a stale save are listed as a conflict, unless its peer may have been unable
+// to commit them. It applies only to a history whose faults are recorded.
+func checkRefusedSaves(operations []*history.Operation, faults timeline) (details []string) {
+	for _, read := range selectKinds(operations, history.ReadRefused) {
+		if len(faults) == 0 || read.Outcome != history.Succeeded || read.Value == read.Expected || read.Return >= read.RetainedUntil {
+			continue
+		}
+		if peers, members := faults.listImpairedNodes(read.Call, read.Return); !slices.Contains(peers, read.Peer) && max(len(peers), len(members)) <= toleratedFailureCount {
 			details = append(details, fmt.Sprintf("with only %v impaired: %s", slices.Concat(peers, members), read))
 		}
 	}

@@ -36,6 +36,8 @@ func Check(operations []*history.Operation, evidenceDirectory string) Report {
 		{"complete history", checkCompleteness(operations)},
 		{"P1, P2: linearizable", checkLinearizability(collectRegisters(operations), evidenceDirectory)},
 		{"P1, P2: appends", checkLogs(operations, evidenceDirectory)},
+		{"P1: a new pinned mount is current", checkPins(operations)},
+		{"P2: refused saves are kept", checkRefusedSaves(operations, faults)},
 		{"P2: one line of versions", checkVersionLines(operations)},
 		{"P3: valid content and documented errors", checkErrors(operations)},
 		{"P3: descriptors keep their version", checkDescriptors(operations)},
@@ -73,7 +75,7 @@ func checkCompleteness(operations []*history.Operation) []string {
 func (r Report) String() string {
 	counts := map[string]map[string]int{}
 	for _, operation := range r.operations {
-		row := fmt.Sprintf("%-16s %s", operation.Kind, operation.Method)
+		row := fmt.Sprintf("%-17s %s", operation.Kind, operation.Method)
 		if counts[row] == nil {
 			counts[row] = map[string]int{}
 		}

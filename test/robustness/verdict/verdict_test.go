@@ -47,6 +47,19 @@ func newFault(nodes ...string) operation {
 	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes, Restarts: true})
 }
 
+func newLongFault(duration time.Duration) operation {
+	return operation{Kind: history.Fault, Nodes: []string{"peer1"}, Return: duration, Restarts: true}
+}
+
+// newPinnedMountRead reads, ten minutes after the pin, a tree in which publishFirst is current.
+func newPinnedMountRead(value history.Value, errorCode string) operation {
+	read := operation{Kind: history.ReadPinnedMount, Value: value, CommitIndex: 19, Since: 1, Call: 10 * time.Minute, RetainedUntil: history.Infinity, Retention: time.Minute}
+	if read.ErrorCode = errorCode; errorCode != "" {
+		read.Outcome = history.Failed
+	}
+	return read
+}
+
 func newLogRead(values ...history.Value) operation {
 	return operation{Kind: history.ReadLog, Value: history.HashValues(0, values...), Values: values}
 }
@@ -93,6 +106,16 @@ var violationCases = []struct {
 
 	{"unreadable with two failed peers", "P4", []operation{newFault("peer2", "peer3", "peer4"), failedVersionRead}, 0, newFault("peer2", "peer3", "ring1", "ring2", "ring3")},
 	{"collected too early", "P4", []operation{newFault(), {Kind: history.ReadVersion, Outcome: history.Failed, ErrorCode: "ENOENT"}}, 1, failedVersionRead},
+	{"pinned mount that moves", "pinned reads", []operation{publishFirst, publishSecond, newPinnedMountRead(first, "")}, 2, newPinnedMountRead(second, "")},
+	{"pinned mount that starts too old", "new pinned mount", []operation{withLateReturn(publishSecond), {Kind: history.Pin, CommitIndex: 19}}, 0, publishSecond},
+	{"expired pinned file reported as missing", "pinned reads", []operation{publishFirst, newLongFault(time.Minute), newPinnedMountRead(0, "EIO")}, 2, newPinnedMountRead(0, "ENOENT")},
+	{"pin lost in a short outage", "P4", []operation{publishFirst, newLongFault(time.Minute), newPinnedMountRead(0, "EIO")}, 1, newLongFault(50 * time.Second)},
+	{"pinned mount unreadable after a restart", "P4", []operation{newLongFault(time.Second), newPinnedMountRead(0, "not mounted")}, 1, newPinnedMountRead(0, "ENOTCONN")},
+	{"pinned mount gone without a restart", "P4", []operation{newFault("peer1"), newPinnedMountRead(0, "not mounted")}, 0, newFault("peer2")},
+	{"restore of a retained version refused", "documented errors", []operation{{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: 1}},
+		0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: time.Hour}},
+	{"attribute change refused", "documented errors", []operation{publishFirst}, 0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ESTALE"}},
+	{"refused bytes lost", "refused saves", []operation{newFault("peer1"), {Kind: history.ReadRefused, Expected: first, RetainedUntil: time.Hour}}, 0, newFault("peer2")},
 	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
 	{"no read without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), {Kind: history.ReadVersion}}, 1, withLateReturn(operation{Kind: history.ReadVersion})},
 	{"two lock holders", "locks", []operation{{Kind: history.Lock}, {Kind: history.Lock}}, 0, withLateReturn(operation{Kind: history.Lock})},

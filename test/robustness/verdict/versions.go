@@ -52,7 +52,7 @@ func checkDescriptors(operations []*history.Operation) (details []string) {
 // checkPinnedReads requires that a read at a commit index returns the last publish up to that index, every time.
 func checkPinnedReads(operations []*history.Operation) (details []string) {
 	publishesByKey := groupByKey(operations, history.Write)
-	for key, reads := range groupByKey(operations, history.ReadPinned) {
+	for key, reads := range groupByKey(operations, history.ReadPinned, history.ReadPinnedMount) {
 		firstByIndex := map[uint64]*history.Operation{}
 		for _, read := range reads {
 			if read.Outcome != history.Succeeded && !isAbsentAtIndex(read) {
@@ -71,7 +71,8 @@ func checkPinnedReads(operations []*history.Operation) (details []string) {
 
 // isAbsentAtIndex reports whether a pinned read found that the first file of its directory did not exist.
 func isAbsentAtIndex(read *history.Operation) bool {
-	return read.Kind == history.ReadPinned && isNotFound(read) && read.Value == history.Absent && read.Return < read.RetainedUntil
+	isAtIndex := read.Kind == history.ReadPinned || read.Kind == history.ReadPinnedMount
+	return isAtIndex && isNotFound(read) && read.Value == history.Absent && read.Return < read.RetainedUntil
 }
 
 func isNotFound(operation *history.Operation) bool {
