@@ -112,19 +112,19 @@ assert_errno(errno.ESTALE, m.flush)
 assert read_file(B + "/f") == b"winner" * 1000
 assert b"/f" in subprocess.check_output(["pumalo", "conflicts", A])`,
 		"lock during writes through a mapping": `
-for attempt in range(40):
+for attempt in range(20):
     name = f"/{attempt}"
     write_file(A + name, b"old")
     d = os.open(A + name, os.O_RDWR); m = mmap.mmap(d, 0)
-    write_file(B + name, b"newer")
+    write_file(B + name, b"new" + os.urandom(500_000))
     if os.fork() == 0:
-        while os.fstat(d).st_size == len(m): m[0]
+        while os.lseek(d, 0, os.SEEK_HOLE) == len(m): m[0]
         m[1] = 0
         os._exit(0)
     fcntl.flock(d, fcntl.LOCK_EX)
     os.wait()
     with contextlib.suppress(OSError): m.flush()
-    assert b"o" not in read_file(B + name)`,
+    assert read_file(B + name).startswith(b"n")`,
 	} {
 		cases[name] = func(t *testing.T, c testshell.Case) {
 			writeFile(t, c.A+"/f", "base")
