@@ -142,6 +142,11 @@ func CheckAvailable() error {
 	if _, err := exec.LookPath(fusechannel.MountHelper); err != nil && os.Geteuid() != 0 {
 		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", fusechannel.MountHelper)
 	}
+	var capabilities [2]unix.CapUserData
+	err = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
+	if err == nil && os.Geteuid() == 0 && capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
+		return errkind.Unsupported.Errorf("root needs the capability CAP_SYS_ADMIN to mount; give it to the container or service")
+	}
 	return nil
 }
 
