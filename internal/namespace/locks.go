@@ -146,7 +146,12 @@ func (n *Namespace) tryUpdateLocks(ctx context.Context, identity id.Identity, un
 			return nil, errkind.WouldBlock
 		}
 		if applyLock(table, n.locks.session, *request); request.Type != Unlock && len(table.Locks) > maxLocksPerFile {
-			return nil, errkind.NoSpace.Errorf("the file has %d locks, which is the limit", maxLocksPerFile)
+			if err := n.removeExpiredLocks(ctx, table, table.Locks); err != nil {
+				return nil, err
+			}
+			if len(table.Locks) > maxLocksPerFile {
+				return nil, errkind.NoSpace.Errorf("the file has %d locks, which is the limit", maxLocksPerFile)
+			}
 		}
 	}
 	write := pointer.RecordWrite{Key: lockKeyPrefix + identity.String(), ExpectedRevision: revision}
@@ -199,15 +204,30 @@ func (n *Namespace) findLiveConflict(ctx context.Context, table *namespacepb.Loc
 		if conflict == nil || conflict.Session == n.locks.session {
 			return conflict, nil
 		}
-		records, err := n.Tree.Ring.ReadRecords(ctx, []string{lockSessionKeyPrefix + conflict.Session})
-		if err != nil {
+		if err := n.removeExpiredLocks(ctx, table, []*namespacepb.Lock{conflict}); err != nil {
 			return nil, err
 		}
-		if records[0].Revision != 0 {
+		if slices.Contains(table.Locks, conflict) {
 			return conflict, nil
 		}
-		table.Locks = slices.DeleteFunc(table.Locks, func(held *namespacepb.Lock) bool { return held.Session == conflict.Session })
 	}
+}
+
+// removeExpiredLocks checks the sessions of candidates, and removes from table all locks of other peers' expired ones.
+func (n *Namespace) removeExpiredLocks(ctx context.Context, table *namespacepb.LockTable, candidates []*namespacepb.Lock) error {
+	keys := make([]string, len(candidates))
+	for index, held := range candidates {
+		keys[index] = lockSessionKeyPrefix + held.Session
+	}
+	records, err := n.Tree.Ring.ReadRecords(ctx, keys)
+	isExpired := map[string]bool{}
+	for index, record := range records {
+		isExpired[candidates[index].Session] = record.Revision == 0
+	}
+	table.Locks = slices.DeleteFunc(table.Locks, func(held *namespacepb.Lock) bool {
+		return isExpired[held.Session] && held.Session != n.locks.session
+	})
+	return err
 }
 
 // renewLockSession keeps the session alive, and repeats failed unlocks, until this peer holds no lock.

@@ -1,6 +1,7 @@
 package namespace_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,5 +46,24 @@ func TestLockTableOfAnotherFormatVersionIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		putRecord(t, peers[0], "lock/"+identity.String(), value)
 		require.ErrorIs(t, peers[1].SetLock(ctx, identity, lock), errkind.Unsupported)
+	})
+}
+
+func TestSharedLocksOfDeadPeersDoNotCountTowardTheLimit(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		const maxLockCount = 512
+		ctx, peer, identity := t.Context(), cluster.Namespaces[0], id.NewIdentity()
+		table := &namespacepb.LockTable{FormatVersion: 1}
+		for index := range maxLockCount {
+			table.Locks = append(table.Locks, &namespacepb.Lock{Session: strconv.Itoa(index)})
+		}
+		value, err := table.MarshalVT()
+		require.NoError(t, err)
+		putRecord(t, peer, "lock/"+identity.String(), value)
+
+		for owner := range uint64(maxLockCount) {
+			require.NoError(t, peer.SetLock(ctx, identity, namespace.Lock{Owner: owner, Type: namespace.LockShared}))
+		}
+		require.ErrorIs(t, cluster.Namespaces[1].SetLock(ctx, identity, namespace.Lock{Type: namespace.LockShared}), errkind.NoSpace)
 	})
 }
