@@ -101,6 +101,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/fsck

@@ -1,4 +1,5 @@
-// Package atomicfile replaces small files so that a crash leaves either the old or the new content.
+// Package atomicfile replaces small files so that a crash leaves either the old or the new content. It also has
+// the whole-file and directory operations that vfs.FS lacks.
 package atomicfile
 
 import (
@@ -33,13 +34,4 @@ func WriteStream(path string, mode fs.FileMode, produce func(io.Writer) error) e
 		return errors.Join(err, os.Remove(temporary.Name()))
 	}
 	return SyncDirectory(vfs.Default, filepath.Dir(path))
-}
-
-// SyncDirectory makes the names in the directory at path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

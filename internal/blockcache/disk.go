@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -109,12 +109,7 @@ func (d *diskTier) loadSegment(number uint32) error {
 	if err != nil {
 		return err
 	}
-	file, err := d.config.FS.Open(d.getPath(number, indexSuffix))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := atomicfile.ReadFile(d.config.FS, d.getPath(number, indexSuffix))
 	if err != nil {
 		return err
 	}

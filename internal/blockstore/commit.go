@@ -156,7 +156,7 @@ func (s *Store) syncOpenCommit() {
 	}
 	if commit.err != nil {
 		segment.syncError, segment.hasStrayCopies = commit.err, true
-		s.requestMaintenance()
+		s.maintenanceSignal.Notify()
 	}
 }
 
@@ -178,7 +178,7 @@ func (s *Store) applyRecordLocked(r *record, segmentNumber uint32) {
 		s.accountEntryLocked(before, -1)
 		for _, number := range []uint32{before.segment, before.stampSegment} {
 			if number != 0 && s.needsCompactionLocked(s.mu.segments[number]) {
-				s.requestMaintenance()
+				s.maintenanceSignal.Notify()
 			}
 		}
 	}

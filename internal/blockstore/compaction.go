@@ -23,31 +23,16 @@ const (
 	maintenanceDelay      = 100 * time.Millisecond
 )
 
-func (s *Store) requestMaintenance() {
-	select {
-	case s.maintenanceSignal <- struct{}{}:
-	default:
-	}
-}
-
 // runMaintenance is the only goroutine that writes index files and removes segments while the store is open.
 func (s *Store) runMaintenance() {
-	for {
-		select {
-		case <-s.maintenanceSignal:
-		case <-s.lifetime.Done():
-			return
-		}
-		if !goroutine.Sleep(s.lifetime, maintenanceDelay) {
-			return
-		}
+	for s.maintenanceSignal.Wait(s.lifetime) && goroutine.Sleep(s.lifetime, maintenanceDelay) {
 		if err := s.resizeBallast(); err != nil {
 			s.config.Logger.Warn("cannot allocate the ballast file", "error", err)
 		}
 		if err := errors.Join(s.compactSegments(), s.writeIndexFiles()); err != nil && s.lifetime.Err() == nil {
 			s.config.Logger.Warn("block store maintenance failed and will be retried", "error", err)
 			goroutine.Sleep(s.lifetime, maintenanceRetryDelay)
-			s.requestMaintenance()
+			s.maintenanceSignal.Notify()
 		}
 	}
 }
@@ -250,6 +235,6 @@ func (s *Store) removeSegment(victim *segment) error {
 	s.mu.Unlock()
 	victim.release()
 	s.metrics.compactedBytes.Add(float64(victim.fileSize))
-	s.requestMaintenance()
+	s.maintenanceSignal.Notify()
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -17,7 +18,7 @@ const (
 )
 
 // Get returns a block that it has verified against its hash. It fails with errkind.NotFound, or with errkind.Corrupt
-// after it has quarantined the block, which is then absent, and has called Config.OnCorrupt.
+// after it has quarantined the block, which is then absent.
 func (s *Store) Get(hash id.Hash) ([]byte, error) {
 	entry, segment, err := s.acquireSegment(hash)
 	if err != nil {
@@ -83,10 +84,7 @@ func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause erro
 		return // another reader has quarantined this copy, or the store is closing
 	}
 	name := fmt.Sprintf("quarantine-%02d", rand.IntN(quarantineSlots))
-	err = errors.Join(err, s.writeFile(name, append(hash[:], data...)))
+	err = errors.Join(err, atomicfile.WriteUnsynced(s.config.FS, s.getPath(name), append(hash[:], data...)))
 	s.metrics.corruptBlocks.Inc()
 	s.config.Logger.Error("quarantined a block", "file", name, "error", errors.Join(cause, err))
-	if s.config.OnCorrupt != nil {
-		s.config.OnCorrupt(hash)
-	}
 }

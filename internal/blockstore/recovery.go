@@ -75,7 +75,7 @@ func (s *Store) recoverSegment(segment *segment) (err error) {
 
 // readRecords lists the records of a sealed segment from its index file, or else by a scan of the segment.
 func (s *Store) readRecords(segment *segment, fileSize int64) (records []record, wasScanned bool, err error) {
-	data, err := s.readFile(segment.getName() + indexSuffix)
+	data, err := atomicfile.ReadFile(s.config.FS, s.getPath(segment.getName()+indexSuffix))
 	if err == nil {
 		records, err = decodeIndexFile(data)
 	}
@@ -135,7 +135,7 @@ func (s *Store) writeIndexFiles() error {
 	}
 	s.mu.RUnlock()
 	for _, segment := range segments {
-		if err := s.writeFile(segment.getName()+indexSuffix, encodeIndexFile(segment.records)); err != nil {
+		if err := atomicfile.WriteUnsynced(s.config.FS, s.getPath(segment.getName()+indexSuffix), encodeIndexFile(segment.records)); err != nil {
 			return fmt.Errorf("write the index file of segment %s: %w", segment.getName(), err)
 		}
 		s.mu.Lock()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -116,46 +115,6 @@ func ignoreEndOfFile(err error) error {
 		return nil
 	}
 	return err
-}
-
-// createDirectory creates directory and its missing ancestors durably.
-func createDirectory(fileSystem vfs.FS, directory string) error {
-	parent := fileSystem.PathDir(directory)
-	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
-		return err
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(fileSystem, parent)
-}
-
-// writeFile replaces a file without syncing it.
-func (s *Store) writeFile(name string, data []byte) error {
-	file, err := s.config.FS.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
-}
-
-func (s *Store) readFile(name string) ([]byte, error) {
-	file, err := s.config.FS.Open(s.getPath(name))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, err
 }
 
 // removeFile removes a file if it exists.

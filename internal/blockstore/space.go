@@ -112,7 +112,7 @@ func (s *Store) checkSpace(class admissionClass, newBytes int64) error {
 			format(reading.availableBytes), format(reading.availableBytes-spareBytes))
 	}
 	if err != nil {
-		s.requestMaintenance()
+		s.maintenanceSignal.Notify()
 	}
 	return err
 }

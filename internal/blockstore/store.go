@@ -21,7 +21,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -54,9 +56,6 @@ type Config struct {
 	// Capacity limits the bytes of all segment files. The default is half of the file system. Whatever its value,
 	// the store refuses blocks that would leave the file system with less than 5% or 10 GiB free, whichever is less.
 	Capacity int64
-
-	// OnCorrupt is called after a block was quarantined. It must not block.
-	OnCorrupt func(id.Hash)
 
 	// ScrubInterval is the pause between two scrub passes. The default is 6 hours.
 	ScrubInterval time.Duration
@@ -95,7 +94,7 @@ type Store struct {
 		diskReading diskReading
 	}
 
-	maintenanceSignal chan struct{}
+	maintenanceSignal goroutine.Signal
 	lifetime          context.Context
 	stop              context.CancelFunc
 	background        sync.WaitGroup
@@ -113,7 +112,7 @@ func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 6*time.Hour)
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 2<<20)
-	if err := createDirectory(config.FS, config.Directory); err != nil {
+	if err := atomicfile.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create block store directory %s: %w", config.Directory, err)
 	}
 	fileLock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, "lock"))
@@ -125,7 +124,7 @@ func Open(config Config) (*Store, error) {
 		fileLock:          fileLock,
 		appendLock:        make(semaphore, 1),
 		syncLock:          make(semaphore, 1),
-		maintenanceSignal: make(chan struct{}, 1),
+		maintenanceSignal: goroutine.NewSignal(),
 	}
 	s.mu.segments = map[uint32]*segment{}
 	s.mu.pending = map[id.Hash]*commit{}
@@ -135,7 +134,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.metrics = newMetrics(s)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.requestMaintenance()
+	s.maintenanceSignal.Notify()
 	s.background.Go(s.runMaintenance)
 	s.background.Go(s.runScrub)
 	return s, nil
@@ -194,12 +193,15 @@ func (s *Store) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) { _ = s.Scan(id.Hash{}, lastHash, yield) }
 }
 
-// SetObserver installs a function that is called after each block appears or disappears, in order and before the
-// call that made the change returns. It must not block, and may call only Stat and Scan on the store.
+// SetObserver calls observer for each stored block, and from then on after each block appears or disappears, in order
+// and before the call that made the change returns. It must not block, and may call only Stat and Scan on the store.
 func (s *Store) SetObserver(observer func(entry Entry, isAdded bool)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.observer = observer
+	for entry := range s.index.iterateRange(id.Hash{}, lastHash) {
+		observer(entry.Entry, true)
+	}
 }
 
 // semaphore is a lock that may be held during I/O: waiting for it honors a context and works on a fake clock.

@@ -152,11 +152,10 @@ func TestCorruptBlockIsQuarantinedByGetAndScrub(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		reports := make(chan id.Hash, 10)
-		store := openStore(t, Config{FS: disk, OnCorrupt: func(hash id.Hash) { reports <- hash }})
-		var removed []id.Hash
+		store := openStore(t, Config{FS: disk})
 		store.SetObserver(func(entry Entry, isAdded bool) {
 			if !isAdded {
-				removed = append(removed, entry.Hash)
+				reports <- entry.Hash
 			}
 		})
 		blocks := putBlocks(t, store, 0, 200, 1000)
@@ -169,7 +168,7 @@ func TestCorruptBlockIsQuarantinedByGetAndScrub(t *testing.T) {
 		_, err = store.Get(blocks[0].Hash)
 		require.ErrorIs(t, err, errkind.NotFound)
 		require.Equal(t, blocks[1].Hash, <-reports, "found by the scrub")
-		require.Equal(t, getHashes(blocks[:2]), removed)
+		require.Empty(t, reports)
 
 		require.NoError(t, store.Put(t.Context(), blocks[:2]))
 		requireBlocks(t, openStore(t, Config{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), blocks)

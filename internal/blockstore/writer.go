@@ -155,7 +155,7 @@ func (s *Store) sealActiveSegment() {
 	if active := s.mu.active; active != nil {
 		active.end = active.fileSize
 		s.mu.active = nil
-		s.requestMaintenance()
+		s.maintenanceSignal.Notify()
 	}
 }
 

@@ -3,12 +3,12 @@ package gc
 import (
 	"bytes"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
@@ -35,12 +35,7 @@ func decodeMarkFile(data []byte) (*gcpb.Mark, error) {
 }
 
 func readMarkFile(fileSystem vfs.FS, path string) (*gcpb.Mark, error) {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := atomicfile.ReadFile(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
@@ -52,12 +47,7 @@ func writeMarkFile(fileSystem vfs.FS, path string, mark *gcpb.Mark) error {
 	if err != nil {
 		return err
 	}
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encodeMarkFile(body))
-	return errors.Join(err, file.Close())
+	return atomicfile.WriteUnsynced(fileSystem, path, encodeMarkFile(body))
 }
 
 func (c *Collector) loadMarkFile() {

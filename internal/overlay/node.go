@@ -210,9 +210,3 @@ func (n *Node) acceptRequest(ctx context.Context, targetSession uint64) error {
 	}
 	return n.waitUntilJoined(ctx)
 }
-
-// selectRandom shuffles values in place and returns at most limit of them.
-func selectRandom[Value any](values []Value, limit int) []Value {
-	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
-	return values[:min(limit, len(values))]
-}

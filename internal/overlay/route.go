@@ -134,14 +134,6 @@ func (n *Node) routeKeys(ctx context.Context, keys []ID, excluded []ID, forward 
 	routeIndexes(listIndexes(len(keys)), 1)
 }
 
-func listIndexes(count int) []int {
-	indexes := make([]int, count)
-	for index := range indexes {
-		indexes[index] = index
-	}
-	return indexes
-}
-
 // callMember calls target, which may in turn wait for later hops. A slow answer therefore says nothing about target:
 // the call is abandoned only when target fails a probe. Unless ctx ended, target has been probed when an error returns.
 func (n *Node) callMember(ctx context.Context, target *member, method *rpc.Method, request, response rpc.Message) error {

@@ -52,30 +52,6 @@ func decodeID(data []byte) (ID, error) {
 
 func encodeID(value ID) []byte { return value[:] }
 
-func mapSlice[From, To any](values []From, convert func(From) To) []To {
-	results := make([]To, len(values))
-	for index, value := range values {
-		results[index] = convert(value)
-	}
-	return results
-}
-
-func decodeSlice[From, To any](values []From, decode func(From) (To, error)) ([]To, error) {
-	results := make([]To, len(values))
-	for index, value := range values {
-		var err error
-		if results[index], err = decode(value); err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
-}
-
-// selectIndexes returns the elements of values at indexes.
-func selectIndexes[Value any](values []Value, indexes []int) []Value {
-	return mapSlice(indexes, func(index int) Value { return values[index] })
-}
-
 // encodePointers sends each expiry as a remaining lifetime, so that nodes need not agree on the time.
 func encodePointers(pointers []pointer) *overlaypb.PointerSet {
 	set := &overlaypb.PointerSet{Pointers: make([]*overlaypb.Pointer, len(pointers))}

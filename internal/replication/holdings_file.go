@@ -3,14 +3,12 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
-	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 )
@@ -29,13 +27,10 @@ func (s *Service) getMembershipPath() string {
 // loadHoldings restores the bucket states. The disk may be old, so a member restarts as joining. Without a usable
 // file, each bucket with a block is partial, which is safe.
 func (s *Service) loadHoldings() error {
-	if err := s.config.FS.MkdirAll(s.config.Directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(s.config.FS, s.config.Directory); err != nil {
 		return fmt.Errorf("create the bucket state directory: %w", err)
 	}
 	saved, err := s.readSavedState()
-	if errors.Is(err, fs.ErrNotExist) {
-		err = atomicfile.SyncDirectory(s.config.FS, s.config.FS.PathDir(s.config.Directory))
-	}
 	if errors.Is(err, errkind.Corrupt) {
 		s.config.Logger.Warn("ignoring a corrupt bucket state file", "path", s.getMembershipPath(), "error", err)
 	} else if err != nil {
@@ -47,24 +42,18 @@ func (s *Service) loadHoldings() error {
 		held := &s.holdings.buckets[record.bucket]
 		held.memberSince, held.isContinuous = record.memberSince, record.isContinuous
 	}
-	first, last := hashRange{}.getBounds()
-	err = s.config.Store.Scan(first, last, func(entry blockstore.Entry) bool {
-		s.holdings.observeBlock(entry, true)
-		return true
-	})
-	s.holdings.isRestarted = s.holdings.stateCounts[stateNone] < s.layout.count
 	s.config.Store.SetObserver(s.holdings.observeBlock)
-	return err
+	counts, _ := s.holdings.getStateCounts()
+	s.holdings.isRestarted = counts[stateNone] < s.layout.count
+	return nil
 }
 
+// readSavedState returns the zero state if there is no file.
 func (s *Service) readSavedState() (savedState, error) {
-	file, err := s.config.FS.Open(s.getMembershipPath())
-	if err != nil {
-		return savedState{}, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
+	data, err := atomicfile.ReadFile(s.config.FS, s.getMembershipPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return savedState{}, nil
+	} else if err != nil {
 		return savedState{}, err
 	}
 	return decodeSavedState(s.layout, data)

@@ -3,11 +3,13 @@ package replication
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -68,7 +70,8 @@ func (s *Service) surveyBuckets(buckets []bucket) []*bucketView {
 	s.holdings.mu.Unlock()
 
 	var mutex sync.Mutex
-	runForEachKey(viewsByPartner, func(partner *peer, shared []*bucketView) {
+	goroutine.RunInParallel(slices.Collect(maps.Keys(viewsByPartner)), func(partner *peer) {
+		shared := viewsByPartner[partner]
 		response, err := s.surveyPartner(partner, shared)
 		mutex.Lock()
 		defer mutex.Unlock()
