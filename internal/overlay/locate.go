@@ -237,7 +237,7 @@ func (n *Node) handleLocate(ctx context.Context, _ *rpc.Caller, request *overlay
 	if err != nil {
 		return nil, err
 	}
-	if err := n.acceptRequest(ctx, request.TargetSession); err != nil {
+	if err := n.acceptRequest(ctx, request.TargetSession, false); err != nil {
 		return nil, err
 	}
 	ctx, cancel := shortenDeadline(ctx)

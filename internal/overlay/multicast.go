@@ -196,13 +196,7 @@ func (n *Node) handleMulticast(ctx context.Context, _ *rpc.Caller, request *over
 	if request.PrefixLength > uint32(digitCount) {
 		return nil, errkind.Invalid.Errorf("multicast has prefix length %d, the limit is %d", request.PrefixLength, digitCount)
 	}
-	var err error
-	if request.Topic == joinTopic {
-		err = n.checkSession(request.TargetSession) // joiners must not wait for each other
-	} else {
-		err = n.acceptRequest(ctx, request.TargetSession)
-	}
-	if err != nil {
+	if err := n.acceptRequest(ctx, request.TargetSession, request.Topic == joinTopic); err != nil {
 		return nil, err
 	}
 	ctx, cancel := shortenDeadline(ctx)

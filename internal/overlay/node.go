@@ -203,9 +203,10 @@ func (n *Node) waitUntilJoined(ctx context.Context) error {
 	return nil
 }
 
-// acceptRequest admits a request that this node must route.
-func (n *Node) acceptRequest(ctx context.Context, targetSession uint64) error {
-	if err := n.checkSession(targetSession); err != nil {
+// acceptRequest admits a request that this node must route. One that a join may depend on does not wait for this
+// node's own join, because joiners would wait for each other.
+func (n *Node) acceptRequest(ctx context.Context, targetSession uint64, isPartOfJoin bool) error {
+	if err := n.checkSession(targetSession); err != nil || isPartOfJoin {
 		return err
 	}
 	return n.waitUntilJoined(ctx)

@@ -140,12 +140,7 @@ func (n *Node) handlePublish(ctx context.Context, _ *rpc.Caller, request *overla
 	if err != nil {
 		return nil, err
 	}
-	if request.IsTransfer {
-		err = n.checkSession(request.TargetSession)
-	} else {
-		err = n.acceptRequest(ctx, request.TargetSession)
-	}
-	if err != nil {
+	if err := n.acceptRequest(ctx, request.TargetSession, request.IsTransfer); err != nil {
 		return nil, err
 	}
 	ctx, cancel := shortenDeadline(ctx)

@@ -92,7 +92,7 @@ func (n *Node) handleFindRoot(ctx context.Context, _ *rpc.Caller, request *overl
 			return nil, err
 		}
 	}
-	if err := n.acceptRequest(ctx, request.TargetSession); err != nil {
+	if err := n.acceptRequest(ctx, request.TargetSession, false); err != nil {
 		return nil, err
 	}
 	ctx, cancel := shortenDeadline(ctx)

@@ -31,16 +31,7 @@ type dataDirectory struct {
 
 func lockDataDirectory(config Config) (*dataDirectory, error) {
 	d := &dataDirectory{fs: config.FS, root: config.Directory}
-	var createdIn []string
-	for path := d.root; path != d.fs.PathDir(path); path = d.fs.PathDir(path) {
-		if _, err := d.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			createdIn = append(createdIn, d.fs.PathDir(path))
-		}
-	}
-	err := d.fs.MkdirAll(d.root, 0o700)
-	for _, parent := range createdIn {
-		err = errors.Join(err, atomicfile.SyncDirectory(d.fs, parent))
-	}
+	err := atomicfile.CreateDirectory(d.fs, d.root)
 	if err != nil {
 		return nil, err
 	}
