@@ -55,8 +55,20 @@ for the directory. That is one run on a heavily shared machine. Relaying has not
 A peer reads for at most 32 requests at once, and sends at most `serve_rate`. A request beyond that waits, and its
 reader hedges to another holder.
 
-## A bound that the test dropped
+## The test's bound for one hot block
 
-For one hot block, `TestCrowdOfReaders` first required the busiest of 150 peers to send under a quarter of all bytes. It
-now runs 80 peers, and bounds the busiest peer only for `readers`. `route` misses the old bound at 80 peers (29.1 times
-the mean against 20, one run). At 150 it met it in nine of nine runs, but narrowly: 22.4 to 36.2 against 37.5.
+`TestCrowdOfReaders` first required the busiest of 150 peers to send over a quarter of all bytes with `off`, and at most
+a quarter with a relay. After `route` failed, that became a bound on the holders' share, with 80 peers. Both were wrong.
+In 25 runs with 150 peers:
+
+| Policy | Busiest / mean (a quarter is 37.5) | Holders' share |
+|---|---|---|
+| `off` | 50.0 to 57.1 | 0.99 or more, but 0.63 to 0.70 in five runs, where the test required 0.9 |
+| `readers` | 6.1 to 8.2 | At most 0.12 |
+| `route` | 19.4 to 50.7; over a quarter in seven runs | At most 0.54 |
+
+`route` cannot keep the first bound: for 1,049 of 2,000 random hashes, one peer is the next hop of over a quarter of the
+150 (up to 83), and with 80 peers for 1,938. With `off`, a peer that does not store the block sometimes sends a third of
+the bytes; it is probably a former holder that stale hints name, answering from its cache. That failed 11 of 40
+runs of the 80-peer test. The test has its first size
+and bound again, and for `route` subtracts one copy for each peer whose next hop the sender is.

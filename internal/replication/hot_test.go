@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication"
 )
 
@@ -42,6 +44,24 @@ func measureLoad(t testing.TB, reader *testPeer, hashes []id.Hash, batchSize int
 	return time.Since(startTime)
 }
 
+// requireSpread requires that some peer has sent over a quarter of the copies of one block exactly if relaying is off.
+// RelayAlongRoute cannot avoid one copy for each peer whose next hop a relay is, so those do not count.
+func requireSpread(t *testing.T, c *cluster, policy replication.HotBlockPolicy, hash id.Hash, sentBytes []float64, meanBytes float64) {
+	t.Helper()
+	shares := map[string]float64{}
+	for index, peer := range c.Peers {
+		shares[peer.Name] += sentBytes[index] / meanBytes
+		if hop, isRoot := peer.Overlay.GetNextHop(overlay.ID(hash[:])); policy == replication.RelayAlongRoute && !isRoot {
+			shares[hop.Name]--
+		}
+	}
+	busiestShare := slices.Max(slices.Collect(maps.Values(shares))) / float64(len(c.Peers))
+	require.Equal(t, policy == replication.NeverRelay, busiestShare > 0.25, "the busiest peer sent %.2f of all bytes", busiestShare)
+	if policy != replication.NeverRelay {
+		require.Less(t, sumMetric(t, "served_bytes_total", listHolders(c, hash)...)/meanBytes/float64(len(c.Peers)), 0.9, "the holders' share")
+	}
+}
+
 // TestCrowdOfReaders checks T5: all peers read the same new blocks at once.
 func TestCrowdOfReaders(t *testing.T) {
 	for _, workload := range crowdWorkloads[:selectScale(1, len(crowdWorkloads))] {
@@ -52,7 +72,7 @@ func TestCrowdOfReaders(t *testing.T) {
 				config.Cache.MemoryBytes, config.Cache.DiskBytes = 32<<20, 1<<20
 			}
 			t.Run(workload.name+"/"+string(policy), func(t *testing.T) {
-				runCluster(t, options{PeerCount: selectScale(80, 500), Configure: configure}, func(t *testing.T, c *cluster) {
+				runCluster(t, options{PeerCount: selectScale(150, 500), Configure: configure}, func(t *testing.T, c *cluster) {
 					time.Sleep(20 * time.Second)
 					alone := measureLoad(t, c.Peers[1], uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize), workload.batchSize)
 					hashes := uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize)
@@ -73,8 +93,7 @@ func TestCrowdOfReaders(t *testing.T) {
 					t.Logf("%s: busiest peer %.1fx the mean; %.2fx the needed bytes; %d requests a reader; p99 %s, alone %s", t.Name(), busiestShare,
 						meanBytes/float64(workload.blockCount*workload.blockSize), messageCount/2/uint64(len(c.Peers)), durations[len(durations)*99/100], alone)
 					if workload.blockCount == 1 {
-						holderShare := sumMetric(t, "served_bytes_total", listHolders(c, hashes[0])...) / meanBytes / float64(len(c.Peers))
-						require.Equal(t, policy == replication.NeverRelay, holderShare > 0.9, "the holders sent %.2f of all bytes", holderShare)
+						requireSpread(t, c, policy, hashes[0], sentBytes, meanBytes)
 					}
 					if policy == replication.RelayByReaders {
 						require.Less(t, busiestShare, workload.maxBusiestShare)
