@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ type fileSystem struct {
 	rootAttributes atomic.Pointer[fuse.Attr]
 
 	failures *prometheus.CounterVec
+
+	exitMonitorOnce sync.Once
 }
 
 func newFileSystem(config Config) *fileSystem {

@@ -154,7 +154,7 @@ func (r *request) moveToCurrentVersion(handle *fileHandle) error {
 	if err := r.waitForUnlockedReaders(handle); err != nil {
 		return err
 	}
-	r.fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
+	r.fs.dropPages(r.inode)
 	r.inode.activeMoveCount.Add(1)
 	defer r.inode.activeMoveCount.Add(-1)
 	if isChanged, err := handle.file.Refresh(r); !isChanged {
@@ -190,7 +190,7 @@ func (h *fileHandle) hasUnlockedReader() bool {
 
 // replaceCachedContent makes the kernel forget the previous version of the request's file.
 func (r *request) replaceCachedContent(file *namespace.File) error {
-	defer r.fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
+	defer r.fs.dropPages(r.inode)
 	size := file.GetState().Size
 	if size == 0 {
 		return nil

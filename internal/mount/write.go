@@ -49,7 +49,7 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 		if isAppend && handle.file.GetState().Size != offset+int64(len(data)) {
 			// The kernel appended at the size from before a lock moved the file to another version. It holds the
 			// misplaced pages locked until this request ends.
-			go fs.kernel.InodeNotify(r.inode.nodeID, 0, 0)
+			go fs.dropPages(r.inode)
 		}
 		return err
 	})

@@ -1,8 +1,11 @@
 package posix
 
 import (
+	"io"
 	"os"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,6 +26,32 @@ func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
 	c.AssertOutput(`ls $A; cat $A/f`, "f\nsaved")
 	assert.Equal(t, inodeNumber, statPath(t, c.A+"/f").Ino)
 	assert.ErrorIs(t, file.Close(), unix.ENOTCONN)
+}
+
+func TestPeerThatIsKilledWhileALockDropsPagesRestarts(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("aborting a FUSE connection needs root")
+	}
+	cluster, c := startCluster(t, testcluster.Options{Peers: 6})
+	writeFile(t, c.B+"/f", generateContent(32*blockSize))
+	file := openFile(t, c.A+"/f", os.O_RDONLY)
+	writeFile(t, c.B+"/f", "newer")
+	statPath(t, c.A+"/f") // The lock then needs no other peer.
+	holders := []string{"peer2", "peer3", "peer4", "peer5", "peer6"}
+	cluster.Pause(holders...)
+	var calls sync.WaitGroup
+	calls.Go(func() { _, _ = io.Copy(io.Discard, file) })
+	time.Sleep(time.Second)
+	calls.Go(func() { _ = unix.Flock(int(file.Fd()), unix.LOCK_SH) })
+	time.Sleep(2 * time.Second)
+	if !assert.NoError(t, cluster.Cluster.Kill(t.Context(), cluster.GetNode("peer1"))) {
+		_ = unix.Unmount(c.A, unix.MNT_FORCE) // ends the calls, and then fails with EBUSY
+	}
+	calls.Wait()
+	cluster.Resume(holders...)
+	c.AssertFailure(`ls $A`, 2, "not connected")
+	cluster.Restart("peer1")
+	assert.Equal(t, "newer", readFile(t, c.A+"/f"))
 }
 
 func TestOpenFilesAndPinnedTreesNeedNoMajority(t *testing.T) {
