@@ -96,7 +96,7 @@ acknowledged changes and 7,128 reads by version ID.
 | Separate machines | 3372907 | 5 power losses, 4 partitions, clock steps | 115,339 | 0 |
 | Separate machines | 6c6dd14 | The same | 108,532 | 0 |
 
-The 30-minute run failed, and no clean run of that length has been made. Its three violations of P4 were `ENOTCONN`,
+The 30-minute run failed. Its three violations of P4 were `ENOTCONN`,
 11-139 ms after one restart of all nodes had ended. Two clients' working directories were still in the killed peers'
 mounts. On one of those peers another client was already reading the new mount, and both succeeded once they entered it,
 after their 100 ms backoff. Three short runs of only restarts did not reproduce it. Since a3d7aae, which another model
@@ -107,4 +107,48 @@ reviewed, such a read enters the present mount and must succeed there. No rule w
 A 15-minute run on 2e8d403 (656,695 calls) had one violation. A Go client renamed a file over one that a process had open
 on the same peer's mount. That process's `fsync` then succeeded, and its bytes were discarded, because the peer treated
 every deletion of its own as a local unlink. Now only a deletion through the mount counts as one; after any other, the save
-is refused and kept. The long runs, on one machine and on separate ones, have not been repeated since.
+is refused and kept.
+
+## Faults of the same kind
+
+A third model, which had written neither the product nor this test, read the save path for other calls that return
+without saving, or that overwrite silently. `TestSaveThatLosesToAnyChangeIsRefusedAndKept` crosses 7 ways to save with 20
+conflicting changes by mount, socket, publish, import and restore. All of its 137 cases passed on ee9d0c1. So did a
+30-minute run, yet the reading found these. Each has a test that fails without its fix.
+
+| Symptom | Cause |
+|---|---|
+| After a write through a mapping, another workstation's save, `flock` and `msync`, the file had the old first page and the newer version's other bytes | The lock moved the file and then dropped its pages, and the kernel writes back dirty pages as it drops them. They are now dropped first too. A write through a mapping between the two drops fails the file |
+| A stale truncating `close` succeeded | The process also had an older version open, which `/proc` shows with the same inode number, so the close passed for that of a duplicate |
+| Releasing an expired lock succeeded without a save | Another local lock had shown the peer that the first was gone |
+| `RENAME_EXCHANGE`, and a rename of a file that had been moved away and back, did not save its open writes | Only the source was saved, and its name still led to the file that had held it in between |
+| Renaming a new `*.blend` that was still open was refused | The rename's own save did not advance the process's base |
+| A killed peer never exited, so it could not be restarted | A lock was dropping a page whose READ was in flight. That wait is uninterruptible, and the waiting thread keeps `/dev/fuse` open |
+
+A pinned mount whose pin had expired also answered `ENOENT`, by the table of error kinds. It now answers `EIO`.
+
+| Option for the peer that cannot exit | Result |
+|---|---|
+| Wait for READs in flight before dropping pages | Not built: a new one can start at any time |
+| Drop pages from a thread with its own descriptor table | Not built: the write needs `/dev/fuse`, and Go's runtime needs its descriptors |
+| The next peer aborts the connection | Not built: a supervisor starts none until the old one has exited |
+| A child process with a parent-death signal aborts it by `MNT_FORCE` | Chosen. It starts at the first drop. It needs root, and is no help if the whole control group is killed |
+
+The manual had said that an unlock, `rename` and `link` save all writes. Three draft tests showed that they miss dirty
+pages of a mapping, which the kernel has not yet sent. Here the manual was changed, not the product: the only way to get
+those pages is to drop them, which would put that uninterruptible wait in every exclusive unlock of every database. POSIX
+requires `msync` too. Without it, the next lock, `msync` or `close` saves the bytes, or refuses and keeps them.
+
+## More traffic
+
+Pinned mounts, mappings, attributes, contended names, restores and refused saves were added. One build with all of these
+planted bugs gave 312 violations in 120 s of pauses, with each bug among them.
+
+| Planted bug | Rule that failed |
+|---|---|
+| A save restores the mode and extended attributes that it opened | Linearizable |
+| `link` succeeds on a used name | Linearizable |
+| `symlink` succeeds on a used name | Linearizable |
+| Small writes through a mapping are dropped | Valid content |
+| A refused save is not kept | Refused saves are kept |
+| A pinned mount writes no pin | Retained versions are readable |
