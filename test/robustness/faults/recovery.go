@@ -58,7 +58,7 @@ func (i *Injector) checkStatus(peer *localcluster.Node) error {
 		return err
 	}
 	isHealthy := status.Ring.Leader != "" && len(status.Ring.Members) == len(i.Cluster.GetRingMembers()) &&
-		status.PeerCount == len(i.Cluster.GetPeers()) && status.UnderReplicatedBuckets == 0
+		status.PeerCount == len(i.Cluster.GetPeers()) && status.UnderReplicatedBuckets == 0 && status.RecreatedBuckets == 0
 	for _, member := range status.Ring.Members {
 		isHealthy = isHealthy && member.IsVoter && member.IsReachable && member.Problem == ""
 	}
