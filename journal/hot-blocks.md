@@ -71,4 +71,5 @@ In 25 runs with 150 peers:
 150 (up to 83), and with 80 peers for 1,938. With `off`, a peer that does not store the block sometimes sends a third of
 the bytes; it is probably a former holder that stale hints name, answering from its cache. That failed 11 of 40
 runs of the 80-peer test. The test has its first size
-and bound again, and for `route` subtracts one copy for each peer whose next hop the sender is.
+and bound again for `off` and `readers`. For `route` it stays weaker: it subtracts one copy for each peer whose next hop
+the sender is.

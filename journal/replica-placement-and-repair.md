@@ -79,6 +79,10 @@ be handed over while the bucket stayed marked.
 
 ## Limits
 
+The mark can be a false alarm. With a temporary check for it, 2 of 130 simulation seeds ended with a recreated bucket
+although no block was lost. In both, all three members had lost their record of the membership: by a destroyed or
+damaged disk, or by a power loss just after the cluster's creation. Nothing then proves that the blocks are complete.
+
 A former member that left long before the others also clears the mark, although it lacks the blocks written in between:
 no reachable peer knows when the others left. Only `fsck` finds those. A bucket that was placed while a zone was absent
 moves into that zone only through ordinary rebalancing.
