@@ -65,3 +65,16 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkDial measures the first call on a new connection, both ends in this process.
+func BenchmarkDial(b *testing.B) {
+	server, credentials := startEndpoint(b, rpc.Config{}), issueCredentials(b, authority, rpc.RolePeer, time.Hour)
+	reportUsage := startUsageMeasurement(b)
+	for b.Loop() {
+		client, err := rpc.Listen(rpc.Config{Credentials: credentials})
+		require.NoError(b, err)
+		require.NoError(b, callEcho(b, client, server.Address()))
+		require.NoError(b, client.Close())
+	}
+	reportUsage()
+}

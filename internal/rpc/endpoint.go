@@ -33,7 +33,7 @@ type Config struct {
 	Credentials       Credentials
 
 	MaxConnections int           // dialed connections above which idle ones are closed; default 4,096
-	IdleTimeout    time.Duration // after which a dialed connection is closed; default 5 minutes
+	IdleTimeout    time.Duration // after which a dialed connection is closed; default 5 minutes, and an hour for Bulk methods
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -43,7 +43,6 @@ type Config struct {
 type Endpoint struct {
 	address     string
 	credentials Credentials
-	tlsConfig   *tls.Config
 	dialer      net.Dialer
 	pool        connectionPool
 	server      *server // nil without a ListenAddress
@@ -53,7 +52,7 @@ var _ Transport = (*Endpoint)(nil)
 
 // Listen starts an Endpoint.
 func Listen(config Config) (*Endpoint, error) {
-	e := &Endpoint{address: config.AdvertisedAddress, credentials: config.Credentials, tlsConfig: newTLSConfig(config.Credentials)}
+	e := &Endpoint{address: config.AdvertisedAddress, credentials: config.Credentials}
 	e.pool = connectionPool{
 		dial:           e.dial,
 		metrics:        newMetrics(config.Metrics),
@@ -79,7 +78,8 @@ func Listen(config Config) (*Endpoint, error) {
 	return e, nil
 }
 
-func newTLSConfig(credentials Credentials) *tls.Config {
+// newTLSConfig returns the configuration of one connection, whose handshake sets remote.
+func newTLSConfig(credentials Credentials, remote *Caller) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return credentials.GetCertificate(), nil },
@@ -87,8 +87,8 @@ func newTLSConfig(credentials Credentials) *tls.Config {
 		// Certificates name nodes and not hosts, whose addresses change. VerifyConnection checks the chain on both sides.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			_, _, err := credentials.VerifyChain(state.PeerCertificates)
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			remote.Name, remote.Role, err = credentials.VerifyChain(state.PeerCertificates)
 			return err
 		},
 		SessionTicketsDisabled:      true,
@@ -101,15 +101,15 @@ func (e *Endpoint) dial(ctx context.Context, address string) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	established, err := openDialedStream(ctx, connection, func(socket net.Conn) *tls.Conn { return tls.Client(socket, e.tlsConfig) }, e.pool.metrics)
+	var remote Caller
+	established, err := openDialedStream(ctx, connection, func(socket net.Conn) *tls.Conn { return tls.Client(socket, newTLSConfig(e.credentials, &remote)) }, e.pool.metrics)
 	if err != nil {
 		return nil, err
 	}
 	// The holder of an enrollment token must not pose as a node.
-	state := established.tls.ConnectionState()
-	if name, role, err := e.credentials.VerifyChain(state.PeerCertificates); err != nil || role&(RoleRing|RolePeer) == 0 {
+	if remote.Role&(RoleRing|RolePeer) == 0 {
 		_ = connection.Close()
-		return nil, cmp.Or(err, fmt.Errorf("certificate %q has role %s, which may not accept connections", name, role))
+		return nil, fmt.Errorf("certificate %q has role %s, which may not accept connections", remote.Name, remote.Role)
 	}
 	return established, nil
 }
@@ -126,13 +126,13 @@ func openDialedStream(ctx context.Context, connection net.Conn, wrap func(net.Co
 }
 
 func (e *Endpoint) authenticate(connection net.Conn) (*stream, Caller, error) {
-	established, err := openStream(connection, func(socket net.Conn) *tls.Conn { return tls.Server(socket, e.tlsConfig) }, e.pool.metrics)
+	var remote Caller
+	established, err := openStream(connection, func(socket net.Conn) *tls.Conn { return tls.Server(socket, newTLSConfig(e.credentials, &remote)) }, e.pool.metrics)
 	if err != nil {
 		return nil, Caller{}, err
 	}
-	chain := established.tls.ConnectionState().PeerCertificates
-	name, role, err := e.credentials.VerifyChain(chain)
-	return established, Caller{Name: name, Role: role, Certificate: chain[0]}, err
+	remote.Certificate = established.tls.ConnectionState().PeerCertificates[0]
+	return established, remote, nil
 }
 
 // Address implements Transport.
