@@ -20,6 +20,10 @@ const (
 	pingTickCount      = 1
 	silenceTickCount   = int(SilenceTimeout / watchInterval)
 	defaultIdleTimeout = 5 * time.Minute
+
+	// A bulk connection outlasts the pause between two render tasks, each of which would otherwise dial hundreds of
+	// holders (journal/separate-machines.md).
+	bulkIdleTimeoutFactor = 12
 )
 
 var (
@@ -174,7 +178,11 @@ func (c *clientConnection) checkActivityLocked() (shouldPing bool) {
 		return false
 	case len(c.pending) == 0 && !c.isAwaitingReply:
 		c.isWatching, c.lastUseTime, c.silentTickCount = false, time.Now(), 0
-		c.timer.Reset(c.pool.idleTimeout)
+		idleTimeout := c.pool.idleTimeout
+		if c.key.isBulk {
+			idleTimeout *= bulkIdleTimeoutFactor
+		}
+		c.timer.Reset(idleTimeout)
 		return false
 	}
 	if c.stream.hasReceived.Swap(false) {
