@@ -58,8 +58,8 @@ func newHotShotCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "hot-shot",
 		Short: "Load one just-published shot with many readers at once",
-		Long: `Each round of hot-shot publishes two new shots of equal shape. Up to five mounts load the first in turn, while
-the others are idle. All readers then load the second at once. With --metrics, the report compares the bytes that the
+		Long: `Each round of hot-shot publishes six new shots of equal shape. Five mounts load one each, in turn, while
+the others are idle. All readers then load the sixth at once. With --metrics, the report compares the bytes that the
 busiest peer sent with the mean, in the round where that ratio was highest.`,
 		Example: "  pumalo bench hot-shot --mounts /mnt/a,/mnt/b --readers 100",
 	}

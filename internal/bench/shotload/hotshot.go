@@ -15,8 +15,7 @@ import (
 const SingleReaderLoads = "one-reader"
 
 const (
-	// maxSingleReaders is below the number of requests that makes a block hot.
-	maxSingleReaders     = 5
+	singleReaderCount    = 5
 	hotDirectoryFileSize = 8 << 10
 )
 
@@ -40,8 +39,8 @@ type HotShotConfig struct {
 	ReaderCount, RoundCount int
 }
 
-// RunHotShot publishes two shots of equal shape in each round. A few mounts load the first in turn, and then all
-// readers load the second at once. So both series start from the same state of caches and connections.
+// RunHotShot publishes several shots of equal shape in each round. A few mounts load one each, in turn, and then all
+// readers load the last at once. So both series start from the same state of caches and connections.
 func RunHotShot(ctx context.Context, config HotShotConfig, mounts []bench.FileSystem) (*bench.Report, error) {
 	if config.ReaderCount < 1 || config.RoundCount < 1 {
 		return nil, errkind.Invalid.Errorf("reader count %d and round count %d must be positive", config.ReaderCount, config.RoundCount)
@@ -61,7 +60,11 @@ func RunHotShot(ctx context.Context, config HotShotConfig, mounts []bench.FileSy
 }
 
 func (p phase) runHotRound(ctx context.Context, config *HotShotConfig, roundIndex int) error {
-	if err := p.runSingleReaders(ctx, p.addHotShot(config.Content, roundIndex)); err != nil {
+	var shots []*shot
+	for range singleReaderCount {
+		shots = append(shots, p.addHotShot(config.Content, roundIndex))
+	}
+	if err := p.runSingleReaders(ctx, shots); err != nil {
 		return err
 	}
 	var barrierErr error
@@ -72,18 +75,24 @@ func (p phase) runHotRound(ctx context.Context, config *HotShotConfig, roundInde
 	return errors.Join(err, barrierErr)
 }
 
-// runSingleReaders publishes s and loads it on one mount after another. Every machine returns after the last load.
-func (p phase) runSingleReaders(ctx context.Context, s *shot) error {
-	getMarkerPath := func(loadCount int) string { return fmt.Sprintf("%s.markers/%d", s.path, loadCount) }
-	if mount := p.run.GetMount(s.mountIndex); mount != nil {
-		if err := errors.Join(p.publishShot(ctx, s), mount.MakeDirectories(getMarkerPath(0))); err != nil {
-			return err
+// runSingleReaders publishes shots and loads one after another, each on one mount. Every machine returns after the
+// last load.
+func (p phase) runSingleReaders(ctx context.Context, shots []*shot) error {
+	getMarkerPath := func(loadCount int) string { return fmt.Sprintf("%s.markers/%d", shots[0].path, loadCount) }
+	err := bench.RunParallel(ctx, len(shots), len(shots), func(index int) error {
+		if mount := p.run.GetMount(shots[index].mountIndex); mount != nil {
+			return errors.Join(p.publishShot(ctx, shots[index]), mount.MakeDirectories(getMarkerPath(0)))
 		}
+		return nil
+	})
+	if err == nil {
+		err = p.run.WaitForMachines(ctx)
 	}
-	otherMountCount := max(len(p.views)-1, 1)
-	readerCount := min(maxSingleReaders, otherMountCount)
-	for readerIndex := range readerCount {
-		v := p.views[(s.mountIndex+1+readerIndex*otherMountCount/readerCount)%len(p.views)]
+	if err != nil {
+		return err
+	}
+	for readerIndex, s := range shots {
+		v := p.views[(s.mountIndex+1+readerIndex*(len(p.views)-1)/len(shots))%len(p.views)]
 		if v.FileSystem == nil {
 			continue
 		}
@@ -95,7 +104,7 @@ func (p phase) runSingleReaders(ctx context.Context, s *shot) error {
 			return err
 		}
 	}
-	_, err := p.run.WaitForPath(ctx, getMarkerPath(readerCount), publishPollInterval)
+	_, err = p.run.WaitForPath(ctx, getMarkerPath(len(shots)), publishPollInterval)
 	return err
 }
 

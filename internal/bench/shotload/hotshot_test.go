@@ -27,7 +27,7 @@ func TestHotShotLoadsOncePerReaderAndRound(t *testing.T) {
 			require.NoError(t, machines.Wait())
 			require.NoError(t, reports[0].Err(), reports[0].Examples)
 			require.Equal(t, 16, reports[0].GetMeasurement(PublishedLoads).Count)
-			require.Equal(t, 6, reports[0].GetMeasurement(SingleReaderLoads).Count, "each mount but the publisher's, in each round")
+			require.Equal(t, 2*singleReaderCount, reports[0].GetMeasurement(SingleReaderLoads).Count)
 		})
 	}
 }

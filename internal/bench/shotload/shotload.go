@@ -34,6 +34,8 @@ const (
 	LargeWarmLoad = "large-warm"
 	Saves         = "save"
 	Publishes     = "publish"
+	// SaveCalls is Saves without the wait for earlier saves of the same file.
+	SaveCalls = "save-calls"
 )
 
 // Streams of the seeded generator.

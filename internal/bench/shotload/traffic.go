@@ -116,11 +116,13 @@ func (p phase) runSaves(ctx context.Context, duration time.Duration) {
 			f.editor.mutex.Lock()
 			defer f.editor.mutex.Unlock()
 			f.editor.generation++
+			start := time.Now()
 			err := f.SaveGeneration(mount, bench.Save{MountIndex: s.mountIndex, IsInPlace: f.editor.isInPlace}, f.editor.generation, &p.run.History)
 			if err != nil {
 				p.run.Recorder.AddFailure(bench.CallFailed, "save %s on mount %d: %v", f.Path, s.mountIndex, err)
 			}
 			p.latencies.AddLatencies(Saves, time.Since(intended))
+			p.latencies.AddLatencies(SaveCalls, time.Since(start))
 		}
 	})
 }
