@@ -42,7 +42,7 @@ type Config struct {
 
 	// ServeBytesPerSecond limits the blocks that this peer sends to others. The default of 1 GiB/s costs about one core.
 	ServeBytesPerSecond int64
-	// HotBlockPolicy applies to this peer's reads. The default is RelayByReaders.
+	// HotBlockPolicy applies to this peer's reads. The default is RelayByUpstreams.
 	HotBlockPolicy HotBlockPolicy
 
 	Logger  *slog.Logger
@@ -56,11 +56,11 @@ func (c *Config) applyDefaults() {
 	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, time.Minute)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, 50<<20)
 	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
-	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayByReaders)
+	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayByUpstreams)
 }
 
 func (c *Config) validate() error {
-	switch policies := []HotBlockPolicy{RelayAlongRoute, RelayByReaders, NeverRelay}; {
+	switch policies := []HotBlockPolicy{RelayByUpstreams, RelayAlongRoute, RelayByReaders, NeverRelay}; {
 	case c.BucketBits < 1 || c.BucketBits > MaxBucketBits:
 		return errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", c.BucketBits, MaxBucketBits)
 	case c.RepairGracePeriod < 0 || c.RepairBytesPerSecond < 0 || c.ServeBytesPerSecond < 0:

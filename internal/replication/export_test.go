@@ -14,3 +14,8 @@ var FetchMethod = fetchMethod
 func (s *Service) HandOverBucket(ctx context.Context, hash id.Hash, successors []overlay.Contact) error {
 	return s.handOverBucket(ctx, s.layout.getBucket(hash), mapSlice(successors, s.getPeer))
 }
+
+// AddUpstream acts as if a holder had named contact.
+func (s *Service) AddUpstream(contact overlay.Contact) {
+	s.upstreams.addPeer(s.getPeer(contact), s.getUptime())
+}

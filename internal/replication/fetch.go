@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 )
@@ -19,12 +20,14 @@ const (
 
 // fetchProgress is what a fetch has tried in its current round.
 type fetchProgress struct {
+	hasAskedHolder atomic.Bool // in any round
+
 	mu               sync.Mutex
 	locations        []location // the peers that may have the block
 	isLocatedAtRoots bool
 	tried            []*peer
 	isHot            bool
-	relay            *peer // if not nil, the next peer to ask
+	upstream, relay  *peer // if not nil, the next peer to ask
 	failureCount     int   // holders that gave no answer
 	isDeniedByMember bool  // a complete member lacks the block
 
@@ -68,6 +71,7 @@ func (s *Service) fetchFromHolders(ctx context.Context, fetches []*fetch) {
 	for _, f := range fetches {
 		f.startRound(s.hints.getLocations(s.layout.getBucket(f.hash)), false)
 	}
+	s.upstreams.assignFetches(fetches, s.getUptime())
 	s.fetchFromUntried(ctx, fetches, 0)
 }
 
@@ -120,10 +124,15 @@ func (s *Service) planBatches(fetches []*fetch) []*fetchBatch {
 	return batches
 }
 
-// takeNextTarget returns the relay, else a random one of the untried locations with the lowest rank, if any.
+// takeNextTarget returns the upstream or relay, else a random one of the untried locations with the lowest rank, if any.
 func (p *fetchProgress) takeNextTarget(mode fetchMode, getRank func(location) int) fetchTarget {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if source := p.upstream; source != nil {
+		p.upstream = nil
+		return fetchTarget{source, modeUpstream}
+	}
+	p.hasAskedHolder.Store(true)
 	if relay := p.relay; relay != nil {
 		p.relay = nil
 		return fetchTarget{relay, modeRelay}

@@ -52,7 +52,7 @@ func (s *Service) fetchWithHedge(ctx context.Context, batch *fetchBatch, depth i
 	estimator := &s.fetchLatencies[min(bits.Len(uint(len(batch.fetches)))/2, fetchClassCount-1)]
 	upperBound := max(estimator.getUpperBound(), minimumFetchHedgeDelay)
 	delay := upperBound << min(depth, 8)
-	if batch.mode == modeRelay {
+	if batch.mode.isForReader() {
 		delay += relayHedgeDelay
 	}
 	h := &hedge{service: s, batch: batch, depth: depth, delay: min(delay, maximumFetchHedgeDelay), cancelRequest: cancel, startTime: s.getUptime()}

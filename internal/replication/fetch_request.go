@@ -17,16 +17,24 @@ const (
 	modeInsist                      // send a block even if it is hot
 	modeRepair                      // like modeInsist, but not counted as serving a reader
 	modeRelay                       // fetch a block that is not cached
+	modeUpstream                    // send only a block that is in memory or being fetched
 )
+
+// isForReader reports whether the request goes to a peer that need not have the block.
+func (m fetchMode) isForReader() bool { return m == modeRelay || m == modeUpstream }
 
 // requestBlocks makes one request, and finishes the fetches whose blocks arrive intact. It returns those that must be
 // requested again.
 func (s *Service) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := &replicationpb.FetchRequest{Hashes: encodeHashes(listHashes(fetches)), Mode: uint32(target.mode)}
-	if s.config.HotBlockPolicy == RelayByReaders {
+	usesUpstreams := s.config.HotBlockPolicy == RelayByUpstreams
+	if usesUpstreams || s.config.HotBlockPolicy == RelayByReaders {
 		request.Reader = s.self.encoded
 	}
 	results, err := s.callFetch(ctx, target.source, request)
+	if usesUpstreams {
+		s.updateUpstreams(target, results)
+	}
 	for index, f := range fetches {
 		switch {
 		case err != nil:
@@ -42,6 +50,8 @@ func (s *Service) requestBlocks(ctx context.Context, target fetchTarget, fetches
 
 func (s *Service) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult) {
 	switch {
+	case !result.IsFound && target.mode == modeUpstream:
+		s.metrics.upstreamMisses.Inc()
 	case result.IsHot && target.mode == modeDeclineHot:
 		s.divertFetch(f, s.decodeOptionalPeer(result.Relay))
 		f.allowRetry(target.source)
@@ -58,13 +68,17 @@ func (s *Service) applyFetchResult(ctx context.Context, target fetchTarget, f *f
 		if !f.isScan {
 			s.metrics.peerReadBytes.Add(float64(len(result.Data)))
 			s.config.Cache.Put(f.hash, result.Data)
+			s.upstreamCredit.recordReceived(len(result.Data), s.getUptime())
+		}
+		if target.mode == modeUpstream {
+			s.metrics.upstreamHits.Inc()
 		}
 		s.fetches.finishFetch(f, result.Data, nil)
 	}
 }
 
 func (s *Service) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if target.mode == modeRelay {
+	if target.mode.isForReader() {
 		return
 	}
 	if ctx.Err() == nil {

@@ -65,6 +65,13 @@ func (t *fetchTable) joinFetch(hash id.Hash) (f *fetch, isOwner bool) {
 	return f, true
 }
 
+// findFetch returns the unfinished fetch of hash, or nil.
+func (t *fetchTable) findFetch(hash id.Hash) *fetch {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byHash[hash]
+}
+
 // finishFetch sets the result of f, unless it has one.
 func (t *fetchTable) finishFetch(f *fetch, data []byte, err error) {
 	if f.isFinished.Swap(true) {

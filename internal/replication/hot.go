@@ -15,8 +15,13 @@ import (
 type HotBlockPolicy string
 
 const (
-	// RelayByReaders (the default) asks a recent reader that the holder names. That reader answers from its cache, or
-	// as soon as its own request completes.
+	// RelayByUpstreams (the default) is RelayByReaders, and also asks recent readers for the following blocks before
+	// their holders.
+	RelayByUpstreams HotBlockPolicy = "upstreams"
+
+	// RelayByReaders asks a recent reader that the holder names. That reader answers from its cache, or as soon as its
+	// own request completes. A popular shot then takes three times the requests. Use it if workstations must serve
+	// from their caches only in a crowd.
 	RelayByReaders HotBlockPolicy = "readers"
 
 	// RelayAlongRoute asks the next hop toward the block's hash. Each hop caches the block and merges concurrent
@@ -76,6 +81,8 @@ func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peer, no
 	if slot.requestCount++; reader != nil {
 		if count := len(slot.readers); count >= hotRequestCount {
 			earlierReader = slot.readers[(count-hotRequestCount)/readerFanout]
+		} else if count > 0 {
+			earlierReader = slot.readers[count/readerFanout]
 		}
 		slot.readers = append(slot.readers, reader)
 	}
@@ -105,6 +112,12 @@ func (s *Service) fetchForRelay(ctx context.Context, hashes []id.Hash) []*fetch 
 		s.divertFetch(f, nil)
 	}
 	s.startBackgroundFetches(owned)
+	waitForAnyFetch(ctx, fetches)
+	return fetches
+}
+
+// waitForAnyFetch returns once all fetches are finished, or soon after one is. A nil element counts as finished.
+func waitForAnyFetch(ctx context.Context, fetches []*fetch) {
 	isReady := func(f *fetch) bool { return f == nil || f.isFinished.Load() }
 	for {
 		batchCtx, cancel := context.WithTimeout(ctx, relayBatchDelay)
@@ -118,7 +131,7 @@ func (s *Service) fetchForRelay(ctx context.Context, hashes []id.Hash) []*fetch 
 		}
 		cancel()
 		if ctx.Err() != nil || len(fetches) == 0 || slices.ContainsFunc(fetches, isReady) {
-			return fetches
+			return
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 // gigabitBytesPerSecond makes the serving limit stand for a workstation's link.
 const gigabitBytesPerSecond = 112 << 20
 
-var hotBlockPolicies = []replication.HotBlockPolicy{replication.NeverRelay, replication.RelayByReaders, replication.RelayAlongRoute}
+var hotBlockPolicies = []replication.HotBlockPolicy{replication.NeverRelay, replication.RelayByReaders, replication.RelayAlongRoute, replication.RelayByUpstreams}
 
 var crowdWorkloads = []struct {
 	name                             string
@@ -95,7 +95,7 @@ func TestCrowdOfReaders(t *testing.T) {
 					if workload.blockCount == 1 {
 						requireSpread(t, c, policy, hashes[0], sentBytes, meanBytes)
 					}
-					if policy == replication.RelayByReaders {
+					if policy == replication.RelayByReaders || policy == replication.RelayByUpstreams {
 						require.Less(t, busiestShare, workload.maxBusiestShare)
 					}
 				})

@@ -12,6 +12,7 @@ type metrics struct {
 
 	servedBytes, uploadedBytes                              prometheus.Counter
 	hedgedFetches, corruptFetches, searches, locatedBuckets prometheus.Counter
+	upstreamHits, upstreamMisses                            prometheus.Counter
 	substituteWrites, declinedHotBlocks                     prometheus.Counter
 
 	pulledBytes, handedOverBytes, rebalancedBytes, releasedBlocks prometheus.Counter
@@ -49,6 +50,8 @@ func newMetrics(s *Service) *metrics {
 		rebalancedBytes:    newCounter("rebalanced_bytes_total", "Bytes of the buckets that this peer gave to less loaded peers."),
 		releasedBlocks:     newCounter("released_blocks_total", "Copies deleted after three other peers verified theirs."),
 		declinedHotBlocks:  newCounter("declined_hot_blocks_total", "Requests for a hot block whose reader was sent to a relay."),
+		upstreamHits:       newCounter("upstream_hits_total", "Blocks that a recent reader sent before any holder was asked."),
+		upstreamMisses:     newCounter("upstream_misses_total", "Blocks that a recent reader was asked for first, and did not send."),
 		substituteWrites:   newCounter("substitute_writes_total", "Writes accepted for a bucket of which this peer is not a member."),
 	}
 }

@@ -17,14 +17,18 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 		return nil, err
 	}
 	results := make([]replicationpb.FetchResult, len(hashes))
-	switch fetchMode(request.Mode) {
+	mode, reader := fetchMode(request.Mode), s.decodeOptionalPeer(request.Reader)
+	var awaited []*fetch
+	switch mode {
 	case modeDeclineHot:
-		reader := s.decodeOptionalPeer(request.Reader)
 		s.declineHotBlocks(hashes, reader, results)
 	case modeRelay:
-		for index, f := range s.fetchForRelay(ctx, hashes) {
-			results[index].IsDeferred = f != nil && !f.isFinished.Load()
-		}
+		awaited = s.fetchForRelay(ctx, hashes)
+	case modeUpstream:
+		awaited = s.waitForOwnFetches(ctx, hashes, reader)
+	}
+	for index, f := range awaited {
+		results[index].IsDeferred = f != nil && !f.isFinished.Load()
 	}
 
 	if s.servingSlots.Acquire(ctx, 1) != nil {
@@ -39,17 +43,22 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 		case result.IsHot || result.IsDeferred:
 		case size >= maxBatchBytes:
 			result.IsDeferred = true
+		case mode == modeUpstream:
+			if data, isCached := s.config.Cache.GetFromMemory(hash); isCached && s.upstreamCredit.recordSent(len(data), true) {
+				result.Data, result.IsFound = data, true
+			}
 		default:
 			if result.Data, result.IsFound = s.readForPeer(hash); !result.IsFound {
 				result.IsBucketComplete, result.IsBucketRecreated = s.holdings.getCompleteness(s.layout.getBucket(hash))
 			}
-			size += len(result.Data)
+			s.upstreamCredit.recordSent(len(result.Data), false)
 		}
+		size += len(result.Data)
 	}
 	if !waitForTokens(ctx, s.serveLimiter, size) {
 		return nil, newContextError(ctx, "wait for the serving rate limit")
 	}
-	if fetchMode(request.Mode) != modeRepair {
+	if mode != modeRepair {
 		s.metrics.servedBytes.Add(float64(size))
 	}
 	return response, nil
@@ -65,11 +74,10 @@ func (s *Service) declineHotBlocks(hashes []id.Hash, reader *peer, results []rep
 			continue
 		}
 		isHot, earlierReader := s.popularity.recordRequest(hash, size, reader, now)
-		if !isHot {
-			continue
+		if results[index].IsHot = isHot; isHot {
+			s.metrics.declinedHotBlocks.Inc()
 		}
-		s.metrics.declinedHotBlocks.Inc()
-		if results[index].IsHot = true; earlierReader != nil {
+		if earlierReader != nil {
 			results[index].Relay = earlierReader.encoded
 		}
 	}

@@ -65,10 +65,12 @@ type Service struct {
 	prefetchBudget *semaphore.Weighted // blocks
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
+	upstreams      upstreamSet
 
-	popularity   popularityTable
-	servingSlots *semaphore.Weighted
-	serveLimiter *rate.Limiter
+	popularity     popularityTable
+	upstreamCredit upstreamCredit
+	servingSlots   *semaphore.Weighted
+	serveLimiter   *rate.Limiter
 }
 
 // New returns a service that answers requests on config.Transport. Call Start once the overlay is joined.

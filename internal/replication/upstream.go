@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+// In a large cluster nearly every block of a shot has other holders, and costs a request and often a connection. A
+// peer that has just read one of those blocks probably has the others in memory. So holders name a recent reader,
+// which becomes an upstream: it is asked first, for whole batches, until it has none of a request's blocks. See
+// journal/hot-blocks.md.
+
+const (
+	maxUpstreamCount = 4
+	// upstreamLifetime is how long an upstream is asked after it was named or last had a block.
+	upstreamLifetime  = 2 * time.Second
+	upstreamBatchSize = 64
+
+	// maxUpstreamCredit is far below the size of the memory cache, from which an upstream answers.
+	maxUpstreamCredit = 128 << 20
+)
+
+// upstreamSet has the peers that this peer asks before the holders.
+type upstreamSet struct {
+	mu        sync.Mutex
+	upstreams []upstream
+}
+
+type upstream struct {
+	*peer
+	expiryTime time.Duration
+}
+
+func (u *upstreamSet) removeExpiredLocked(now time.Duration) {
+	u.upstreams = slices.DeleteFunc(u.upstreams, func(known upstream) bool { return now >= known.expiryTime || known.readBackoff.isActive(now) })
+}
+
+// addPeer renews source, or adds it unless the set is full.
+func (u *upstreamSet) addPeer(source *peer, now time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.removePeerLocked(source)
+	if u.removeExpiredLocked(now); len(u.upstreams) < maxUpstreamCount {
+		u.upstreams = append(u.upstreams, upstream{source, now + upstreamLifetime})
+	}
+}
+
+func (u *upstreamSet) removePeer(source *peer) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.removePeerLocked(source)
+}
+
+func (u *upstreamSet) removePeerLocked(source *peer) {
+	u.upstreams = slices.DeleteFunc(u.upstreams, func(known upstream) bool { return known.peer == source })
+}
+
+// assignFetches makes fetches try an upstream first, if there is one.
+func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.removeExpiredLocked(now); len(u.upstreams) == 0 {
+		return
+	}
+	firstIndex := rand.IntN(len(u.upstreams))
+	for index, f := range fetches {
+		f.mu.Lock()
+		if !f.isScan && !f.isHot {
+			f.upstream = u.upstreams[(firstIndex+index/upstreamBatchSize)%len(u.upstreams)].peer
+		}
+		f.mu.Unlock()
+	}
+}
+
+// upstreamCredit lets a peer act as an upstream until it has sent readerFanout times the bytes that it has recently
+// received.
+type upstreamCredit struct {
+	mu         sync.Mutex
+	byteCount  int
+	expiryTime time.Duration
+}
+
+func (c *upstreamCredit) recordReceived(byteCount int, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now >= c.expiryTime {
+		c.byteCount = 0
+	}
+	c.byteCount, c.expiryTime = min(c.byteCount+readerFanout*byteCount, maxUpstreamCredit), now+hotWindow+upstreamLifetime
+}
+
+// recordSent debits byteCount, unless requiresCredit is set and no credit is left. It reports whether it did.
+func (c *upstreamCredit) recordSent(byteCount int, requiresCredit bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if requiresCredit && c.byteCount <= 0 {
+		return false
+	}
+	c.byteCount = max(c.byteCount-byteCount, -maxUpstreamCredit)
+	return true
+}
+
+// updateUpstreams learns from the answer to a request.
+func (s *Service) updateUpstreams(target fetchTarget, results []*replicationpb.FetchResult) {
+	now := s.getUptime()
+	switch hasBlock := slices.ContainsFunc(results, func(result *replicationpb.FetchResult) bool { return result.IsFound || result.IsDeferred }); {
+	case target.mode == modeDeclineHot && hasBlock:
+		if named := s.decodeOptionalPeer(results[0].Relay); named != nil && named != s.self {
+			s.upstreams.addPeer(named, now)
+		}
+	case !target.mode.isForReader():
+	case hasBlock:
+		s.upstreams.addPeer(target.source, now)
+	default:
+		s.upstreams.removePeer(target.source)
+	}
+}
+
+// waitForOwnFetches is fetchForRelay without starting any fetch. Until a fetch has asked a holder, only readers with a
+// higher node ID wait for it, so that upstreams never wait for each other in a cycle.
+func (s *Service) waitForOwnFetches(ctx context.Context, hashes []id.Hash, reader *peer) []*fetch {
+	fetches := mapSlice(hashes, func(hash id.Hash) *fetch {
+		if f := s.fetches.findFetch(hash); f != nil && (f.hasAskedHolder.Load() || reader != nil && comparePeers(s.self, reader) < 0) {
+			return f
+		}
+		return nil
+	})
+	waitForAnyFetch(ctx, fetches)
+	return fetches
+}
