@@ -17,6 +17,16 @@ import (
 const slowPublicationDelay = 5 * time.Millisecond
 
 func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *replicationpb.StoreRequest) (*replicationpb.StoreResponse, error) {
+	blocks, err := s.decodeStoreRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	isSubstitute, err := s.storeLocally(ctx, blocks)
+	return &replicationpb.StoreResponse{IsSubstitute: isSubstitute}, err
+}
+
+// decodeStoreRequest returns verified blocks, which alias request.
+func (s *Service) decodeStoreRequest(request *replicationpb.StoreRequest) ([]blockstore.Block, error) {
 	if err := s.checkTarget(request.Target); err != nil {
 		return nil, err
 	}
@@ -28,8 +38,7 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 		}
 		blocks[index] = blockstore.Block{Hash: hash, Data: block.Data, Epoch: id.Epoch(block.Epoch), UseReserve: block.UseReserve}
 	}
-	isSubstitute, err := s.storeLocally(ctx, blocks)
-	return &replicationpb.StoreResponse{IsSubstitute: isSubstitute}, err
+	return blocks, nil
 }
 
 // storeLocally returns once blocks are synced and readers can locate this peer for them.

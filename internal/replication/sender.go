@@ -143,6 +143,12 @@ func (s *Service) storeAtPeer(target *peer, blocks []blockstore.Block) (isSubsti
 	if target == s.self {
 		return s.storeLocally(ctx, blocks)
 	}
+	var response replicationpb.StoreResponse
+	err = s.callPeer(ctx, target, storeMethod, encodeStoreRequest(target, blocks), &response)
+	return response.IsSubstitute, err
+}
+
+func encodeStoreRequest(target *peer, blocks []blockstore.Block) *replicationpb.StoreRequest {
 	messages := make([]replicationpb.Block, len(blocks))
 	request := &replicationpb.StoreRequest{Target: target.ID[:], Blocks: make([]*replicationpb.Block, len(blocks))}
 	for index := range blocks {
@@ -150,7 +156,5 @@ func (s *Service) storeAtPeer(target *peer, blocks []blockstore.Block) (isSubsti
 		message.Hash, message.Data, message.Epoch, message.UseReserve = block.Hash[:], block.Data, uint32(block.Epoch), block.UseReserve
 		request.Blocks[index] = message
 	}
-	var response replicationpb.StoreResponse
-	err = s.callPeer(ctx, target, storeMethod, request, &response)
-	return response.IsSubstitute, err
+	return request
 }

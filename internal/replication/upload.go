@@ -35,6 +35,7 @@ type Upload struct {
 	putEpoch     id.Epoch // the stamp of new blocks
 	usesReserve  bool
 	firstFailure error
+	delegation
 }
 
 // NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
@@ -85,8 +86,11 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	}
 	u.blocks[hash] = block
 	s.uploading.addBlock(hash, data)
+	isDelegated := u.tryDelegateLocked(block)
 	u.mu.Unlock()
-	block.start()
+	if !isDelegated {
+		block.start()
+	}
 	return nil
 }
 
@@ -115,6 +119,7 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 func (u *Upload) Wait(ctx context.Context) error {
 	var pending []*outgoingBlock
 	u.mu.Lock()
+	u.flushGroupLocked()
 	for _, block := range u.blocks {
 		if block != nil {
 			pending = append(pending, block)
@@ -181,6 +186,7 @@ func (u *Upload) Close() {
 	if u.firstFailure == nil {
 		u.firstFailure = errUploadClosed
 	}
+	u.flushGroupLocked() // only a finished block releases its budget
 	u.service.openUploads.Delete(u)
 }
 
