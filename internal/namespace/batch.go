@@ -232,6 +232,10 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 
 func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
 	if len(batch) > 1 {
+		// A batch that stored all its roots again after each conflict would lose to every single direct writer.
+		if !slices.ContainsFunc(batch, (*pendingOperation).preventsMerge) {
+			change.AllowMerges()
+		}
 		preloadTargets(ctx, change, batch)
 	}
 	if len(batch) >= minDelegatedBatchSize {
@@ -289,6 +293,12 @@ func finishWhere(batch []*pendingOperation, check func(*pendingOperation) error)
 		}
 		return err != nil
 	})
+}
+
+// preventsMerge reports whether a conflict must end the attempt. Only a create depends on nothing but its name and the
+// directory's attributes.
+func (p *pendingOperation) preventsMerge() bool {
+	return p.mayForward || p.operation.Kind != namespacepb.Operation_KIND_CREATE
 }
 
 func (p *pendingOperation) hasForeignBlocks() bool {

@@ -121,3 +121,26 @@ func TestUninterruptedWriterStarvesNoOtherPeer(t *testing.T) {
 		first.Wait()
 	})
 }
+
+// Each peer first commits directly, and so conflicts with the batches of the peers that started before it.
+func TestBatchesKeepSubdirectoriesOfDirectWriters(t *testing.T) {
+	const peerCount, namesPerPeer = 24, 10
+	runOnCluster(t, peerCount, func(t *testing.T, cluster *namespacetest.Cluster) {
+		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
+		var writers sync.WaitGroup
+		for peerIndex, peer := range cluster.Namespaces {
+			time.Sleep(5 * time.Millisecond)
+			writers.Go(func() {
+				for index := range namesPerPeer {
+					entry := namespace.Entry{Directory: directory.Identity, Name: fmt.Sprint(peerIndex, ".", index)}
+					_, err := peer.Create(t.Context(), superuser, entry, newDirectory)
+					assert.NoError(t, err)
+				}
+			})
+		}
+		writers.Wait()
+		root := resolveNode(t, cluster.Namespaces[0], "frames").Root
+		require.EqualValues(t, peerCount*namesPerPeer, root.Content.Size)
+		require.EqualValues(t, 2+peerCount*namesPerPeer, root.LinkCount)
+	})
+}
