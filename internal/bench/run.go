@@ -22,6 +22,8 @@ const (
 	SetupThreadCount = 64
 	barrierInterval  = 20 * time.Millisecond
 	barrierTimeout   = 10 * time.Minute
+	// collectorCount is the concurrency with which machine 0 reads the messages of the others.
+	collectorCount = 16
 )
 
 // Run is the state of one benchmark run on one machine. Mounts are numbered across all machines.
@@ -106,10 +108,12 @@ func (r *Run) WaitForMachines(ctx context.Context) error {
 		_, err := r.WaitForPath(ctx, r.getMessagePath(topic, 0), barrierInterval)
 		return err
 	}
-	for machineIndex := 1; machineIndex < r.MachineCount; machineIndex++ {
-		if _, err := r.WaitForPath(ctx, r.getMessagePath(topic, machineIndex), barrierInterval); err != nil {
-			return err
-		}
+	err := RunParallel(ctx, collectorCount, r.MachineCount-1, func(index int) error {
+		_, err := r.WaitForPath(ctx, r.getMessagePath(topic, index+1), barrierInterval)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return r.sendMessage(topic, nil)
 }
@@ -129,10 +133,14 @@ func (r *Run) BuildReport(ctx context.Context, workload string) (*Report, error)
 		}
 		return r.Recorder.BuildReport(workload, r.Options, len(r.mounts)), r.sendMessage("result", message.Bytes())
 	}
-	for machineIndex := 1; machineIndex < r.MachineCount; machineIndex++ {
-		if err := r.mergeResult(ctx, r.getMessagePath("result", machineIndex)); err != nil {
-			return nil, fmt.Errorf("read the result of machine %d: %w", machineIndex, err)
+	err := RunParallel(ctx, collectorCount, r.MachineCount-1, func(index int) error {
+		if err := r.mergeResult(ctx, r.getMessagePath("result", index+1)); err != nil {
+			return fmt.Errorf("read the result of machine %d: %w", index+1, err)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	r.History.Check(&r.Recorder, r.MaxClockSkew)
 	return r.Recorder.BuildReport(workload, r.Options, r.GetMountCount()), nil
