@@ -241,7 +241,7 @@ func (c *Change) storeDrafts(ctx context.Context, drafts []*draft) (err error) {
 // buildTransaction stores the drafts, and completes Transaction with their swaps and the read set.
 func (c *Change) buildTransaction(ctx context.Context) error {
 	if size := len(c.order) + len(c.snapshot.identities); size > 2*pointer.MaxTransactionSize {
-		return errkind.TooLarge.Errorf("the change touches %d files and directories; the limit is %d", len(c.order), pointer.MaxTransactionSize)
+		return errkind.TooLarge.Errorf("the change writes %d files and directories and reads %d; the limit is %d", len(c.order), len(c.snapshot.identities), pointer.MaxTransactionSize)
 	}
 	if err := c.storeDrafts(ctx, c.order); err != nil {
 		return err

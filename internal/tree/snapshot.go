@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -250,7 +251,7 @@ func (s *Snapshot) fetchPointers(ctx context.Context, nodes []Node, positions []
 	switch s.mode {
 	case modeOptimistic:
 		pointers, err = s.tree.readCurrent(ctx, unknown)
-		s.ringErr = err
+		s.ringErr = cmp.Or(s.ringErr, err)
 	case modeRepeated:
 		pointers, err = s.tree.Ring.ReadAt(ctx, s.index, unknown)
 	case modeFixed:

@@ -48,7 +48,11 @@ func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Chang
 		return nil, pointer.Commit{}, change.snapshot.ringErr
 	}
 	transaction := &change.Transaction
-	if err != nil || len(change.order)+len(transaction.RecordWrites)+len(transaction.Operations) == 0 {
+	isEmpty := len(change.order)+len(transaction.RecordWrites)+len(transaction.Operations) == 0
+	if err == nil && !isEmpty {
+		err = change.buildTransaction(ctx) // It fails on an outdated hint whose directory blocks have been collected.
+	}
+	if err != nil || isEmpty {
 		isConfirmed, confirmErr := change.snapshot.confirm(ctx)
 		switch {
 		case confirmErr != nil:
@@ -63,9 +67,6 @@ func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Chang
 }
 
 func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit, error) {
-	if err := change.buildTransaction(ctx); err != nil {
-		return pointer.Commit{}, err
-	}
 	for conflictCount := 0; ; conflictCount++ {
 		commit, err := t.submitTransaction(ctx, change)
 		if conflictCount > 0 && ctx.Err() != nil && err != nil {
