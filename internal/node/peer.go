@@ -50,7 +50,7 @@ func (p *peer) start(ctx context.Context) error {
 		return err
 	}
 	p.namespace = namespace.New(namespace.Config{
-		Tree:      tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
+		Tree:      tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,

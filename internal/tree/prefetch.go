@@ -10,8 +10,8 @@ import (
 )
 
 // A program that opens one file of a directory usually opens its neighbors too, one at a time, and each costs a
-// ring read and a block fetch. So a lookup that misses the caches loads the neighbors in the background, in one
-// batch, and the first lookup of a directory loads as many whole levels below it as are small. That only fills
+// ring read and a block fetch. So a lookup that lacks a lease or a root loads the neighbors in the background, in one
+// batch, and a lookup of a directory loads as many whole levels below it as are small. That only fills
 // caches: every answer is still confirmed as usual. See journal/prefetch.md.
 
 const (
@@ -19,7 +19,10 @@ const (
 	prefetchWindow = 32
 	// maxSubtreeEntries is the number of entries below a directory that are prefetched.
 	maxSubtreeEntries = 512
-	prefetchTimeout   = 5 * time.Second
+	// subtreeInterval is the least time between two prefetches of a subtree. The later ones load what has changed.
+	subtreeInterval = time.Second
+	maxSubtreeTimes = 8192
+	prefetchTimeout = 5 * time.Second
 
 	// These bound the roots, and the data blocks, that are prefetched in vain before prefetching slows down.
 	maxRootDebt    = 1024
@@ -32,23 +35,37 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	if !isFound {
 		return Node{}, err
 	}
-	if s.mode == modeRepeated {
-		return s.LoadEntry(ctx, entry)
-	}
-	wasPrefetched := s.tree.rootBudget.recordUse(fixedKey{s.index, entry.Identity})
+	wasPrefetched := s.tree.rootBudget.recordUse(s.getPrefetchKey(entry.Identity))
 	node, isCached := s.getCachedNode(entry.Identity)
-	mayPrefetch := wasPrefetched || !isCached && s.tree.rootBudget.recordMiss()
-	if mayPrefetch && !wasPrefetched && directory.Root.Content.Size > 1 {
+	isMiss := !wasPrefetched && (!isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity))
+	if isMiss && s.tree.rootBudget.recordMiss() && directory.Root.Content.Size > 1 {
 		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
 	}
-	if mayPrefetch && node.IsDirectory() {
-		content := node.Root.Content
-		s.startPrefetch(func(p prefetch) { p.loadSubtree(content) })
+	if node.IsDirectory() && s.isSubtreeDue(node) {
+		s.tree.subtreeTimes.Set(s.getPrefetchKey(node.Identity), time.Now())
+		top := node // Capturing node would allocate it on every lookup.
+		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
 	}
 	return node, err
+}
+
+// getPrefetchKey returns a key that all snapshots of the current tree share.
+func (s *Snapshot) getPrefetchKey(identity id.Identity) fixedKey {
+	if s.mode != modeFixed {
+		return fixedKey{identity: identity}
+	}
+	return fixedKey{s.index, identity}
+}
+
+func (s *Snapshot) isSubtreeDue(directory Node) bool {
+	if entryCount := directory.Root.Content.Size; entryCount == 0 || entryCount > prefetchWindow {
+		return false
+	}
+	prefetchTime, _ := s.tree.subtreeTimes.GetIfPresent(s.getPrefetchKey(directory.Identity))
+	return time.Since(prefetchTime) >= subtreeInterval
 }
 
 // RecordFirstRead tells the prefetcher that a program reads the start of file.
@@ -68,6 +85,7 @@ func (s *Snapshot) startPrefetch(run func(prefetch)) {
 	snapshot := s
 	if s.mode != modeFixed {
 		snapshot = s.tree.newOptimisticSnapshot()
+		snapshot.requiresLeases = true
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), prefetchTimeout)
@@ -88,38 +106,45 @@ func (p prefetch) loadNeighbors(directory version.Content, missed version.Entry)
 
 // loadSubtree loads the levels below directory, up to the first that would exceed maxSubtreeEntries or that
 // consists of directories larger than prefetchWindow.
-func (p prefetch) loadSubtree(directory version.Content) {
-	level := []version.Content{directory}
-	for remainingCount := maxSubtreeEntries; len(level) > 0; {
+func (p prefetch) loadSubtree(top Node) {
+	var descendants []Node
+	for level, remainingCount := []Node{top}, maxSubtreeEntries; len(level) > 0; {
 		var entries []version.Entry
-		for _, content := range level {
-			if content.Size > prefetchWindow {
+		for _, directory := range level {
+			if directory.Root.Content.Size > prefetchWindow {
 				continue
 			}
-			children, _ := p.tree.Versions.ListEntries(p.ctx, content, "", prefetchWindow)
+			children, _ := p.tree.Versions.ListEntries(p.ctx, directory.Root.Content, "", prefetchWindow)
 			if entries = append(entries, children...); len(entries) > remainingCount {
 				return
 			}
 		}
 		level, remainingCount = p.loadEntries(entries), remainingCount-len(entries)
+		descendants = append(descendants, level...)
+	}
+	for _, directory := range descendants {
+		p.tree.subtreeTimes.Set(p.getPrefetchKey(directory.Identity), time.Now())
 	}
 }
 
 // loadEntries loads the roots of entries and the first blocks of their files, as far as the budgets allow. It
 // returns the directories among them.
-func (p prefetch) loadEntries(entries []version.Entry) (directories []version.Content) {
+func (p prefetch) loadEntries(entries []version.Entry) (directories []Node) {
 	var identities []id.Identity
 	for _, entry := range entries {
-		if node, isCached := p.getCachedNode(entry.Identity); node.IsDirectory() {
-			directories = append(directories, node.Root.Content)
-		} else if !isCached && p.tree.rootBudget.trySpend(fixedKey{p.index, entry.Identity}) {
+		key, budget := p.getPrefetchKey(entry.Identity), &p.tree.rootBudget
+		switch node, isCached := p.getCachedNode(entry.Identity); {
+		case node.IsDirectory():
+			directories = append(directories, node)
+		case isCached:
+		case budget.trySpend(key), entry.Kind == version.KindDirectory && budget.isUnused(key): // Another prefetch may be loading it.
 			identities = append(identities, entry.Identity)
 		}
 	}
 	nodes, _ := p.LoadMany(p.ctx, identities)
 	for _, node := range nodes {
 		if node.IsDirectory() {
-			directories = append(directories, node.Root.Content)
+			directories = append(directories, node)
 		} else if hasDataBlocks(node) && p.tree.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
 			// Formats have their header at the start, and most files end within their first block.
 			_ = p.tree.Versions.PrefetchRange(p.ctx, node.Root.Content, 0, 1)

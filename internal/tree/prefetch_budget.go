@@ -41,6 +41,13 @@ func (b *prefetchBudget) trySpend(key fixedKey) bool {
 	return true
 }
 
+// isUnused reports whether the item was prefetched recently and has not been used since.
+func (b *prefetchBudget) isUnused(key fixedKey) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.unused[key]) < unusedLifetime
+}
+
 // recordUse reports whether this is the first use of an item that was prefetched recently.
 func (b *prefetchBudget) recordUse(key fixedKey) bool {
 	b.mu.Lock()

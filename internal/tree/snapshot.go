@@ -33,6 +33,9 @@ type Snapshot struct {
 	mode  snapshotMode
 	index id.CommitIndex
 
+	// requiresLeases makes an optimistic snapshot ignore the hints that are not leased.
+	requiresLeases bool
+
 	// The read set: pointers[i] is the pointer that this snapshot uses for identities[i].
 	identities []id.Identity
 	pointers   []pointer.Pointer
@@ -192,7 +195,7 @@ func (s *Snapshot) getCachedNode(identity id.Identity) (Node, bool) {
 		return Node{}, false
 	}
 	hint, hasHint := s.tree.hints.GetIfPresent(identity)
-	if !hasHint {
+	if !hasHint || s.requiresLeases && s.tree.NeedsLease(identity) {
 		return Node{}, false
 	}
 	node, isCached := s.tree.getCachedNode(identity, hint)

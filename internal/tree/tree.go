@@ -34,6 +34,8 @@ type Config struct {
 	// ReadCurrent returns pointers that were each current at some instant during the call. If they are all as of
 	// one commit index it returns that index, else zero. It does not retain identities. Nil means Ring.Read.
 	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
+	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
+	NeedsLease func(identity id.Identity) bool
 }
 
 // Tree is one peer's access to the shared tree. It is safe for concurrent use.
@@ -47,6 +49,8 @@ type Tree struct {
 	mismatchCount atomic.Uint64
 
 	rootBudget, contentBudget prefetchBudget
+	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
+	subtreeTimes *otter.Cache[fixedKey, time.Time]
 }
 
 type fixedKey struct {
@@ -82,10 +86,14 @@ func New(config Config) *Tree {
 	if config.ReadCurrent == nil {
 		config.ReadCurrent = config.Ring.Read
 	}
+	if config.NeedsLease == nil {
+		config.NeedsLease = func(id.Identity) bool { return false }
+	}
 	return &Tree{
 		Config:        config,
 		rootBudget:    prefetchBudget{maxDebt: maxRootDebt},
 		contentBudget: prefetchBudget{maxDebt: maxContentDebt},
+		subtreeTimes:  otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
 		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}

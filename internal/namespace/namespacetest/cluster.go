@@ -46,7 +46,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for _, peer := range cluster.Peers {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
-			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, Blocks: peer.Service, Versions: version.NewStore(peer.Service, versionCacheBytes)}),
+			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, Blocks: peer.Service, Versions: version.NewStore(peer.Service, versionCacheBytes)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(started.Close)

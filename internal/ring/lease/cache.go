@@ -99,6 +99,16 @@ func (c *Cache) Get(identities []id.Identity) []pointer.Pointer {
 	return pointers
 }
 
+// NeedsLease reports whether the session lacks identity, so that a renewal alone would not make Get succeed.
+func (c *Cache) NeedsLease(identity id.Identity) bool {
+	if c == nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[identity] == nil
+}
+
 func (c *Cache) renew() {
 	c.read(nil)
 	c.mutex.Lock()

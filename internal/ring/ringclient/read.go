@@ -48,6 +48,9 @@ func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]po
 	return c.Read(ctx, identities)
 }
 
+// NeedsLease is lease.Cache.NeedsLease.
+func (c *Client) NeedsLease(identity id.Identity) bool { return c.leases.NeedsLease(identity) }
+
 // HoldName is lease.Cache.HoldName. A client without leases holds nothing, and returns lease.MaxHold regardless.
 func (c *Client) HoldName(directory id.Identity) time.Duration {
 	if c.leases == nil {
