@@ -25,8 +25,8 @@ const (
 	prefetchTimeout = 5 * time.Second
 
 	// These bound the roots, and the data blocks, that are prefetched in vain before prefetching slows down.
-	maxRootDebt    = 1024
-	maxContentDebt = 128
+	rootBudgetCapacity    = 2048
+	contentBudgetCapacity = 128
 )
 
 // LookupWithPrefetch is Lookup for a program's own calls, which predict its next ones.
@@ -38,13 +38,13 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	wasPrefetched := s.tree.rootBudget.recordUse(s.getPrefetchKey(entry.Identity))
 	node, isCached := s.getCachedNode(entry.Identity)
 	isMiss := !wasPrefetched && (!isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity))
-	if isMiss && s.tree.rootBudget.recordMiss() && directory.Root.Content.Size > 1 {
+	if isMiss && directory.Root.Content.Size > 1 {
 		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
 	}
-	if node.IsDirectory() && s.isSubtreeDue(node) {
+	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) {
 		s.tree.subtreeTimes.Set(s.getPrefetchKey(node.Identity), time.Now())
 		top := node // Capturing node would allocate it on every lookup.
 		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
@@ -61,17 +61,14 @@ func (s *Snapshot) getPrefetchKey(identity id.Identity) fixedKey {
 }
 
 func (s *Snapshot) isSubtreeDue(directory Node) bool {
-	if entryCount := directory.Root.Content.Size; entryCount == 0 || entryCount > prefetchWindow {
-		return false
-	}
 	prefetchTime, _ := s.tree.subtreeTimes.GetIfPresent(s.getPrefetchKey(directory.Identity))
 	return time.Since(prefetchTime) >= subtreeInterval
 }
 
 // RecordFirstRead tells the prefetcher that a program reads the start of file.
 func (t *Tree) RecordFirstRead(file Node) {
-	if hasDataBlocks(file) && !t.contentBudget.recordUse(fixedKey{identity: file.Identity}) {
-		t.contentBudget.recordMiss()
+	if hasDataBlocks(file) {
+		t.contentBudget.recordUse(fixedKey{identity: file.Identity})
 	}
 }
 
@@ -82,6 +79,9 @@ type prefetch struct {
 }
 
 func (s *Snapshot) startPrefetch(run func(prefetch)) {
+	if !s.tree.rootBudget.hasTokens(prefetchWindow) {
+		return
+	}
 	snapshot := s
 	if s.mode != modeFixed {
 		snapshot = s.tree.newOptimisticSnapshot()
@@ -101,25 +101,27 @@ func (p prefetch) loadNeighbors(directory version.Content, missed version.Entry)
 		after = ""
 	}
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, directory, after, prefetchWindow)
-	p.loadEntries(slices.DeleteFunc(entries, func(entry version.Entry) bool { return entry.Kind != missed.Kind || entry == missed }))
+	entries = slices.DeleteFunc(entries, func(entry version.Entry) bool { return entry.Kind != missed.Kind || entry == missed })
+	p.loadFirstBlocks(p.loadEntries(entries))
 }
 
-// loadSubtree loads the levels below directory, up to the first that would exceed maxSubtreeEntries or that
-// consists of directories larger than prefetchWindow.
+// loadSubtree loads the levels of small directories below top, up to the first that would exceed maxSubtreeEntries.
+// It loads data blocks only for the files in top itself, because a program may enter few of the other directories.
 func (p prefetch) loadSubtree(top Node) {
 	var descendants []Node
 	for level, remainingCount := []Node{top}, maxSubtreeEntries; len(level) > 0; {
 		var entries []version.Entry
 		for _, directory := range level {
-			if directory.Root.Content.Size > prefetchWindow {
-				continue
-			}
 			children, _ := p.tree.Versions.ListEntries(p.ctx, directory.Root.Content, "", prefetchWindow)
 			if entries = append(entries, children...); len(entries) > remainingCount {
 				return
 			}
 		}
-		level, remainingCount = p.loadEntries(entries), remainingCount-len(entries)
+		nodes := p.loadEntries(entries)
+		if descendants == nil {
+			p.loadFirstBlocks(nodes)
+		}
+		level, remainingCount = slices.DeleteFunc(nodes, func(node Node) bool { return !isSmallDirectory(node) }), remainingCount-len(entries)
 		descendants = append(descendants, level...)
 	}
 	for _, directory := range descendants {
@@ -127,30 +129,31 @@ func (p prefetch) loadSubtree(top Node) {
 	}
 }
 
-// loadEntries loads the roots of entries and the first blocks of their files, as far as the budgets allow. It
-// returns the directories among them.
-func (p prefetch) loadEntries(entries []version.Entry) (directories []Node) {
+// loadEntries loads the roots of entries, as far as the budget allows. It returns the directories among them, and
+// the prefetched files that no program has looked up yet.
+func (p prefetch) loadEntries(entries []version.Entry) []Node {
 	var identities []id.Identity
 	for _, entry := range entries {
 		key, budget := p.getPrefetchKey(entry.Identity), &p.tree.rootBudget
-		switch node, isCached := p.getCachedNode(entry.Identity); {
-		case node.IsDirectory():
-			directories = append(directories, node)
-		case isCached:
-		case budget.trySpend(key), entry.Kind == version.KindDirectory && budget.isUnused(key): // Another prefetch may be loading it.
+		if node, isCached := p.getCachedNode(entry.Identity); node.IsDirectory() || !isCached && budget.trySpend(key) || budget.isUnused(key) {
 			identities = append(identities, entry.Identity)
 		}
 	}
 	nodes, _ := p.LoadMany(p.ctx, identities)
+	return nodes
+}
+
+// loadFirstBlocks loads the start of each file, where formats have their header. Most files end within that block.
+func (p prefetch) loadFirstBlocks(nodes []Node) {
 	for _, node := range nodes {
-		if node.IsDirectory() {
-			directories = append(directories, node)
-		} else if hasDataBlocks(node) && p.tree.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
-			// Formats have their header at the start, and most files end within their first block.
+		if hasDataBlocks(node) && p.tree.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
 			_ = p.tree.Versions.PrefetchRange(p.ctx, node.Root.Content, 0, 1)
 		}
 	}
-	return directories
+}
+
+func isSmallDirectory(node Node) bool {
+	return node.IsDirectory() && node.Root.Content.Size > 0 && node.Root.Content.Size <= prefetchWindow
 }
 
 func hasDataBlocks(node Node) bool {

@@ -6,38 +6,52 @@ import (
 )
 
 const (
-	// missRepayment is the debt that a miss repays, so that useless prefetching adds at most this share of fetches.
-	missRepayment = 1.0 / 8
-	// useRepayment is the debt that the use of a prefetched item repays: prefetching lasts while one in four is used.
-	useRepayment = 4
+	// refillTime is how long an empty budget takes to fill without any use, which bounds the rate of useless prefetches.
+	refillTime = 10 * time.Second
+	// tokensPerUse is what the use of a prefetched item adds: prefetching lasts while one item in four is used.
+	tokensPerUse = 4
 
 	// An item that is still unused after unusedLifetime may have left the caches.
 	unusedLifetime = time.Minute
 	maxUnusedCount = 8192
 )
 
-// prefetchBudget stops prefetching that does not pay off, as under random access. Each prefetched item adds one to
-// a debt, which uses and misses repay.
+// prefetchBudget is a token bucket that slows down prefetching whose items are not used, as under random access.
 type prefetchBudget struct {
-	maxDebt float64
+	capacity float64
 
-	mu   sync.Mutex
-	debt float64
+	mu         sync.Mutex
+	tokenCount float64
+	updateTime time.Time
 	// unused has the time at which each item was prefetched.
 	unused map[fixedKey]time.Time
+}
+
+func (b *prefetchBudget) addTokensLocked(count float64) {
+	now := time.Now()
+	count += b.capacity * now.Sub(b.updateTime).Seconds() / refillTime.Seconds()
+	b.tokenCount, b.updateTime = min(b.tokenCount+count, b.capacity), now
+}
+
+// hasTokens reports whether count items may be prefetched now.
+func (b *prefetchBudget) hasTokens(count float64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.addTokensLocked(0)
+	return b.tokenCount >= count
 }
 
 // trySpend reports whether the item may be prefetched: the budget allows it, and it has not been already.
 func (b *prefetchBudget) trySpend(key fixedKey) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+1 > b.maxDebt || time.Since(b.unused[key]) < unusedLifetime {
+	if b.addTokensLocked(0); b.tokenCount < 1 || b.isUnusedLocked(key) {
 		return false
 	}
 	if b.unused == nil || len(b.unused) == maxUnusedCount {
 		b.unused = map[fixedKey]time.Time{}
 	}
-	b.debt, b.unused[key] = b.debt+1, time.Now()
+	b.tokenCount, b.unused[key] = b.tokenCount-1, b.updateTime
 	return true
 }
 
@@ -45,29 +59,22 @@ func (b *prefetchBudget) trySpend(key fixedKey) bool {
 func (b *prefetchBudget) isUnused(key fixedKey) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Since(b.unused[key]) < unusedLifetime
+	return b.isUnusedLocked(key)
+}
+
+func (b *prefetchBudget) isUnusedLocked(key fixedKey) bool {
+	prefetchTime, isUnused := b.unused[key]
+	return isUnused && time.Since(prefetchTime) < unusedLifetime
 }
 
 // recordUse reports whether this is the first use of an item that was prefetched recently.
 func (b *prefetchBudget) recordUse(key fixedKey) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	prefetchTime, isUnused := b.unused[key]
-	if !isUnused {
+	if !b.isUnusedLocked(key) {
 		return false
 	}
 	delete(b.unused, key)
-	if time.Since(prefetchTime) >= unusedLifetime {
-		return false
-	}
-	b.debt = max(b.debt-useRepayment, 0)
+	b.addTokensLocked(tokensPerUse)
 	return true
-}
-
-// recordMiss counts an item that was needed but not prefetched, and reports whether any may be prefetched now.
-func (b *prefetchBudget) recordMiss() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.debt = max(b.debt-missRepayment, 0)
-	return b.debt+1 <= b.maxDebt
 }

@@ -2,6 +2,8 @@ package tree
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +13,6 @@ import (
 // countPrefetches simulates missCount misses, each of which offers a window of which usedCount items are then used.
 func countPrefetches(budget *prefetchBudget, missCount, usedCount int) (prefetchCount int) {
 	for range missCount {
-		budget.recordMiss()
 		var prefetched []fixedKey
 		for range prefetchWindow {
 			if key := (fixedKey{identity: id.NewIdentity()}); budget.trySpend(key) {
@@ -26,10 +27,13 @@ func countPrefetches(budget *prefetchBudget, missCount, usedCount int) (prefetch
 	return prefetchCount
 }
 
-func TestPrefetchingStopsWhileUselessAndResumesWhenUseful(t *testing.T) {
-	budget := &prefetchBudget{maxDebt: maxRootDebt}
-	require.Equal(t, 1000*prefetchWindow, countPrefetches(budget, 1000, prefetchWindow/useRepayment))
-	require.LessOrEqual(t, countPrefetches(budget, 8000, 0), maxRootDebt+1000)
-	countPrefetches(budget, 12, prefetchWindow)
-	require.Equal(t, prefetchWindow, countPrefetches(budget, 1, prefetchWindow))
+func TestPrefetchingStopsWhileUselessAndResumesLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &prefetchBudget{capacity: rootBudgetCapacity}
+		require.Equal(t, 1000*prefetchWindow, countPrefetches(budget, 1000, prefetchWindow/tokensPerUse))
+		budget = &prefetchBudget{capacity: rootBudgetCapacity}
+		require.Equal(t, rootBudgetCapacity, countPrefetches(budget, 8000, 0))
+		time.Sleep(refillTime / 4)
+		require.Equal(t, rootBudgetCapacity/4, countPrefetches(budget, 8000, 0))
+	})
 }

@@ -91,8 +91,8 @@ func New(config Config) *Tree {
 	}
 	return &Tree{
 		Config:        config,
-		rootBudget:    prefetchBudget{maxDebt: maxRootDebt},
-		contentBudget: prefetchBudget{maxDebt: maxContentDebt},
+		rootBudget:    prefetchBudget{capacity: rootBudgetCapacity},
+		contentBudget: prefetchBudget{capacity: contentBudgetCapacity},
 		subtreeTimes:  otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
 		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
