@@ -134,15 +134,14 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 	case !status.Ok():
 		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
 	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
-		_, err := unix.Write(r.device, reply[:length])
-		r.logReplyError(header.Opcode, err)
+		r.logReplyError(header.Opcode, writeReply(r.device, reply[:length]))
 	}
 }
 
 // receiveRequest returns the length of the next request, or zero if the reader must end.
 func (r *reader) receiveRequest(buffer []byte) int {
 	for {
-		length, err := unix.Read(r.device, buffer)
+		length, err := readDevice(r.device, buffer)
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
 			if r.availableCount.Load() == 1 {
