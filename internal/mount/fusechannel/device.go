@@ -13,9 +13,12 @@ func readDevice(device int, buffer []byte) (int, error) {
 	return callDevice(unix.SYS_READ, device, buffer)
 }
 
-// writeReply must not send a notification, which can wait for a page.
-func writeReply(device int, reply []byte) error {
-	_, err := callDevice(unix.SYS_WRITE, device, reply)
+func writeReply(device int, opcode uint32, reply []byte) (err error) {
+	if opcode == opcodeRelease { // It can free all pages of a file, for which a garbage collection must not wait.
+		_, err = unix.Write(device, reply)
+	} else {
+		_, err = callDevice(unix.SYS_WRITE, device, reply)
+	}
 	return err
 }
 

@@ -32,6 +32,7 @@ const (
 // Opcodes of include/uapi/linux/fuse.h, which go-fuse does not export.
 const (
 	opcodeRead        = 15
+	opcodeRelease     = 18
 	opcodeGetXAttr    = 22
 	opcodeListXAttr   = 23
 	opcodeReadDir     = 28
@@ -134,7 +135,7 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 	case !status.Ok():
 		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
 	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
-		r.logReplyError(header.Opcode, writeReply(r.device, reply[:length]))
+		r.logReplyError(header.Opcode, writeReply(r.device, header.Opcode, reply[:length]))
 	}
 }
 
