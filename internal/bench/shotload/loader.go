@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bench"
 )
+
+// yieldInterval keeps a load below Go's time slice of 10 ms. Past it, each system call would wake Go's monitor thread,
+// which no renderer has (journal/benchmark.md).
+const yieldInterval = 4 * time.Millisecond
 
 // view is a tree as one mount sees it: the current one, or a pinned one.
 type view struct {
@@ -38,7 +43,12 @@ func loadReferences(ctx context.Context, run *bench.Run, v view, references []re
 		run.History.AddObservations(l.observations...)
 		loaders.Put(l)
 	}()
+	yieldTime := time.Now()
 	for index := range references {
+		if time.Since(yieldTime) > yieldInterval {
+			runtime.Gosched()
+			yieldTime = time.Now()
+		}
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return context.DeadlineExceeded
 		}
