@@ -15,43 +15,72 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
+var superuser = &namespace.Credentials{User: "root"}
+
+func createNode(t *testing.T, writer *namespace.Namespace, directory id.Identity, name string, kind version.Kind) tree.Node {
+	created, err := writer.Create(t.Context(), superuser, namespace.Entry{Directory: directory, Name: name}, namespace.NewNode{Kind: kind, Mode: 0o755})
+	require.NoError(t, err)
+	return created
+}
+
+func changeNode(t *testing.T, writer *namespace.Namespace, node tree.Node) tree.Node {
+	linked, err := writer.Link(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "link"}, node.Identity)
+	require.NoError(t, err)
+	return linked
+}
+
+// lookUpAndWait looks up a name in the root directory, and returns once its prefetch has ended.
+func lookUpAndWait(t *testing.T, reader *tree.Tree, name string) (found tree.Node) {
+	require.NoError(t, reader.Read(t.Context(), func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(t.Context(), id.RootIdentity)
+		if err == nil {
+			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name)
+		}
+		return err
+	}))
+	time.Sleep(2 * time.Second)
+	return found
+}
+
+func isPrefetched(reader *tree.Tree, node tree.Node) bool {
+	_, isCached := reader.Versions.GetCachedRoot(node.Pointer.Version)
+	return isCached && !reader.NeedsLease(node.Identity)
+}
+
 func TestLookupPrefetchesNeighborsButAnswersWithTheCurrentVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
-		writer, reader, superuser := cluster.Namespaces[0], cluster.Namespaces[1].Tree, &namespace.Credentials{User: "root"}
-		getEntry := func(index int) namespace.Entry {
-			return namespace.Entry{Directory: id.RootIdentity, Name: fmt.Sprintf("%02d", index)}
-		}
-		createFile := func(index int) tree.Node {
-			created, err := writer.Create(t.Context(), superuser, getEntry(index), namespace.NewNode{Kind: version.KindFile, Mode: 0o644})
-			require.NoError(t, err)
-			return created
-		}
-		lookUpFile := func(index int) (found tree.Node) {
-			require.NoError(t, reader.Read(t.Context(), func(snapshot *tree.Snapshot) error {
-				directory, err := snapshot.Load(t.Context(), id.RootIdentity)
-				if err == nil {
-					found, err = snapshot.LookupWithPrefetch(t.Context(), directory, getEntry(index).Name)
-				}
-				return err
-			}))
-			return found
-		}
+		writer, reader := cluster.Namespaces[0], cluster.Namespaces[1].Tree
 		var files [50]tree.Node
 		for index := range files {
-			files[index] = createFile(index)
+			files[index] = createNode(t, writer, id.RootIdentity, fmt.Sprintf("%02d", index), version.KindFile)
 		}
-
-		lookUpFile(5)
-		time.Sleep(time.Second)
-		for index, file := range files {
-			_, isCached := reader.Versions.GetCachedRoot(file.Pointer.Version)
-			require.Equal(t, index >= 5 && index <= 5+32, isCached, index)
+		for _, peer := range []*tree.Tree{reader, writer.Tree} { // The writer has the roots, but no leases.
+			lookUpAndWait(t, peer, "05")
+			for index, file := range files {
+				require.Equal(t, index >= 5 && index <= 5+32, isPrefetched(peer, file), index)
+			}
 		}
+		changed := changeNode(t, writer, files[6])
+		require.Equal(t, changed.Pointer.Version, lookUpAndWait(t, reader, "06").Pointer.Version)
+	})
+}
 
-		linked, err := writer.Link(t.Context(), superuser, getEntry(99), files[6].Identity)
-		require.NoError(t, err)
-		require.Equal(t, linked.Pointer.Version, lookUpFile(6).Pointer.Version)
-		time.Sleep(time.Second)
+func TestLookupPrefetchesANewSubtreeAndItsLaterChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
+		writer, reader := cluster.Namespaces[0], cluster.Namespaces[1].Tree
+		require.False(t, lookUpAndWait(t, reader, "shot").Exists())
+
+		shot := createNode(t, writer, id.RootIdentity, "shot", version.KindDirectory)
+		layer := createNode(t, writer, shot.Identity, "layer", version.KindDirectory)
+		file := createNode(t, writer, layer.Identity, "file", version.KindFile)
+		lookUpAndWait(t, reader, "shot")
+		require.True(t, isPrefetched(reader, file))
+
+		changed := changeNode(t, writer, file)
+		require.False(t, isPrefetched(reader, changed))
+		lookUpAndWait(t, reader, "shot")
+		require.True(t, isPrefetched(reader, changed))
 	})
 }
