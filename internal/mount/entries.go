@@ -35,12 +35,18 @@ func (r *request) create(name string, node namespace.NewNode) (tree.Node, error)
 func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHeader, name string, node namespace.NewNode, out *fuse.EntryOut) fuse.Status {
 	return fs.serve(interrupt, header, "create", func(r *request) error {
 		created, err := r.create(name, node)
-		if err == nil {
-			r.getThread().getBases().delete(dentry{r.inode, name}.getKey())
-			_, err = r.replyWithCurrentEntry(name, created, false, out)
+		if err != nil {
+			return err
 		}
-		return err
+		return r.replyWithNewEntry(name, created, out)
 	})
+}
+
+// replyWithNewEntry also drops the caller's base for name, which belonged to an earlier file.
+func (r *request) replyWithNewEntry(name string, node tree.Node, out *fuse.EntryOut) error {
+	r.getThread().getBases().delete(dentry{r.inode, name}.getKey())
+	_, err := r.replyWithCurrentEntry(name, node, false, out)
+	return err
 }
 
 // Mkdir implements fuse.RawFileSystem.
@@ -74,11 +80,10 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 			return err
 		}
 		linked, err := fs.Namespace.Link(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, source.identity)
-		if err == nil {
-			r.getThread().getBases().delete(dentry{r.inode, name}.getKey())
-			_, err = r.replyWithCurrentEntry(name, linked, false, out)
+		if err != nil {
+			return err
 		}
-		return err
+		return r.replyWithNewEntry(name, linked, out)
 	})
 }
 

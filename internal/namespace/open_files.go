@@ -66,20 +66,22 @@ func (t *openFileTable) listAll() (all []*File) {
 
 // observe tells the open files of node about a change that this workstation committed.
 func (t *openFileTable) observe(node tree.Node) {
+	if !node.Exists() {
+		return
+	}
 	for _, file := range t.findMutable(node.Identity) {
-		if node.Exists() {
-			file.adopt(node)
-		}
+		file.adopt(node)
 	}
 }
 
 // MarkUnlinked lets the open files of target be written without a commit, if the mount has just deleted it. After any
 // other deletion their saves are refused and kept.
 func (n *Namespace) MarkUnlinked(target tree.Node) {
+	if target.Exists() {
+		return
+	}
 	for _, file := range n.openFiles.findMutable(target.Identity) {
-		if !target.Exists() {
-			file.updateState(func(state *FileState) { state.IsUnlinked = true })
-		}
+		file.updateState(func(state *FileState) { state.IsUnlinked = true })
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
 type snapshotMode uint8
@@ -51,17 +50,11 @@ type Snapshot struct {
 	inlinePointers   [inlineReadCount]pointer.Pointer
 }
 
-// Child is a directory entry with its node.
-type Child struct {
-	Name string
-	Node
-}
-
 // idleSnapshots saves each Read an allocation of 1 KiB, which would always miss the processor's caches.
 var idleSnapshots = sync.Pool{New: func() any { return new(Snapshot) }}
 
-// recycle ends the use of an optimistic snapshot.
-func (s *Snapshot) recycle() {
+// returnToPool ends the use of an optimistic snapshot.
+func (s *Snapshot) returnToPool() {
 	*s = Snapshot{}
 	idleSnapshots.Put(s)
 }
@@ -109,80 +102,6 @@ func (s *Snapshot) LoadMany(ctx context.Context, identities []id.Identity) ([]No
 		}
 	}
 	return nodes, nil
-}
-
-// LoadEntry returns the node that a directory entry names.
-func (s *Snapshot) LoadEntry(ctx context.Context, entry version.Entry) (Node, error) {
-	node, err := s.Load(ctx, entry.Identity)
-	if err == nil && !node.Exists() {
-		err = newDanglingEntryError(entry)
-	}
-	return node, err
-}
-
-// Lookup returns the node that name has in directory. A missing name gives a node that does not exist.
-func (s *Snapshot) Lookup(ctx context.Context, directory Node, name string) (Node, error) {
-	entry, isFound, err := s.findEntry(ctx, directory, name)
-	if !isFound {
-		return Node{}, err
-	}
-	return s.LoadEntry(ctx, entry)
-}
-
-// findEntry never sets isFound together with an error.
-func (s *Snapshot) findEntry(ctx context.Context, directory Node, name string) (entry version.Entry, isFound bool, err error) {
-	if err := RequireDirectory(directory); err != nil {
-		return entry, false, err
-	}
-	entry, isFound, err = s.tree.Versions.LookupEntry(ctx, directory.Root.Content, name)
-	return entry, isFound && err == nil, ClassifyBlockError(err)
-}
-
-// List returns up to limit children of directory whose names sort after the given one.
-func (s *Snapshot) List(ctx context.Context, directory Node, after string, limit int) ([]Child, error) {
-	if err := RequireDirectory(directory); err != nil {
-		return nil, err
-	}
-	entries, err := s.tree.Versions.ListEntries(ctx, directory.Root.Content, after, limit)
-	if err != nil {
-		return nil, ClassifyBlockError(err)
-	}
-	nodes, err := s.LoadMany(ctx, getIdentities(entries))
-	if err != nil {
-		return nil, err
-	}
-	children := make([]Child, len(entries))
-	for position, entry := range entries {
-		if !nodes[position].Exists() {
-			return nil, newDanglingEntryError(entry)
-		}
-		children[position] = Child{Name: entry.Name, Node: nodes[position]}
-	}
-	return children, nil
-}
-
-// RequireDirectory fails unless node is an existing directory.
-func RequireDirectory(node Node) error {
-	switch {
-	case !node.Exists():
-		return errkind.NotFound
-	case !node.IsDirectory():
-		return errkind.NotDirectory
-	}
-	return nil
-}
-
-func getIdentities(entries []version.Entry) []id.Identity {
-	identities := make([]id.Identity, len(entries))
-	for position, entry := range entries {
-		identities[position] = entry.Identity
-	}
-	return identities
-}
-
-// newDanglingEntryError is harmless in a run on outdated hints, which is repeated. In a confirmed run it is corruption.
-func newDanglingEntryError(entry version.Entry) error {
-	return errkind.Corrupt.Errorf("directory entry %q names identity %s, which has no version", entry.Name, entry.Identity)
 }
 
 // getCachedNode returns the node of identity if that needs no I/O. A hint whose root is not cached is left unused,

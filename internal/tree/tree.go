@@ -131,7 +131,7 @@ func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
 		case err != nil:
 			return err
 		case isConfirmed:
-			snapshot.recycle()
+			snapshot.returnToPool()
 			return readErr
 		case snapshot.index != 0:
 			// The confirming read fixed a commit index, so a second run is final however often the pointers change.
