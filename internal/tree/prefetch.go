@@ -19,6 +19,8 @@ const (
 	prefetchWindow = 32
 	// maxSubtreeEntries is the number of entries below a directory that are prefetched.
 	maxSubtreeEntries = 512
+	// maxEntriesBelowNeighbors covers a chain of directories below each neighbor, as along a search path.
+	maxEntriesBelowNeighbors = 3 * prefetchWindow
 	// subtreeInterval is the least time between two prefetches of a subtree. The later ones load what has changed.
 	subtreeInterval = time.Second
 	maxSubtreeTimes = 8192
@@ -120,31 +122,38 @@ func (p prefetch) loadNeighbors(directory version.Content, missed version.Entry)
 	}
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, directory, after, prefetchWindow)
 	entries = slices.DeleteFunc(entries, func(entry version.Entry) bool { return entry.Kind != missed.Kind || entry == missed })
-	p.loadFirstBlocks(p.loadEntries(entries))
+	neighbors := p.loadEntries(entries)
+	p.loadFirstBlocks(neighbors)
+	p.loadLevels(neighbors, maxEntriesBelowNeighbors)
 }
 
-// loadSubtree loads the levels of small directories below top, up to the first that would exceed maxSubtreeEntries.
-// It loads data blocks only for the files in top itself, because a program may enter few of the other directories.
+// loadSubtree loads data blocks only for the files in top itself, because a program may enter few of the directories.
 func (p prefetch) loadSubtree(top Node) {
-	var descendants []Node
-	for level, remainingCount := []Node{top}, maxSubtreeEntries; len(level) > 0; {
-		var entries []version.Entry
-		for _, directory := range level {
-			children, _ := p.tree.Versions.ListEntries(p.ctx, directory.Root.Content, "", prefetchWindow)
-			if entries = append(entries, children...); len(entries) > remainingCount {
-				return
-			}
-		}
-		nodes := p.loadEntries(entries)
-		if descendants == nil {
-			p.loadFirstBlocks(nodes)
-		}
-		level, remainingCount = slices.DeleteFunc(nodes, func(node Node) bool { return !isSmallDirectory(node) }), remainingCount-len(entries)
-		descendants = append(descendants, level...)
-	}
-	for _, directory := range descendants {
+	entries, _ := p.tree.Versions.ListEntries(p.ctx, top.Root.Content, "", prefetchWindow)
+	children := p.loadEntries(entries)
+	p.loadFirstBlocks(children)
+	for _, directory := range p.loadLevels(children, maxSubtreeEntries-len(entries)) {
 		p.tree.subtreeTimes.Set(p.getPrefetchKey(directory.Identity), time.Now())
 	}
+}
+
+// loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount. If
+// none does, it returns all those directories.
+func (p prefetch) loadLevels(level []Node, maxEntryCount int) (directories []Node) {
+	for len(level) > 0 {
+		var entries []version.Entry
+		for _, node := range level {
+			if !isSmallDirectory(node) {
+				continue
+			}
+			children, _ := p.tree.Versions.ListEntries(p.ctx, node.Root.Content, "", prefetchWindow)
+			if entries, directories = append(entries, children...), append(directories, node); len(entries) > maxEntryCount {
+				return nil
+			}
+		}
+		level, maxEntryCount = p.loadEntries(entries), maxEntryCount-len(entries)
+	}
+	return directories
 }
 
 // loadEntries loads the roots of entries, as far as the budget allows. It returns the directories among them, and
