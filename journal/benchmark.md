@@ -17,6 +17,7 @@ answer for Pumalo, but is not held against the other systems, which do not promi
 |---|---|---|
 | The writer's first load of a shot counted as warm | That mount had never read the shot's library assets | It counts only under `all` |
 | One Go processor per core | See below | 16 per core, at most 512 |
+| A load ran for over 10 ms without being rescheduled | Go's monitor thread woke every 70 us and used a tenth of the generator's CPU, which a renderer in C does not pay | A load yields to Go's scheduler every 4 ms, on every file system |
 | Pinned loads went through `.pumalo/at` | One OPEN round trip per file, which a render job on `mount --at` does not pay: 40 against 14 ms (single runs, shared machine) | Pinned mounts; `--history-directory` keeps the other path |
 | The clean-up ignored the base-version rule | `ESTALE` on unlinking a scene that had changed since the process read it | It opens the file again first |
 

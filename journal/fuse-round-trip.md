@@ -85,8 +85,58 @@ Here spinning pays. But even spins of 1,000 us failed, which suggests that the c
 | Yield, pause of 50 ms and then 1 s (513da1e; another machine, two runs) | 253/495, 255/536 | 205/330, 186/326 | 192/365, 191/383 (no yield there: 155/184, 166/218) |
 
 The longer pause was expected to remove the cost on busy cores, and did not. A render node's cores are busy, so 513da1e was reverted.
-After that, a third machine gave 374/738, 321/698 and 296/577 for all loads, so yielding may well gain on idle cores. The two variants
-need a comparison on one machine.
+After that, a third machine gave 374/738, 321/698 and 296/577 for all loads, so yielding may well gain on idle cores.
+
+## The cause was queueing, not waking
+
+The sections above blame idle cores that must wake. A scheduler trace (`perf record -e sched:sched_switch -e sched:sched_waking`, 2.5 s of
+the shot load beside 64 peers, with one publish) shows otherwise:
+
+| A woken caller ran after | Wake-ups | Mean wait |
+|---|---|---|
+| An idle core woke | 15,207 | 44 us |
+| Its own reader left the core | 14,291 | 32 us |
+| Another caller | 15,853 | 62 us |
+| A reader on another core | 8,785 | 171 us |
+| Another node's thread | 8,104 | 122 us |
+
+Three of four wake-ups were queued behind a running thread, while about 24 of 32 cores were idle. The test kernel has a setting,
+`sched_vcpu_pack`, that evidently prefers cores that are awake. A reader that spins without yielding therefore delays other mounts' callers.
+
+A C model with 13 us of work in each round trip, and threads that wake every millisecond as background, gave these round trips in us
+(one run each):
+
+| Pairs, background threads | Blocking | Spinning | Following the caller, `SCHED_IDLE` while replying | The same, each pair on its own 3 cores | Both pinned to one core |
+|---|---|---|---|---|---|
+| 1, 0 | 103 | 36 | 24 | 23 | 20 |
+| 1, 40 | 85 | 46 | 106 | 27 | 19 |
+| 8, 40 | 97 | 54 | 71 | 26 | 20 |
+
+Following loses once the scheduler moves the caller on each wake-up. Only pinning the caller would stop that, and a file system must not.
+
+These variants ran in Pumalo, after the prefetching changes of prefetch.md, on one idle machine: 64 peers, 8 mounts,
+`--rate 10 --duration 8s --shots 12`, one run each unless two are given, p50/p99 in ms.
+
+| | All loads | Warm | Just published | Kept |
+|---|---|---|---|---|
+| Before | 235/378 | 186/292 | 333/379 | |
+| Raw system calls on the device, and the load generator's fix (benchmark.md) | 218/351 | 172/280 | 327/375 | Yes |
+| And spinning for 1 ms with `sched_yield` | 199/298, 192/295 | 167/265, 146/245 | 272/301, 262/295 | Yes |
+| The row above, spinning for 200 us | 197/313 | 154/254 | 293/340 | |
+| With a time slice of 100 us for every node | 192/298 | 151/251 | 274/314 | |
+| With a timer slack of 1 ms for every node | 184/279 | 144/208 | 253/279 | |
+| With `GOMAXPROCS=4` for the ring and the mounts' peers | 174/263 | 137/218 | 241/263 | See local-cluster.md |
+| Following the caller's core | 323/539 | 251/486 | 434/540 | |
+| Each mount's peer on its own 3 cores | 163/280 | 114/195 | 243/280 | |
+| Its callers there too, as on separate workstations | 108/194 | 70/124 | 159/220 | |
+| The same, following the caller's core | 144/249 | 100/199 | 182/260 | |
+
+- **Raw system calls.** Go's monitor thread takes the processor from a goroutine that is in a system call after 10 ms without being
+  rescheduled. The goroutine gets the same processor back, so that repeats every 70 us, each time with a wake-up.
+- **Yielding** had failed twice because a reader cannot tell from its own spins whether the machine is busy. It now reads the number of
+  runnable threads from `/proc/loadavg`, at most every 20 ms, and yields only while that is below the number of cores.
+- **Following the caller** lost even on dedicated cores, against the model. Each move costs about 100 us, and every handler that blocks
+  starts a reader that must move again.
 
 ## Other changes on this path
 

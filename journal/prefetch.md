@@ -10,14 +10,14 @@ wake-ups, and a cold load of 300 files had about 450 of them.
 
 Prefetching only fills caches. Every answer is still confirmed by the ring or a lease.
 
-1. **Neighbors.** A lookup that misses loads up to 32 neighboring entries in the background: one ring read, one batch of fetches.
-2. **First blocks.** It then fetches the first block of each of those files.
-3. **Small subtrees.** The first lookup of a directory loads whole levels below it, up to 512 entries.
-4. **Small files into the page cache.** The first OPEN of an inline file stores its bytes in the kernel, which saves its READ.
+1. **Neighbors.** A lookup that lacks a lease or a root loads up to 32 neighboring entries in the background: one ring read, one batch of fetches.
+2. **First blocks.** It then fetches the first block of each of those files, as does entering a directory.
+3. **Small subtrees.** A lookup of a directory loads whole levels below it, up to 512 entries, at most once a second.
+4. **Small files into the page cache.** The first OPEN stores inline bytes, or a cached first block, in the kernel, which saves their READs.
 
 `shot-load` reads every file of each directory that it enters, which is the best case. Random access to a large tree is the worst, where
-each miss would cost 32 fetches. So each prefetched item adds one to a debt, its use repays four, and a miss repays an eighth. Prefetching
-continues while a quarter of it is used. Otherwise it stops after 1,024 roots or 128 blocks, and then adds at most one fetch in eight.
+each miss would cost 32 fetches. So each prefetched item takes a token, and its use adds four. Prefetching continues while a quarter
+of it is used. Otherwise it is limited to 2,048 roots and 128 blocks in 10 s.
 
 ## Measurements
 
@@ -41,7 +41,25 @@ With leases, at 10 loads/s and 20 saves/s:
 | 4. Page cache | 296/440, 260/468, 237/429 | 380/504, 362/483, 345/437 | 211/288, 193/297, 172/258 | 5,200 | 12,900 |
 
 The waiting lookups include those of saves and publishes. Step 4 raises the mean OPEN from 10 to 15 us, and does nothing on a pinned
-mount, which gets no OPEN. Step 3 gained nothing measurable on just-published shots, against expectation; the cause was not found.
+mount, which gets no OPEN. Step 3 gained nothing measurable on just-published shots, against expectation; the next section has the cause.
+
+## What a log of every wait showed
+
+The totals above looked plausible, and hid four faults. Logging each request that blocked, with its path and stack, found them at once.
+
+| Fault | Cost | Change |
+|---|---|---|
+| A node with a cached root counted as prefetched, even without a lease | One ring read per file on the mount that published a shot, and on any peer whose lease session had ended | Prefetching also looks at leases |
+| A new shot's first lookup changes its parent's pointer, so it is the second run of a read, which did not prefetch | No subtree for just-published shots | Second runs prefetch too |
+| A subtree was loaded only once | A warm load waited for each file saved since | It is loaded again after a second, which fetches only changes |
+| The first blocks of whole subtrees used up the budget, which only uses and misses refilled | After a library directory, the next shot waited for nearly every block | Blocks only for directories that are entered; the budget refills with time |
+
+Lookups of over 200 us fell from 5,499 to 882 in a run of about 105 loads, saves included. With `--rate 10 --duration 8s --shots 12`, all
+loads went from 284/517, 342/641, 313/589 and 281/492 on two machines to 235/378 on a third. The four changes were not timed separately. A
+cold load now waits about 20 times, mostly for the sparse blocks of large files.
+
+Interpreter start-up along 200 directories still waited for each level of each package. Loading up to 96 entries below the neighbors cut its
+cold p50 from 1160, 1120 and 1117 ms to 930, 520 and 443 (`pumalo bench search-path --files 30`, 8 cores of a busy machine).
 
 ## Block size and inline limit
 
