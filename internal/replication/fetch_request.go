@@ -68,7 +68,6 @@ func (s *Service) applyFetchResult(ctx context.Context, target fetchTarget, f *f
 		if !f.isScan {
 			s.metrics.peerReadBytes.Add(float64(len(result.Data)))
 			s.config.Cache.Put(f.hash, result.Data)
-			s.upstreamCredit.recordReceived(len(result.Data), s.getUptime())
 		}
 		if target.mode == modeUpstream {
 			s.metrics.upstreamHits.Inc()

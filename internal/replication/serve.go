@@ -36,7 +36,7 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 	}
 	defer s.servingSlots.Release(1)
 	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, len(hashes))}
-	size := 0
+	size, now := 0, s.getUptime()
 	for index, hash := range hashes {
 		result := &results[index]
 		switch response.Results[index] = result; {
@@ -44,14 +44,16 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 		case size >= maxBatchBytes:
 			result.IsDeferred = true
 		case mode == modeUpstream:
-			if data, isCached := s.config.Cache.GetFromMemory(hash); isCached && s.upstreamCredit.recordSent(len(data), true) {
+			if data, isCached := s.config.Cache.GetFromMemory(hash); isCached && s.upstreamQuota.recordRequest(hash, len(data), true, now) {
 				result.Data, result.IsFound = data, true
 			}
 		default:
 			if result.Data, result.IsFound = s.readForPeer(hash); !result.IsFound {
 				result.IsBucketComplete, result.IsBucketRecreated = s.holdings.getCompleteness(s.layout.getBucket(hash))
 			}
-			s.upstreamCredit.recordSent(len(result.Data), false)
+			if mode == modeRelay {
+				s.upstreamQuota.recordRequest(hash, len(result.Data), false, now)
+			}
 		}
 		size += len(result.Data)
 	}

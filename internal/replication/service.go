@@ -67,10 +67,10 @@ type Service struct {
 	searchLimiter  *rate.Limiter
 	upstreams      upstreamSet
 
-	popularity     popularityTable
-	upstreamCredit upstreamCredit
-	servingSlots   *semaphore.Weighted
-	serveLimiter   *rate.Limiter
+	popularity    popularityTable
+	upstreamQuota upstreamQuota
+	servingSlots  *semaphore.Weighted
+	serveLimiter  *rate.Limiter
 }
 
 // New returns a service that answers requests on config.Transport. Call Start once the overlay is joined.

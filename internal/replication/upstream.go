@@ -22,8 +22,7 @@ const (
 	upstreamLifetime  = 2 * time.Second
 	upstreamBatchSize = 64
 
-	// maxUpstreamCredit is far below the size of the memory cache, from which an upstream answers.
-	maxUpstreamCredit = 128 << 20
+	maxQuotaBlockCount = 1 << 15
 )
 
 // upstreamSet has the peers that this peer asks before the holders.
@@ -78,31 +77,30 @@ func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
 	}
 }
 
-// upstreamCredit lets a peer act as an upstream until it has sent readerFanout times the bytes that it has recently
-// received.
-type upstreamCredit struct {
-	mu         sync.Mutex
-	byteCount  int
-	expiryTime time.Duration
+// upstreamQuota lets a peer act as an upstream until, within one hotWindow, it has sent readerFanout times the size of
+// the distinct blocks that other readers have requested from its cache.
+type upstreamQuota struct {
+	mu            sync.Mutex
+	windowEndTime time.Duration
+	isRequested   map[id.Hash]bool
+	byteCount     int
 }
 
-func (c *upstreamCredit) recordReceived(byteCount int, now time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now >= c.expiryTime {
-		c.byteCount = 0
+// recordRequest debits size, unless isOptional is set and the quota is exhausted. It reports whether it did.
+func (q *upstreamQuota) recordRequest(hash id.Hash, size int, isOptional bool, now time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if now >= q.windowEndTime {
+		q.windowEndTime, q.isRequested, q.byteCount = now+hotWindow, map[id.Hash]bool{}, 0
 	}
-	c.byteCount, c.expiryTime = min(c.byteCount+readerFanout*byteCount, maxUpstreamCredit), now+hotWindow+upstreamLifetime
-}
-
-// recordSent debits byteCount, unless requiresCredit is set and no credit is left. It reports whether it did.
-func (c *upstreamCredit) recordSent(byteCount int, requiresCredit bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if requiresCredit && c.byteCount <= 0 {
+	if !q.isRequested[hash] && len(q.isRequested) < maxQuotaBlockCount {
+		q.isRequested[hash] = true
+		q.byteCount += readerFanout * size
+	}
+	if isOptional && q.byteCount < size {
 		return false
 	}
-	c.byteCount = max(c.byteCount-byteCount, -maxUpstreamCredit)
+	q.byteCount -= size
 	return true
 }
 

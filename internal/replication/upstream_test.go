@@ -81,15 +81,16 @@ func TestMutualUpstreamsDoNotWaitForEachOther(t *testing.T) {
 	})
 }
 
-func TestUpstreamSendsAtMostTwiceWhatItReceived(t *testing.T) {
+func TestUpstreamSendsAtMostTwiceTheRequestedBlocks(t *testing.T) {
 	runCluster(t, upstreamOptions, func(t *testing.T, c *cluster) {
 		upstream := c.Peers[1]
+		requireReadable(t, upstream, uploadBlocksNotHeldBy(t, c, upstream))
 		hashes := uploadBlocksNotHeldBy(t, c, upstream)
 		requireReadable(t, upstream, hashes)
 		for _, reader := range c.Peers[2:8] {
 			reader.Service.AddUpstream(upstream.Overlay.Self())
 			requireReadable(t, reader, hashes)
 		}
-		require.EqualValues(t, 2*len(hashes)*4<<10, sumMetric(t, "served_bytes_total", upstream))
+		require.EqualValues(t, 2*len(hashes), sumMetric(t, "upstream_hits_total", c.Peers[2:8]...))
 	})
 }
