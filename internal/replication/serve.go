@@ -44,7 +44,7 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 		case size >= maxBatchBytes:
 			result.IsDeferred = true
 		case mode == modeUpstream:
-			if data, isCached := s.config.Cache.GetFromMemory(hash); isCached && s.upstreamQuota.recordRequest(hash, len(data), true, now) {
+			if data, isCached := s.config.Cache.GetFromMemory(hash); isCached && s.upstreamQuota.admitRequest(hash, len(data), mode, now) {
 				result.Data, result.IsFound = data, true
 			}
 		default:
@@ -52,7 +52,7 @@ func (s *Service) handleFetch(ctx context.Context, _ *rpc.Caller, request *repli
 				result.IsBucketComplete, result.IsBucketRecreated = s.holdings.getCompleteness(s.layout.getBucket(hash))
 			}
 			if mode == modeRelay {
-				s.upstreamQuota.recordRequest(hash, len(result.Data), false, now)
+				s.upstreamQuota.admitRequest(hash, len(result.Data), mode, now)
 			}
 		}
 		size += len(result.Data)

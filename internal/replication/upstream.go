@@ -77,30 +77,38 @@ func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
 	}
 }
 
-// upstreamQuota lets a peer act as an upstream until, within one hotWindow, it has sent readerFanout times the size of
-// the distinct blocks that other readers have requested from its cache.
+// upstreamQuota lets a peer act as an upstream until it has sent readerFanout times the size of the distinct blocks
+// that other readers have requested from its cache.
 type upstreamQuota struct {
 	mu            sync.Mutex
+	isRequested   map[uint64]bool // by fingerprint
+	byteCount     int             // the balance of this hotWindow
 	windowEndTime time.Duration
-	isRequested   map[id.Hash]bool
-	byteCount     int
 }
 
-// recordRequest debits size, unless isOptional is set and the quota is exhausted. It reports whether it did.
-func (q *upstreamQuota) recordRequest(hash id.Hash, size int, isOptional bool, now time.Duration) bool {
+// admitRequest reports whether a block may be sent in mode, and debits it if so. A relay must always send. That counts
+// double, because a relay already has readerFanout readers.
+func (q *upstreamQuota) admitRequest(hash id.Hash, size int, mode fetchMode, now time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if now >= q.windowEndTime {
-		q.windowEndTime, q.isRequested, q.byteCount = now+hotWindow, map[id.Hash]bool{}, 0
+		q.windowEndTime, q.byteCount = now+hotWindow, 0
 	}
-	if !q.isRequested[hash] && len(q.isRequested) < maxQuotaBlockCount {
-		q.isRequested[hash] = true
+	if q.isRequested == nil || len(q.isRequested) == maxQuotaBlockCount {
+		q.isRequested = map[uint64]bool{}
+	}
+	if fingerprint := getFingerprint(hash); !q.isRequested[fingerprint] {
+		q.isRequested[fingerprint] = true
 		q.byteCount += readerFanout * size
 	}
-	if isOptional && q.byteCount < size {
+	switch {
+	case mode == modeRelay:
+		q.byteCount -= 2 * size
+	case q.byteCount >= size:
+		q.byteCount -= size
+	default:
 		return false
 	}
-	q.byteCount -= size
 	return true
 }
 
