@@ -121,7 +121,14 @@ func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (
 		change.Transaction.RecordWrites = []pointer.RecordWrite{write}
 		return nil
 	})
+	h.tree.RecordSeen(hashRecordKey(write.Key), commit.Index)
 	return commit, err
+}
+
+// hashRecordKey returns the identity under which the tree remembers the changes of a record.
+func hashRecordKey(key string) id.Identity {
+	hash := id.HashBlock([]byte(key))
+	return id.Identity(hash[:])
 }
 
 // ListSnapshots returns the snapshots whose names start with prefix, in name order. Without a ring majority it
@@ -142,6 +149,7 @@ func (h *History) readSnapshots(ctx context.Context, prefix string) (snapshots [
 	}
 	snapshots = make([]Snapshot, len(records))
 	for index := 0; index < len(records) && err == nil; index++ {
+		h.tree.RecordSeen(hashRecordKey(records[index].Key), records[index].Revision)
 		snapshots[index], err = decodeSnapshot(records[index])
 	}
 	return snapshots, hasMajority, err
@@ -154,11 +162,23 @@ func (h *History) resolveSnapshot(ctx context.Context, name string) (id.CommitIn
 			return 0, err
 		}
 		if len(snapshots) > 0 && snapshots[0].Name == name {
-			return snapshots[0].Index, nil
+			if !hasMajority {
+				err = h.checkSnapshotNotSeenLater(ctx, name)
+			}
+			return snapshots[0].Index, err
 		}
 		if !hasMajority {
 			return 0, errkind.Unavailable.Errorf("no reachable ring member knows this snapshot, and no majority confirms that it does not exist")
 		}
 	}
 	return 0, errkind.NotFound.Errorf("no snapshot has this name, and it is not a time such as 14:30, 2027-01-08 14:30, yesterday, 90m, @1234 or last-known")
+}
+
+// checkSnapshotNotSeenLater fails if this peer may have seen a change of the snapshot that no reachable member has.
+func (h *History) checkSnapshotNotSeenLater(ctx context.Context, name string) error {
+	_, err := h.tree.Ring.GetLastKnown(ctx)
+	if lagging, isLagging := errors.AsType[*pointer.LaggingError](err); isLagging {
+		return h.tree.CheckNotSeenAfter(hashRecordKey(snapshotKeyPrefix+name), lagging.Index)
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package localapi
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -19,6 +20,9 @@ func (s *Server) handleMountPinned(ctx context.Context, caller *rpc.Caller, requ
 		return nil, err
 	}
 	index := snapshot.GetIndex()
+	if snapshot.IsLagging() {
+		return nil, errkind.Unavailable.Errorf("this peer has seen commits that no reachable ring member has; mount the older tree at @%d", index)
+	}
 	return &localapipb.MountPinnedResponse{CommitIndex: uint64(index)}, s.PinnedMounts.Mount(string(request.Directory), index, caller.UID)
 }
 

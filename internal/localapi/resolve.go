@@ -67,9 +67,7 @@ func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *loca
 	case len(target.GetVersion()) > 0:
 		err = errkind.NotDirectory.Errorf("a version ID names one version and not the tree below it; give a path and a time")
 	case len(target.GetWhen()) > 0:
-		var index id.CommitIndex
-		index, err = s.ResolveWhen(ctx, string(target.When))
-		snapshot = s.Namespace.Tree.At(index)
+		snapshot, err = s.Namespace.Tree.OpenResolved(s.ResolveWhen(ctx, string(target.When)))
 	default:
 		snapshot, err = s.Namespace.Tree.Pin(ctx)
 	}

@@ -25,6 +25,14 @@ type pastView struct {
 	index id.CommitIndex
 	// inodeSalt derives from the view's name under .pumalo/at.
 	inodeSalt uint64
+	isLagging bool
+}
+
+func (v pastView) getSnapshot(source *tree.Tree) *tree.Snapshot {
+	if v.isLagging {
+		return source.AtLagging(v.index)
+	}
+	return source.At(v.index)
 }
 
 func (i *inode) isSynthetic() bool { return i.kind >= controlDirectory }
@@ -87,21 +95,22 @@ func (r *request) replyWithSyntheticEntry(name string, kind inodeKind, out *fuse
 }
 
 func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
-	index, err := r.fs.ResolveWhen(r, when)
+	snapshot, err := r.fs.tree.OpenResolved(r.fs.ResolveWhen(r, when))
 	if errkind.Of(err) == errkind.Invalid {
 		return errkind.NotFound
 	}
 	if err != nil {
 		return err
 	}
-	root, err := r.fs.tree.At(index).Load(r, id.RootIdentity)
+	root, err := snapshot.Load(r, id.RootIdentity)
 	if err != nil {
 		return err
 	}
 	// Other names move with the clock, or with the snapshots.
 	_, parseErr := time.Parse(time.RFC3339, when)
 	isFixed := parseErr == nil || strings.HasPrefix(when, "@")
-	r.replyWithPastEntry(when, root, pastView{index: index, inodeSalt: foldHash(id.HashBlock([]byte(when)))}, isFixed, out)
+	view := pastView{index: snapshot.GetIndex(), inodeSalt: foldHash(id.HashBlock([]byte(when))), isLagging: snapshot.IsLagging()}
+	r.replyWithPastEntry(when, root, view, isFixed, out)
 	return nil
 }
 

@@ -194,15 +194,16 @@ func (r *request) verifyHints() error {
 // readTree runs read on the tree that the request's directory belongs to.
 func (r *request) readTree(read func(*tree.Snapshot) error) error {
 	if r.inode.kind == pastDirectory {
-		return read(r.fs.tree.At(r.inode.view.index))
+		return read(r.inode.view.getSnapshot(r.fs.tree))
 	}
 	err := r.fs.tree.Read(r, read)
 	if !r.fs.ServeLastKnown || errkind.Of(err) != errkind.Unavailable {
 		return err
 	}
 	lastKnown, err := r.fs.tree.Ring.GetLastKnown(r)
+	snapshot, err := r.fs.tree.OpenResolved(lastKnown.Index, err)
 	if err != nil {
 		return err
 	}
-	return read(r.fs.tree.At(lastKnown.Index))
+	return read(snapshot)
 }

@@ -150,7 +150,7 @@ func (r *request) loadNextPage(handle *directoryHandle) error {
 			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: entry.Kind.GetTypeBits(), Ino: entry.Identity.InodeNumber()}
 		}
 	case pastDirectory:
-		children, err := r.fs.tree.At(r.inode.view.index).List(r, handle.directory, handle.lastName, listingPageSize)
+		children, err := r.inode.view.getSnapshot(r.fs.tree).List(r, handle.directory, handle.lastName, listingPageSize)
 		if err != nil {
 			return err
 		}

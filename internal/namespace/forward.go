@@ -116,6 +116,7 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 		n.batches.markContended(id.Identity(operation.Directory))
 	}
 	result := n.decodeReply(&reply)
+	n.observeForwardedCommit(operation, result.Outcome)
 	if result.err == nil && result.Node.Exists() && result.Node.Pointer.Index != 0 {
 		// The save that follows a create then needs neither a pointer read nor a fetch.
 		n.Tree.Versions.CacheRoot(result.Node.Pointer.Version, result.Node.Root, len(reply.Node.Root))
@@ -132,6 +133,18 @@ func (n *Namespace) findBatcher(ctx context.Context, directory id.Identity) stri
 	address := n.locateBatcher(ctx, directory)
 	n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
 	return address
+}
+
+// observeForwardedCommit keeps the last known tree from being older than an operation that the batcher committed.
+func (n *Namespace) observeForwardedCommit(operation *namespacepb.Operation, outcome Outcome) {
+	index := max(outcome.Node.Pointer.Index, outcome.Target.Pointer.Index)
+	n.Tree.Ring.ObserveCommit(index)
+	sourceDirectory, _ := id.IdentityFromBytes(operation.SourceDirectory) // zero unless it is a rename
+	for _, identity := range []id.Identity{id.Identity(operation.Directory), sourceDirectory, outcome.Node.Identity, outcome.Target.Identity} {
+		if !identity.IsZero() {
+			n.Tree.RecordSeen(identity, index)
+		}
+	}
 }
 
 // locateBatcher is findBatcher without the cache.

@@ -4,6 +4,7 @@ package pointer
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -45,10 +46,14 @@ type Ring interface {
 	ResolveTime(ctx context.Context, timestamp time.Time) (id.CommitIndex, error)
 
 	// GetLastKnown returns the newest commit that a reachable member has applied, and needs no majority. It fails
-	// with errkind.Unavailable rather than return an index older than one that this client has observed.
+	// with errkind.Unavailable rather than return an index older than one that this client has observed. That error
+	// wraps a LaggingError if a member has answered.
 	GetLastKnown(ctx context.Context) (Commit, error)
 
-	// GetClock returns the commit clock of the member that GetLastKnown would use. It advances by periodic ticks, also
+	// ObserveCommit records a commit index that another peer has reported, for GetLastKnown.
+	ObserveCommit(index id.CommitIndex)
+
+	// GetClock returns the commit clock of the newest reachable member. It advances by periodic ticks, also
 	// while nothing is committed, and stops without a majority.
 	GetClock(ctx context.Context) (time.Time, error)
 
@@ -63,7 +68,7 @@ type Ring interface {
 	ReadRecords(ctx context.Context, keys []string) ([]Record, error)
 
 	// ListRecords returns the records whose keys start with prefix, in key order. With lastKnown it is answered
-	// as of GetLastKnown and needs no majority; otherwise it is linearizable.
+	// by the newest reachable member and needs no majority; otherwise it is linearizable.
 	ListRecords(ctx context.Context, prefix string, lastKnown bool) ([]Record, error)
 
 	// GetEpoch returns the newest epoch that this client has observed, without a network call.
@@ -79,4 +84,11 @@ type Ring interface {
 	// partitions together list every version that was current, in retained history or pinned at index and is still
 	// retained, and may list later ones. It needs no majority.
 	ScanRetained(ctx context.Context, index id.CommitIndex, partition, partitionCount int, cursor []byte) (Retained, error)
+}
+
+// LaggingError reports the newest commit index of the reachable members, which is older than one that was observed.
+type LaggingError struct{ Index id.CommitIndex }
+
+func (e *LaggingError) Error() string {
+	return fmt.Sprintf("the older tree at @%d is readable", e.Index)
 }

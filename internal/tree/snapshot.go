@@ -34,6 +34,7 @@ type Snapshot struct {
 
 	// requiresLeases makes an optimistic snapshot ignore the hints that are not leased.
 	requiresLeases bool
+	isLagging      bool
 
 	// The read set: pointers[i] is the pointer that this snapshot uses for identities[i].
 	identities []id.Identity
@@ -72,7 +73,7 @@ func (s *Snapshot) GetIndex() id.CommitIndex { return s.index }
 
 // Load returns the node of identity, which may not exist.
 func (s *Snapshot) Load(ctx context.Context, identity id.Identity) (Node, error) {
-	if node, isCached := s.getCachedNode(identity); isCached {
+	if node, isCached := s.getCachedNode(identity); isCached && !s.isLagging {
 		return node, nil
 	}
 	nodes, err := s.LoadMany(ctx, []id.Identity{identity})
@@ -87,6 +88,11 @@ func (s *Snapshot) LoadMany(ctx context.Context, identities []id.Identity) ([]No
 	nodes := make([]Node, len(identities))
 	var missing []int
 	for position, identity := range identities {
+		if s.isLagging {
+			if err := s.tree.CheckNotSeenAfter(identity, s.index); err != nil {
+				return nil, err
+			}
+		}
 		var isCached bool
 		if nodes[position], isCached = s.getCachedNode(identity); !isCached {
 			nodes[position] = Node{Identity: identity}
@@ -187,6 +193,7 @@ func (s *Snapshot) fetchPointers(ctx context.Context, nodes []Node, positions []
 		if s.mode == modeFixed {
 			continue
 		}
+		s.tree.RecordSeen(unknown[index], pointers[index].Index)
 		// Hard links can repeat an identity within one request.
 		if known, isKnown := s.findPointer(unknown[index]); isKnown {
 			nodes[position].Pointer = known

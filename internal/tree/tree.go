@@ -44,6 +44,7 @@ type Tree struct {
 
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
+	seenIndexes   seenIndexTable
 
 	// mismatchCount counts the pointers that a confirmation has found outdated.
 	mismatchCount atomic.Uint64
@@ -143,6 +144,7 @@ func (t *Tree) Read(ctx context.Context, read func(*Snapshot) error) error {
 
 // Remember records a committed pointer as a hint.
 func (t *Tree) Remember(identity id.Identity, current pointer.Pointer) {
+	t.RecordSeen(identity, current.Index)
 	t.hints.Set(identity, current)
 }
 
@@ -159,6 +161,7 @@ func (t *Tree) readCurrent(ctx context.Context, identities []id.Identity) ([]poi
 func (t *Tree) readFixed(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
 	pointers, err := t.Ring.ReadAt(ctx, index, identities)
 	for position, fixed := range pointers {
+		t.RecordSeen(identities[position], fixed.Index)
 		t.fixedPointers.Set(fixedKey{index, identities[position]}, fixed)
 	}
 	return pointers, err

@@ -3,6 +3,7 @@ package ringclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -148,30 +149,48 @@ func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partiti
 // GetLastKnown implements pointer.Ring.
 func (c *Client) GetLastKnown(ctx context.Context) (pointer.Commit, error) {
 	header, err := c.getLastKnownHeader(ctx)
-	return newCommit(header.GetCommitIndex(), header.GetCommitUnixNano()), err
+	if err != nil {
+		return pointer.Commit{}, err
+	}
+	return newCommit(header.CommitIndex, header.CommitUnixNano), nil
 }
+
+// ObserveCommit implements pointer.Ring.
+func (c *Client) ObserveCommit(index id.CommitIndex) { storeMaximum(&c.commitIndex, uint64(index)) }
 
 // GetClock implements pointer.Ring.
 func (c *Client) GetClock(ctx context.Context) (time.Time, error) {
 	header, err := c.getLastKnownHeader(ctx)
-	return time.Unix(0, header.GetUnixNano()), err
+	if header == nil {
+		return time.Time{}, err
+	}
+	return time.Unix(0, header.UnixNano), nil
 }
 
+// getLastKnownHeader also returns a header with a pointer.LaggingError.
 func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error) {
 	observedIndex := c.commitIndex.Load()
 	for pass := 0; ; pass++ {
-		if header := c.findNewestHeader(ctx, observedIndex, memberTimeout<<min(pass, maxTimeoutDoubling)); header != nil {
+		header := c.findNewestHeader(ctx, observedIndex, memberTimeout<<min(pass, maxTimeoutDoubling))
+		if header != nil && header.CommitIndex >= observedIndex {
 			c.observeHeader(header)
 			return header, nil
 		}
+		if pass == 0 { // No other call may be running to discover the outage.
+			c.addSlowCalls(1)
+			defer c.addSlowCalls(-1)
+		}
 		passErr := errkind.Unavailable.Errorf("no reachable ring member with a verified disk has applied commit index %d", observedIndex)
-		if err := c.waitForNextPass(ctx, pass, passErr); err != nil {
+		switch err := c.waitForNextPass(ctx, pass, passErr); {
+		case err != nil && header != nil:
+			return header, fmt.Errorf("%w; %w", err, &pointer.LaggingError{Index: id.CommitIndex(header.CommitIndex)})
+		case err != nil:
 			return nil, err
 		}
 	}
 }
 
-// findNewestHeader returns nil if no current member that has applied minimumIndex answers within timeout.
+// findNewestHeader returns nil if no current member answers within timeout. It returns early once one has applied minimumIndex.
 func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, timeout time.Duration) (newest *ringpb.Header) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -187,10 +206,10 @@ func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, time
 	for range addresses {
 		select {
 		case header := <-headers:
-			if !header.GetIsCurrent() || header.CommitIndex < max(minimumIndex, newest.GetCommitIndex()) || header.UnixNano < newest.GetUnixNano() {
+			if !header.GetIsCurrent() || header.CommitIndex < newest.GetCommitIndex() || header.UnixNano < newest.GetUnixNano() {
 				continue
 			}
-			if newest = header; expiry == nil {
+			if newest = header; expiry == nil && header.CommitIndex >= minimumIndex {
 				expiry = time.After(newerAnswerTimeout)
 			}
 		case <-expiry:

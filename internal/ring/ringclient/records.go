@@ -2,6 +2,7 @@ package ringclient
 
 import (
 	"context"
+	"math"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -23,17 +24,18 @@ func (c *Client) ReadRecords(ctx context.Context, keys []string) ([]pointer.Reco
 
 // ListRecords implements pointer.Ring. A list of more than 4 MiB is read in pages, each at least as new as the last.
 func (c *Client) ListRecords(ctx context.Context, prefix string, lastKnown bool) ([]pointer.Record, error) {
-	sendQuery := c.queryLeader
+	sendQuery, availableIndex := c.queryLeader, uint64(math.MaxUint64)
 	if lastKnown {
-		if _, err := c.GetLastKnown(ctx); err != nil {
+		header, err := c.getLastKnownHeader(ctx)
+		if header == nil {
 			return nil, err
 		}
-		sendQuery = c.queryAnyMember
+		sendQuery, availableIndex = c.queryAnyMember, header.CommitIndex
 	}
 	var records []pointer.Record
 	query := &ringpb.Query{Prefix: []byte(prefix)}
 	for {
-		query.MinimumIndex = c.commitIndex.Load()
+		query.MinimumIndex = min(c.commitIndex.Load(), availableIndex)
 		answer, err := sendQuery(ctx, ringpb.MethodListRecords, query)
 		if err != nil {
 			return nil, err
@@ -41,7 +43,7 @@ func (c *Client) ListRecords(ctx context.Context, prefix string, lastKnown bool)
 		if records, err = appendRecords(records, answer.Records); err != nil || len(answer.NextCursor) == 0 {
 			return records, err
 		}
-		query.Cursor = answer.NextCursor
+		query.Cursor, availableIndex = answer.NextCursor, max(availableIndex, answer.Header.GetCommitIndex())
 	}
 }
 
