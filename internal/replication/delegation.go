@@ -15,7 +15,8 @@ import (
 // journal/save-path.md.
 
 const (
-	minDelegatedGroupSize, maxDelegatedGroupSize = 4, 16
+	minDelegatedGroupSize = 4
+	maxDelegatedGroupSize = 16
 	// In a cluster below minDelegationPeerCount, blocks share their requests to the holders.
 	minDelegationPeerCount = 64
 	// After delegationTimeout the writer sends a group to the holders itself.
@@ -24,9 +25,9 @@ const (
 
 // delegation is the part of an Upload that groups its small blocks. Upload.mu guards it.
 type delegation struct {
-	delegates  []*peer // empty unless the upload delegates
-	groupCount int
-	group      []*outgoingBlock // not yet sent
+	delegates     []*peer // empty unless the upload delegates
+	delegateIndex int
+	group         []*outgoingBlock // not yet sent
 }
 
 // DelegateSmallBlocks makes other peers store the small blocks of later Puts, if the cluster is large. That adds a
@@ -37,10 +38,13 @@ func (u *Upload) DelegateSmallBlocks() {
 		return
 	}
 	now := s.getUptime()
-	delegates := filterSlice(mapSlice(s.config.Overlay.GetNeighbors(), s.getPeer), func(p *peer) bool { return !p.writeBackoff.isActive(now) })
+	delegates := filterSlice(mapSlice(s.config.Overlay.GetNeighbors(), s.getPeer), func(p *peer) bool {
+		return !p.writeBackoff.isActive(now) && !p.delegateBackoff.isActive(now)
+	})
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.delegates = delegates
+	// A writer always starts at the same delegate, whose connections are open, but writers start at different ones.
+	u.delegates, u.delegateIndex = delegates, int(s.self.ID[0])
 }
 
 // tryDelegateLocked reports false if the caller must start block.
@@ -56,9 +60,9 @@ func (u *Upload) tryDelegateLocked(block *outgoingBlock) bool {
 
 func (u *Upload) flushGroupLocked() {
 	if len(u.group) > 0 {
-		go u.service.sendGroup(u.delegates[u.groupCount%len(u.delegates)], u.group)
+		go u.service.sendGroup(u.delegates[u.delegateIndex%len(u.delegates)], u.group)
 		u.group = nil
-		u.groupCount++
+		u.delegateIndex++
 	}
 }
 
@@ -80,10 +84,10 @@ func (s *Service) callDelegate(delegate *peer, group []*outgoingBlock) error {
 	defer cancel()
 	request := encodeStoreRequest(delegate, mapSlice(group, func(b *outgoingBlock) blockstore.Block { return b.block }))
 	if err := s.callPeer(ctx, delegate, uploadMethod, request, &replicationpb.Empty{}); err != nil {
-		delegate.writeBackoff.recordFailure(s.getUptime())
+		delegate.delegateBackoff.recordFailure(s.getUptime())
 		return err
 	}
-	delegate.writeBackoff.recordSuccess()
+	delegate.delegateBackoff.recordSuccess()
 	return nil
 }
 

@@ -113,6 +113,10 @@ func (h *hedge) run(ctx context.Context) {
 		h.cancelRequest()
 		return
 	}
+	if h.batch.mode == modeUpstream { // It is waiting for the holders that have just failed.
+		h.cancelRequest()
+		return
+	}
 	timeout := time.AfterFunc(fetchTimeout, h.cancelRequest)
 	context.AfterFunc(ctx, func() { timeout.Stop() })
 }

@@ -60,7 +60,8 @@ func (u *upstreamSet) removePeerLocked(source *peer) {
 	u.upstreams = slices.DeleteFunc(u.upstreams, func(known upstream) bool { return known.peer == source })
 }
 
-// assignFetches makes fetches try an upstream first, if there is one.
+// assignFetches makes fetches try an upstream first, if there is one. A retry does not, because any reader may be waiting
+// for it.
 func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -70,7 +71,7 @@ func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
 	firstIndex := rand.IntN(len(u.upstreams))
 	for index, f := range fetches {
 		f.mu.Lock()
-		if !f.isScan && !f.isHot {
+		if !f.isScan && !f.isHot && !f.hasAskedHolder.Load() {
 			f.upstream = u.upstreams[(firstIndex+index/upstreamBatchSize)%len(u.upstreams)].peer
 		}
 		f.mu.Unlock()

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -92,5 +94,28 @@ func TestUpstreamSendsAtMostTwiceTheRequestedBlocks(t *testing.T) {
 			requireReadable(t, reader, hashes)
 		}
 		require.EqualValues(t, 2*len(hashes), sumMetric(t, "upstream_hits_total", c.Peers[2:8]...))
+	})
+}
+
+func TestMutualUpstreamsRecoverWhenHoldersReturn(t *testing.T) {
+	runCluster(t, upstreamOptions, func(t *testing.T, c *cluster) {
+		first, second := c.Peers[1], c.Peers[2]
+		hashes := uploadBlocksNotHeldBy(t, c, first, second)[:1]
+		holders := listHolders(c, hashes[0])
+		for _, holder := range holders {
+			holder.Kill()
+		}
+		var readers sync.WaitGroup
+		for _, reader := range []*testPeer{first, second} {
+			readers.Go(func() { assert.Less(t, measureLoad(t, reader, hashes, 1), 10*time.Second) })
+		}
+		time.Sleep(20 * time.Millisecond)
+		first.Service.AddUpstream(second.Overlay.Self())
+		second.Service.AddUpstream(first.Overlay.Self())
+		time.Sleep(time.Second)
+		for _, holder := range holders {
+			holder.Start()
+		}
+		readers.Wait()
 	})
 }
