@@ -31,7 +31,7 @@ func drawShape() shape {
 	return shape{
 		memberCount:      drawElement([]int{5, 5, 7}),
 		initialPeerCount: 3 + rand.N(drawElement([]int{4, 12})),
-		hotBlockPolicy:   drawElement([]replication.HotBlockPolicy{replication.RelayByReaders, replication.RelayAlongRoute}),
+		hotBlockPolicy:   drawElement([]replication.HotBlockPolicy{replication.RelayByUpstreams, replication.RelayByReaders, replication.RelayAlongRoute}),
 		bucketBits:       1 + rand.N(6),
 		cacheBytes:       drawElement([]int64{16 << 10, 16 << 20}),
 		retention:        drawElement([]time.Duration{20 * time.Second, 48 * time.Hour}),
