@@ -125,7 +125,7 @@ These variants ran in Pumalo, after the prefetching changes of prefetch.md, on o
 | The row above, spinning for 200 us | 197/313 | 154/254 | 293/340 | |
 | With a time slice of 100 us for every node | 192/298 | 151/251 | 274/314 | |
 | With a timer slack of 1 ms for every node | 184/279 | 144/208 | 253/279 | |
-| With `GOMAXPROCS=4` for the ring and the mounts' peers | 174/263 | 137/218 | 241/263 | See local-cluster.md |
+| With `GOMAXPROCS=4` for the ring and the mounts' peers | 174/263 | 137/218 | 241/263 | |
 | Following the caller's core | 323/539 | 251/486 | 434/540 | |
 | Each mount's peer on its own 3 cores | 163/280 | 114/195 | 243/280 | |
 | Its callers there too, as on separate workstations | 108/194 | 70/124 | 159/220 | |
@@ -134,7 +134,10 @@ These variants ran in Pumalo, after the prefetching changes of prefetch.md, on o
 - **Raw system calls.** Go's monitor thread takes the processor from a goroutine that is in a system call after 10 ms without being
   rescheduled. The goroutine gets the same processor back, so that repeats every 70 us, each time with a wake-up.
 - **Yielding** had failed twice because a reader cannot tell from its own spins whether the machine is busy. It now reads the number of
-  runnable threads from `/proc/loadavg`, at most every 20 ms, and yields only while that is below the number of cores.
+  runnable threads from `/proc/loadavg`, at most every 20 ms, and yields only while that is below the number of cores. The count is the
+  whole host's: a peer that is confined to a few cores rarely yields, and one under a CPU quota spins against that quota.
+- **Fewer Go processors** gave 283, 266, 294, 297 and 284 ms at p99 in five combinations, against 319 and 307. That only relieves a machine
+  that runs 69 nodes, so the launcher was left alone.
 - **Following the caller** lost even on dedicated cores, against the model. Each move costs about 100 us, and every handler that blocks
   starts a reader that must move again.
 
@@ -144,4 +147,6 @@ These variants ran in Pumalo, after the prefetching changes of prefetch.md, on o
   279/508, 238/331, 227/345 to 238/327, 224/335, 220/390.
 - **Answering 128 KiB READs without starting a reader**: a cold 2 GiB read ran at 1615, 1520 and 680 MB/s, against 310, 1199 and 1322. The
   low run of each was slow at writing too. A later measurement of the change gave only 1316 and 1037, so the gain is uncertain.
-- **Not tried:** storing pages ahead of a sequential reader, from several threads. The kernel reads ahead only 128 KiB at a time.
+- **A kernel readahead of 2 MiB** (`read_ahead_kb`) instead of 128 KiB cut a cold 2 GiB read from 1216 to 1023 ms, in one run each. It is not
+  set, because each fault in a mapping would then read 2 MiB.
+- **Not tried:** storing pages ahead of a sequential reader. That notification can wait uninterruptibly for a page that is being read.

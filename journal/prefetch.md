@@ -13,7 +13,7 @@ Prefetching only fills caches. Every answer is still confirmed by the ring or a 
 1. **Neighbors.** A lookup that lacks a lease or a root loads up to 32 neighboring entries in the background: one ring read, one batch of fetches.
 2. **First blocks.** It then fetches the first block of each of those files, as does entering a directory.
 3. **Small subtrees.** A lookup of a directory loads whole levels below it, up to 512 entries, at most once a second.
-4. **Small files into the page cache.** The first OPEN stores inline bytes, or a cached first block, in the kernel, which saves their READs.
+4. **Small files into the page cache.** The first OPEN of an inline file stores its bytes in the kernel, which saves its READ.
 
 `shot-load` reads every file of each directory that it enters, which is the best case. Random access to a large tree is the worst, where
 each miss would cost 32 fetches. So each prefetched item takes a token, and its use adds four. Prefetching continues while a quarter
@@ -60,6 +60,13 @@ cold load now waits about 20 times, mostly for the sparse blocks of large files.
 
 Interpreter start-up along 200 directories still waited for each level of each package. Loading up to 96 entries below the neighbors cut its
 cold p50 from 1160, 1120 and 1117 ms to 930, 520 and 443 (`pumalo bench search-path --files 30`, 8 cores of a busy machine).
+
+Two further steps were expected to gain about 10 ms each, and gained nothing. One idle machine, `--rate 10 --duration 12s`, just-published loads:
+
+| | Without | With |
+|---|---|---|
+| The first OPEN also stores a cached first block in the kernel (1abb54b, reverted) | 233/294 | 251/319, 239/289 |
+| Files of up to 1 MiB are prefetched whole (both with fewer Go processors) | 217/266 | 225/271 |
 
 ## Block size and inline limit
 

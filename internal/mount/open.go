@@ -178,18 +178,12 @@ func (r *request) open(opened *inode, node tree.Node, intent openIntent, out *fu
 		r.fs.kernel.InodeNotify(opened.nodeID, -1, 0)
 	} else {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-		if isFirstOpen && !intent.writes {
-			r.storeFirstPages(opened, node)
+		// This saves a small file's READ. Before the first open, no page can be locked or hold a local write.
+		if data, _ := node.Root.Content.GetInline(); len(data) > 0 && isFirstOpen && !intent.writes {
+			r.fs.kernel.InodeNotifyStoreCache(opened.nodeID, 0, data)
 		}
 	}
 	return nil
-}
-
-// storeFirstPages saves most files their READs. Before the first open, no page can be locked or hold a local write.
-func (r *request) storeFirstPages(opened *inode, node tree.Node) {
-	if data := r.fs.tree.ReadCachedStart(r, node); len(data) > 0 {
-		r.fs.kernel.InodeNotifyStoreCache(opened.nodeID, 0, data)
-	}
 }
 
 func (r *request) newFileHandle(opened *inode, isWritable bool) *fileHandle {

@@ -167,7 +167,7 @@ func (s *Service) Prefetch(hashes []id.Hash) {
 func (s *Service) joinBackgroundFetches(hashes []id.Hash) (fetches, owned []*fetch) {
 	fetches = make([]*fetch, len(hashes))
 	for index, hash := range hashes {
-		if s.IsInMemory(hash) || !s.prefetchBudget.TryAcquire(1) {
+		if _, isCached := s.config.Cache.GetFromMemory(hash); isCached || !s.prefetchBudget.TryAcquire(1) {
 			continue
 		}
 		var isOwner bool
@@ -214,12 +214,6 @@ func (s *Service) Warm(ctx context.Context, hashes []id.Hash) error {
 func (s *Service) isStored(hash id.Hash) bool {
 	_, isStored := s.config.Store.Stat(hash)
 	return isStored
-}
-
-// IsInMemory reports whether the memory cache has the block.
-func (s *Service) IsInMemory(hash id.Hash) bool {
-	_, isCached := s.config.Cache.GetFromMemory(hash)
-	return isCached
 }
 
 func (s *Service) getFromMemory(hash id.Hash) ([]byte, bool) {

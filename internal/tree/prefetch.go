@@ -74,24 +74,6 @@ func (t *Tree) RecordFirstRead(file Node) {
 	}
 }
 
-// ReadCachedStart returns as much of the start of file as its root or a cached first block has, which may be nothing.
-func (t *Tree) ReadCachedStart(ctx context.Context, file Node) []byte {
-	content := file.Root.Content
-	if data, isInline := content.GetInline(); isInline {
-		return data
-	}
-	hash, length := content.GetFirstBlock()
-	if !t.Blocks.IsInMemory(hash) {
-		return nil
-	}
-	parts, _ := t.Versions.ReadSlices(ctx, content, 0, min(length, version.BlockSize)) // A read that needs it reports the failure.
-	if len(parts) == 0 {
-		return nil
-	}
-	t.RecordFirstRead(file)
-	return parts[0]
-}
-
 // prefetch is one background load. It ignores failures, which the call that needs the data reports.
 type prefetch struct {
 	*Snapshot

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-
-	"github.com/pumalo/pumalo/internal/id"
 )
 
 // MaxInlineSize is the size up to which a file's bytes are always stored in its root block.
@@ -45,15 +43,6 @@ func NewInlineContent(data []byte) Content {
 
 // GetInline returns the bytes of content that is stored in the root block, empty content included. They are shared.
 func (c Content) GetInline() ([]byte, bool) { return c.inline, c.file == nil && c.directory == nil }
-
-// GetFirstBlock returns the hash and length of a file's first data block, if the root block names it.
-func (c Content) GetFirstBlock() (hash id.Hash, length int) {
-	if c.file == nil || c.file.top.level > 0 || len(c.file.top.children) == 0 {
-		return id.Hash{}, 0
-	}
-	first := c.file.top.children[0]
-	return first.hash, int(first.dataBytes)
-}
 
 // Equal reports whether c and other are stored identically. Files with one block size are Equal exactly when their
 // bytes are. Large directories with the same entries but different edit histories may not be.
