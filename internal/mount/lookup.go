@@ -146,7 +146,7 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, isCacheable
 
 // replyWithPastEntry gives the kernel an inode for node, or a negative entry if node does not exist.
 func (r *request) replyWithPastEntry(name string, node tree.Node, view pastView, isCacheable bool, out *fuse.EntryOut) {
-	if isCacheable {
+	if isCacheable && !view.isLagging { // A lagging view must refuse an entry once the peer has seen it change.
 		out.SetEntryTimeout(unlimitedTimeout)
 	}
 	if !node.Exists() {
