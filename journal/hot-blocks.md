@@ -22,7 +22,7 @@ Ranges are over three runs:
 | `route`: the next overlay hop, which caches and merges | 3.9 | 77 to 83 ms | 3.2 to 3.6 | 626 to 754 ms |
 | `readers`: a recent reader that the holder names | 2.0 to 2.1 | 35 to 37 ms | 1.9 to 2.1 | 303 to 313 ms |
 
-`readers` is the default. The overlay route had been expected to win. But a route gathers 16 requests at each
+`readers` won here, and the default, [`upstreams`](#upstreams), builds on it. The overlay route had been expected to win. But a route gathers 16 requests at each
 level, and surrogate routing gives some roots several times the mean share of keys, whereas a holder can build an exact
 binary tree. Both relays double a reader's requests for the directory, from about 200 to about 450.
 
@@ -48,7 +48,69 @@ figures above.
 ## Cost where processors are the limit
 
 `BenchmarkCrowd` with 48 peers over TLS in one process took 2.8 (`off`), 2.9 (`readers`) and 4.4 (`route`) CPU seconds
-for the directory. That is one run on a heavily shared machine. Relaying has not been measured on separate machines.
+for the directory. That is one run on a heavily shared machine.
+
+## Upstreams
+
+The model charges nothing for a request or a connection. On 500 real peers those were the cost: a cold shot load reads
+about 620 blocks, nearly all from different holders, and made about 880 requests with `readers`
+([separate-machines.md](separate-machines.md)).
+
+With `upstreams`, a holder names a recent reader of a block even before the block is hot. The reader asks up to four such
+peers first, 64 blocks at a time, and drops one at its first answer without any block. An upstream answers from memory, or
+from a fetch that it has already started. In `shot-load` upstreams sent 79% of the blocks that they were asked for,
+requests fell from 1.77 to 0.70 million, and the peers' CPU time from 1,834 to 1,479 s. In a simultaneous crowd they have
+less to give: 59%, and 0.53 instead of 0.85 million requests. These counts are from one run each, with the third limit below.
+
+The hard part was to bound what an upstream sends. Busiest peer over the mean, one run each unless three are listed:
+
+| An upstream sends at most | Directory | Texture | Shot |
+|---|---|---|---|
+| Twice the bytes that it received, until 7 s without a read | 4.3 | | |
+| Twice the bytes that it received in the last 5-10 s | 4.3 | 3.9 | 2.9 |
+| Twice the distinct blocks requested from it in each 5 s | 2.8 | 2.7 | 3.4 |
+| The same, but a block counts only once, and relaying counts double (kept) | 2.7, 2.8, 2.9 | 2.3, 2.4, 2.3 | 2.97, 2.6, 2.5 |
+
+The wrong guess was that the first rule failed only because its credit never expired. The benchmark's single readers had
+just received another shot, which doubled their credit, as any earlier render task would.
+
+A review found that two mutual upstreams waited for each other when both retried a block whose holders were away. A retry
+now skips upstreams.
+
+## 500 peer processes on 250 machines
+
+Three-core virtual machines with two peers each, on a tunneled network; see [separate-machines.md](separate-machines.md).
+
+    pumalo bench hot-shot --rounds 1 --content directory --files-per-shot 200 ...
+    pumalo bench hot-shot --rounds 1 --content texture --max-file-size 32MiB ...
+
+The policies alternated, each after a restart and 8 s of creates that opened the connections. The runs of `upstreams`
+came last, because its limit changed, and the hosts were slower by then: compare them with the others' third runs. "Alone" is
+the median of five readers that each loaded their own new copy of the content just before. No answer was wrong.
+
+| Content | `hot_blocks` | Busiest / mean | p99, ms | Alone, ms | p99 / alone |
+|---|---|---|---|---|---|
+| Directory | `off` | 5.4, 4.2, 4.2 | 663, 897, 1097 | 148, 181, 220 | 4.5, 5.0, 5.0 |
+| | `route` | 3.6, 4.8, 4.8 | 734, 940, 1385 | 189, 250, 255 | 3.9, 3.8, 5.4 |
+| | `readers` | 2.2, 2.1, 2.2 | 605, 634, 1131 | 141, 178, 252 | 4.3, 3.6, 4.5 |
+| | `upstreams` | 2.7, 2.8, 2.9 | 887, 967, 930 | 419, 249, 199 | 2.1, 3.9, 4.7 |
+| Texture | `off` | 7.3, 6.3, 5.6 | 1827, 1834, 2158 | 282, 277, 270 | 6.5, 6.6, 8.0 |
+| | `route` | 5.0, 5.0, 4.4 | 1150, 1199, 1381 | 210, 255, 290 | 5.5, 4.7, 4.8 |
+| | `readers` | 2.4, 2.5, 2.5 | 1575, 1240, 1349 | 440, 220, 261 | 3.6, 5.6, 5.2 |
+| | `upstreams` | 2.3, 2.4, 2.3 | 1324, 1499, 1266 | 352, 317, 236 | 3.8, 4.7, 5.4 |
+| Shot | `readers` | 2.4, 2.3, 2.4 | 2496, 2627, 4729 | 711, 598, 1156 | 3.5, 4.4, 4.1 |
+| | `upstreams` | 2.97, 2.6, 2.5 | 2997, 3357, 3496 | 1123, 805, 761 | 2.7, 4.2, 4.6 |
+
+With its second and third limits, `upstreams` ran beside the others' first and second runs. Its p99 was then 595 and 590 ms
+for the directory, 1,241 and 1,047 for the texture, and 2,012 and 2,256 for the shot.
+
+T5's bound on bytes is met. Its bound on latency is missed by every policy. In the crowd a machine receives the content
+twice and sends it twice on average, which is four times the single reader's traffic, through a tunnel that uses its own
+cores. One peer for each machine would halve that, and was not measured with this baseline. For small files, relaying
+evens out the bytes and does little for the time.
+
+An earlier report of 1.4 times was wrong in method. Its baseline was one load by a peer without connections. It also
+summed each peer's bytes over three rounds, which hides each round's busiest peer.
 
 ## Limit on serving
 

@@ -80,6 +80,52 @@ still had a single winner for 4 s. With the final version, four consecutive 4 s 
 gave 684, 1,593, 2,355 and 2,397 creates/s; two such runs had given 508 and 43 before. See also
 [separate-machines.md](separate-machines.md).
 
+## 500 writers
+
+With 500 peers on 125 two-core machines, the batcher sent 17,800 requests to holders for 9,600 creates. It now passes the
+blocks of a batch of 32 or more to its overlay neighbors, 16 at a time, and sent 1,000. The rate there went from 1,534 and
+1,543 to 1,826, 1,586, 2,140 and 1,730 a second, in runs that did not alternate.
+
+A trace also showed a batch of 55 to 77 creates losing 31 times in a row, for 4 s, to peers that each made their first
+change directly. Each attempt stored all its roots again. A batch of creates now rewrites only the directory. When 125
+peers each made one subdirectory at once, a forwarded `mkdir` took 427, 354 and 422 ms on average before, and 218 and 195 after.
+
+On 250 three-core machines, `shared-directory --threads 500 --duration 5s`, alternating:
+
+| Variant | Creates/s | p99, ms | The same writers in separate directories, just before |
+|---|---|---|---|
+| Neither | 2,709, 2,391, 748 | 501, 554, 3279 | 8,149, 6,484, 8,130 |
+| Merging | 2,584, 1,722, 2,115 | 545, 698, 524 | 6,414, 4,142, 5,977 |
+| Delegation | 3,202, 2,412, 2,483 | 815, 956, 603 | 7,788, 6,707, 6,693 |
+| Both (kept) | 2,725, 3,176, 2,424 | 506, 531, 669 | 8,441, 8,060, 6,711 |
+
+Each variant ran with another `hot_blocks`. Neither gain exceeds the hosts' noise, which the last column shows. So the
+guess that the batcher's requests were the limit was mostly wrong. **The limit is the time of one batch.** In a trace with
+delegation on the two-core machines, about 220 creates took 5 ms to build, 50 ms until the slowest of their 800 copies was
+synced, and 25 ms to commit. Batches run one at a time, so a create takes about two of them, and 500 writers with one create
+each in flight reach 500 divided by that time. 5,000 a second needs 100 ms for the lookup, the create and the close, of
+which writers in separate directories already take 55-70. The next step would be to store a batch while the previous one
+commits.
+
+## Where one writer's time goes
+
+Five members and eight peers on four cores of a shared machine, from the RPC and sync histograms. Two alternating runs; an
+earlier one, with the disk busier, took up to twice as long. On tmpfs a sync costs nothing, which bounds what any change to
+syncing could gain.
+
+| Load | Commits | On disk | On tmpfs |
+|---|---|---|---|
+| `create`, 1 thread, per second | 2 for each file | 173, 155 | 329, 251 |
+| Its store request, and the sync in it, ms | | 1.0 and 0.7, 1.1 and 0.8 | 0.3, 0.4 |
+| Its commit request, and the sync in it, ms | | 1.3 and 0.7, 1.4 and 0.7 | 0.6, 0.9 |
+| `create`, 16 threads, per second | | 823, 873 | 1,179, 1,137 |
+| `tar x`, 442 names, s | 1,349 | 5.0, 4.6 | 1.9, 2.6 |
+| `rm -r`, s | 441 | 1.5, 1.5 | 0.7, 0.6 |
+
+Of a create's 5.8-6.5 ms, its four requests take 4.6-5.1, and their syncs 2.8-3.0. Even free syncs would not give T10's 470 a
+second on these cores. With 16 threads the cores are the limit. `rm -r` is at its minimum of one commit for each name.
+`tar` makes a third for each, to set the mode, and that call may not return before it is committed either.
+
 ## Considered, not built
 
 | Idea | Gain | Why not |

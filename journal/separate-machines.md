@@ -17,7 +17,7 @@ to a factor of two. Limits were measured with every probed machine sending to th
 | 64 | 8 | 2.2 (1.6-5.1) | 63 (24-226) | 0.4 (0.3-1.7) |
 | 600 (100 machines probed) | 2 | 2.0 (1.2-6.3) | 57 (17-177) | 0.3 (0.2-1.5) |
 
-The round trip is over 20 times that of loopback. No run below had a wrong answer or a failed call.
+The round trip is over 20 times that of loopback. No run below had a failed call, or a wrong answer except as noted.
 
 ## The peak (T12)
 
@@ -68,8 +68,50 @@ limited both: the leader used at most 1.5 cores, and a sampled peer under 0.5.
 
 **Saves were slow in the shot load:** p50 115 ms and p99 6.5 s from the intended start. All 100 saves/s came from four
 mounts and went to files that hundreds of peers were reading. Each must revoke those leases, saves of one file queue
-behind each other, and the leader counted 1,058 revocations over all runs that waited for the lease to expire. We did
-not separate these causes. The same saves are why warm loads were slow.
+behind each other, and the leader counted 1,058 revocations over all runs that waited for the lease to expire. The next
+section separates these causes. The same saves are why warm loads were slow.
+
+## Why those saves were slow
+
+One machine could not reproduce it: 500 mounts on the seven cores that were free only timed out. So 500 peers ran on 250
+three-core machines, with new histograms of dials and of each method's calls. The command was the `shot-load` above, for
+10 s. It now also reports `save-calls`, a save without its wait for earlier saves of the same file. p50/p99 in ms:
+
+| Connections | `hot_blocks` | Loads | Saves | Their calls alone |
+|---|---|---|---|---|
+| None: 10 s after a restart of all peers | `readers` | 1718/3982, 1318/3080, 1308/3715 | 170/5559, 127/4102, 101/2650 | 93/495, 81/418, 74/363 |
+| | `upstreams` | 1131/2573, 1110/2515, 1579/5378 | 62/587, 56/582, 90/1871 | 50/201, 49/202, 72/304 |
+| Open | `readers` | 1079/2389, 973/2025, 981/3387 | 59/464, 58/867, 76/702 | 52/186, 52/199, 61/248 |
+| | `upstreams` | 844/1912, 874/1921, 930/3041 | 48/259, 58/568, 61/437 | 45/135, 51/174, 53/191 |
+
+The policies alternated. The hosts were slower during the third runs, in which single readers took up to twice as long.
+The three `upstreams` runs had the last three limits of [hot-blocks.md](hot-blocks.md) in turn, so the kept one has only that
+third run, and its 5,378 ms is the worst figure here.
+
+- **The seconds were a queue.** Each of the busiest files gets six saves a second, one at a time, and a save by rename
+  is three transactions. Once its calls take over 167 ms, the queue grows for as long as the run lasts.
+- **A burst of dials pushed the calls over that limit.** The 598-machine run also followed a restart of all peers. Here
+  the peers dialed 251,000 times, at 36 ms each, against 970 times with open connections. In a run on smaller
+  machines, handshakes were a third of their profile. On the busiest writer, 4.9% of stores and 6.2% of commits took over 64 ms,
+  against 0.1% and 0.5%. A transaction waits for its slowest holder and its slowest lease holder.
+- **Not the cause:** revocations by themselves. With open connections a commit took 14 ms on average, revocations included.
+
+| Change | Gain by itself |
+|---|---|
+| [Upstreams](hot-blocks.md#upstreams) | The table above; 185,000 dials instead of 251,000 |
+| Verify a certificate once on each side, not twice | `BenchmarkDial`, CPU ms of both ends: 2.46, 2.76, 2.54 before; 2.12, 2.41, 2.21 after |
+| Keep idle bulk connections for an hour, not 5 minutes | Not measured over an hour. A peer that loads a shot every 10 minutes then has the table's open connections. They cost about 40 KiB at each end |
+
+Not built: sending the first request without waiting for the other side's preface would save one of a dial's three round
+trips, but a refused certificate would then look like a lost reply. The post-quantum key exchange is a quarter of a
+handshake, and stays.
+
+What is left of a load: 0.45 s for a warm one, which reads the just-saved files again, and 16 MB of 256 KiB blocks for a cold one.
+
+**Seven stale answers were reported** in the first two `upstreams` runs. The check compares the clocks of two machines, and
+allows 50 ms between them. The five answers that the reports showed came from two readers. Those were then measured to be 63 and
+69 ms ahead of one writer, and the second 55 ms ahead of the other; only one of the 250 was further ahead. We set all clocks to
+one machine's and kept the 50 ms. The eight later runs had no wrong answer.
 
 ## One directory (T11)
 
@@ -82,4 +124,5 @@ not separate these causes. The same saves are why warm loads were slow.
 | 500 | 1,529, p99 715 ms | The batcher: one machine used 1.3 of its 2 cores, and the others 0.3 or less |
 
 The target of 5,000 is missed. The batcher stores each new file's root as well as the directory's nodes. Having the
-origin store that root would remove three of its requests for each create; that was not built.
+origin store that root would remove three of its requests for each create; that was not built. Other peers now store those blocks;
+see [save-path.md](save-path.md).
