@@ -31,7 +31,69 @@ p50/p99 in ms.
 | Leases | 250/398, 225/335, 195/308 | 296/440, 260/468, 237/429 | 380/504, 362/483, 345/437 | 10/28, 10/39, 9/21 |
 
 The estimate above was far too low: a lookup that asks the ring took 600-990 us, and a leased one 9-18 us. Saves were
-expected to get slower, and got faster, because they also make lookups. Write-heavy traffic has not been compared.
+expected to get slower, and got faster, because they also make lookups.
+
+## Write-heavy traffic
+
+Commit c13e69d, on 12 cores of a machine whose disk other work shared: `pumalo cluster up --peers 16 --mounts 9`, with and
+without `disable_read_leases`. Three alternating runs, each on a new cluster, had no wrong answer or error. Eight mounts ran
+
+    pumalo bench shot-load --rate 10 --save-rate RATE --duration 8s --shots 4 --warm-up \
+        --max-file-size 1MiB --large-shot-files 0 --publish-interval 0 --history-directory
+
+The saves go to 32 files that the loads read. A run has 76 loads, so their p99 is the slowest.
+
+| p50/p99, ms | Leases | Linearizable reads |
+|---|---|---|
+| 20 saves/s: load | 112/155, 127/168, 116/155 | 1186/1826, 1272/1755, 1429/2120 |
+| 20 saves/s: save | 9.7/21, 11/25, 9.4/23 | 13/28, 14/36, 15/32 |
+| 500 saves/s: load | 499/783, 584/891, 468/752 | 4839/6618, 4839/6760, 4794/6694 |
+| 500 saves/s: save | 20/362, 21/375, 17/239 | 33/3449, 36/3428, 35/3435 |
+| Only saves (`pumalo bench saves --duration 4s`) | 18/36, 20/39, 16/45 | 21/41, 18/42, 20/37 |
+| Their rate per second | 3,363, 3,164, 3,590 | 2,969, 3,281, 3,153 |
+
+At 500 saves/s the ninth mount also called `stat` on the shots' files in a loop. Saves of one file wait for each other, and
+that wait counts, which lengthens their tail. Without leases the cluster did not keep up with the loads.
+
+Revocations could have made leases lose here, but they lost on none of these workloads. With only saves the two are within
+the noise. Leases stay the default.
+
+## A dead holder
+
+On the same clusters, the ninth peer called `stat` on a file for 150 ms and was then stopped or killed, and another peer saved
+the file at once. Each figure is the median of five saves, or one save for the kill.
+
+| One save, ms | Leases | Linearizable reads |
+|---|---|---|
+| The holder runs | 5.4, 5.4, 5.0 | 4.6, 5.1, 5.3 |
+| The holder is paused | 272, 273, 270 | 5.7, 4.8, 4.5 |
+| The next save of that file | 8.6, 5.0, 3.5 | 3.6, 4.4, 4.5 |
+| A file in a directory that the paused holder never read | 5.9, 5.1, 7.5 | 6.0, 7.2, 7.0 |
+| The holder is killed | 281, 280, 281 | 4.6, 14, 6.4 |
+
+That is the price of leases: the rest of one lease, once. A first version of the fourth row used a file in the same
+directory, and took 278 ms, because a peer fetches and leases a directory's pointers together.
+
+For the tail, the shot load at 20 saves/s ran while the ninth peer, which called `stat` on the shots' files in a loop, was
+paused four times for one second. It also holds blocks.
+
+| p50/p99, ms | Leases | Linearizable reads |
+|---|---|---|
+| Load | 138/248, 129/232, 129/515 | 1357/2425, 1457/2230, 1395/1918 |
+| Save | 13/545, 12/512, 12/372 | 17/302, 15/512, 16/81 |
+
+The slowest load took 1.6, 1.4 and 3.3 times as long as without the ninth peer's reads and pauses. A load never waits for a
+revocation; it reads the changing pointer from the leader. The 515 ms was not diagnosed. The slowest save took 512-517 ms
+without leases too, so a paused peer has another cost, which was not isolated.
+
+## Revocations of a busy pointer
+
+Each swap used to copy all revocations that its identity had collected while it was continuously changing, and to take the
+table's mutex for each. Batches now share the list, drop its completed prefix, and skip completed revocations under one
+lock. The gain was not measured.
+
+A run with 500 peers on separate machines showed another cost. The leader first dials a holder at its first revocation, which
+took 96 ms on average. Dialing when the session starts would take that off the save's path; it was not built.
 
 ## Failover: a wrong guess
 
@@ -54,6 +116,12 @@ idle period makes linearizable reads until its roster entry is applied, which ta
 Waiting for revocations could at first be canceled with the request. The identity then had no recorded holder and no
 pending revocation, so the next change passed at once while an unreachable holder still used its lease. The wait is now
 not cancelable, and `TestUnreachableHolderDelaysOnlyItsPointers` covers it.
+
+## Holds across a failover
+
+A new session dropped the old one's entries with their hold times, so a peer acknowledged a new leader's reclaim while its
+kernel still held a directory's name. Delaying that acknowledgement would add up to 200 ms to every failover. Instead only
+batches that move or remove a directory wait, until 330 ms after the election. `TestHoldOutlastsAFailover` covers it.
 
 ## Do the tests notice?
 

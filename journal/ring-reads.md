@@ -36,3 +36,13 @@ then picks another witness.
 A request costs the leader tens of microseconds of system calls and wake-ups on this VM, and a pointer costs one cache miss.
 So the rate depends on how many reads share a request. A client keeps two requests in flight, and later reads join the next
 one. A read never joins a request that was already sent.
+
+## Why 600 clients are slow
+
+`pumalo bench ring --clients 600 --callers 2400 --duration 15s --phases reads`, once, on 12 cores of a shared machine:
+37,800 reads/s. The cores were full. The load generator took 5.3, the four witnesses 4.5 and the leader 1.8, which is 50 µs
+for each read. In the leader's profile, system calls were 44%, the scheduler 15% and answering the query 5%.
+
+Four callers with two requests in flight share almost nothing, so a read is nearly three calls, and one machine pays for
+both ends of each. The ring's own code has little left to give, and nothing was changed. Sharing requests between peers would
+need a relay, which adds a round trip to each read that leases do not already remove.

@@ -5,7 +5,9 @@
 A member holds 20 million current pointers in under 8 GiB, and an hour of peak traffic adds 108 million rows of history.
 Pruning and downloads must not stall commits.
 
-## Layout
+## The first layout
+
+[Generations](ring-generations.md) replaced this layout, and some of the Pebble options below.
 
 One Pebble row for each swap, keyed by identity and inverted commit index. The first row of an identity is its current
 pointer, so a swap is one write and a past read is one seek. A table keyed by commit index would compact less, but a past read
@@ -46,7 +48,7 @@ The run did not record where the stalls were. There are two candidates. Each mem
 690 MB/s on the shared disk, in bursts that all five make at the same moment. And each sweep deleted about 9 million rows as
 fast as it could, which can stop Pebble's writes.
 
-These changes address both. None has been measured on that run, together or by itself:
+These changes aimed at both, and together were [not enough](ring-generations.md). None was measured by itself:
 
 - A sweep is spread over its interval.
 - Two compactions run at a time rather than three, and Pebble stops writes at 256 sublevels rather than 64.
