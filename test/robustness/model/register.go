@@ -14,14 +14,41 @@ type state struct {
 	size  int64
 }
 
+// searchState adds what lets the search skip needless uses of changes with an unknown outcome, whose subsets it would
+// otherwise all try. Skipping orders cannot make an illegal history pass.
+type searchState struct {
+	state
+	// followsUnknown reports that the last step was such a change, and wasAbsent that the key was absent before or during
+	// that run of them.
+	followsUnknown, wasAbsent bool
+	hasEnded                  bool
+}
+
+// endOfHistory follows every call that returned. The unknown changes after it never took effect.
+var endOfHistory = &history.Operation{Method: "end of history"}
+
 // Register is a compare-and-swap register that starts as history.Absent. Its inputs are the results of Convert.
 var Register = porcupine.Model{
-	Init: func() any { return state{} },
+	Init: func() any { return searchState{} },
 	Step: func(current, input, _ any) (bool, any) {
-		return applyOperation(current.(state), input.(*history.Operation))
+		return applyStep(current.(searchState), input.(*history.Operation))
 	},
 	DescribeOperation: func(input, _ any) string { return input.(*history.Operation).String() },
-	DescribeState:     func(current any) string { return fmt.Sprint(current.(state).value) },
+	DescribeState:     func(current any) string { return fmt.Sprint(current.(searchState).value) },
+}
+
+func applyStep(current searchState, operation *history.Operation) (isLegal bool, next searchState) {
+	if current.hasEnded || operation == endOfHistory {
+		return true, searchState{hasEnded: true}
+	}
+	if current.followsUnknown && operation.Kind == history.Write {
+		return false, current
+	}
+	if isLegal, next.state = applyOperation(current.state, operation); operation.Outcome != history.Unknown {
+		return isLegal, next
+	}
+	next.followsUnknown, next.wasAbsent = true, current.wasAbsent || current.value == history.Absent
+	return next.state != current.state && (!next.wasAbsent || next.value != history.Absent), next
 }
 
 func applyOperation(current state, operation *history.Operation) (isLegal bool, next state) {
@@ -47,7 +74,7 @@ func applyOperation(current state, operation *history.Operation) (isLegal bool, 
 	if holds && operation.IsChange() {
 		return true, state{operation.Value, operation.Size}
 	}
-	return holds || operation.Outcome == history.Unknown, current
+	return holds, current
 }
 
 // Convert returns the input of Register for the operations on one key. A change with an unknown outcome never returns,
@@ -67,5 +94,6 @@ func Convert(operations []*history.Operation) (converted []porcupine.Operation) 
 		}
 		converted = append(converted, porcupine.Operation{ClientId: clientIDs[operation.Client], Input: operation, Call: int64(operation.Call), Return: int64(returnTime)})
 	}
-	return converted
+	const endTime = int64(history.Infinity - 1)
+	return append(converted, porcupine.Operation{Input: endOfHistory, Call: endTime, Return: endTime})
 }
