@@ -112,6 +112,21 @@ evens out the bytes and does little for the time.
 An earlier report of 1.4 times was wrong in method. Its baseline was one load by a peer without connections. It also
 summed each peer's bytes over three rounds, which hides each round's busiest peer.
 
+## 500 peer processes on one machine
+
+500 mounts on seven cores of a shared machine timed out: 103 loads of 24 files took over two minutes. So the same workload ran
+through the Go client without the failed lookups, on twelve cores, one policy after another. Its p99 was still 5-18 s, so only
+the bytes mean anything. With just 16 blocks, at most 48 peers are holders, which raises every ratio.
+
+| Busiest / mean | 16 files of 8 KiB | A texture of 4 MiB |
+|---|---|---|
+| `off` | 19.9, 23.3, 14.1 | 15.2, 22.1 |
+| `route` | 10.1, 8.6, 6.6 | 13.1, 8.5 |
+| `upstreams` | 3.9, 3.3, 3.0 | 3.4, 4.3 |
+
+One texture run of `off` failed because the shared disk was full, and one of `upstreams` failed in its publish, with an error
+that was not recorded. Time ran out before the last run of `route`, and before `readers`.
+
 ## Limit on serving
 
 A peer reads for at most 32 requests at once, and sends at most `serve_rate`. A request beyond that waits, and its

@@ -89,6 +89,7 @@ blocks of a batch of 32 or more to its overlay neighbors, 16 at a time, and sent
 A trace also showed a batch of 55 to 77 creates losing 31 times in a row, for 4 s, to peers that each made their first
 change directly. Each attempt stored all its roots again. A batch of creates now rewrites only the directory. When 125
 peers each made one subdirectory at once, a forwarded `mkdir` took 427, 354 and 422 ms on average before, and 218 and 195 after.
+In runs that also created the asset library it stayed at 275.
 
 On 250 three-core machines, `shared-directory --threads 500 --duration 5s`, alternating:
 
@@ -110,7 +111,7 @@ commits.
 ## Where one writer's time goes
 
 Five members and eight peers on four cores of a shared machine, from the RPC and sync histograms. Two alternating runs; an
-earlier one, with the disk busier, took up to twice as long. On tmpfs a sync costs nothing, which bounds what any change to
+earlier one, with the disk busier, took up to 2.4 times as long. On tmpfs a sync costs nothing, which bounds what any change to
 syncing could gain.
 
 | Load | Commits | On disk | On tmpfs |
