@@ -3,6 +3,7 @@ package namespace_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +58,29 @@ func TestOnlyChangesToOtherNamesMerge(t *testing.T) {
 			require.EqualValues(t, testCase.expectedEntryCount, root.Root.Sequence)
 			require.EqualValues(t, 2+testCase.expectedEntryCount, root.Root.LinkCount)
 			require.Equal(t, testCase.concurrentMode, root.Root.Mode)
+		})
+	}
+}
+
+func TestMergeKeepsConcurrentlySetTimes(t *testing.T) {
+	setTime := time.Unix(1234, 0)
+	for _, attributes := range []namespace.Attributes{{AccessTime: &setTime}, {ModifyTime: &setTime}} {
+		synctest.Test(t, func(t *testing.T) {
+			namespaces := namespacetest.Start(t, namespacetest.Options{PeerCount: 4}).Namespaces
+			var edited tree.Node
+			change, _, err := namespaces[0].Tree.Update(t.Context(), func(change *tree.Change) error {
+				change.AllowMerges()
+				root, err := change.Load(t.Context(), id.RootIdentity)
+				require.NoError(t, err)
+				if change.Modify(root).Mode = 0o700; !edited.Exists() {
+					edited, err = namespaces[1].EditAttributes(t.Context(), &namespace.Credentials{}, id.RootIdentity, attributes.Apply)
+				}
+				return err
+			})
+			require.NoError(t, err)
+			merged := change.GetResult(id.RootIdentity).Root
+			require.WithinDuration(t, edited.Root.AccessTime, merged.AccessTime, 0)
+			require.WithinDuration(t, edited.Root.ModifyTime, merged.ModifyTime, 0)
 		})
 	}
 }

@@ -46,7 +46,8 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 	if err != nil || !base.IsDirectory() {
 		return false
 	}
-	if current.Root, err = tree.Versions.LoadRoot(ctx, current.Pointer.Version); err != nil || !current.Root.HasSameAttributes(base.Root) {
+	current.Root, err = tree.Versions.LoadRoot(ctx, current.Pointer.Version)
+	if err != nil || !current.Root.HasSameAttributes(base.Root) || !current.Root.AccessTime.Equal(base.Root.AccessTime) {
 		return false
 	}
 	err = tree.Versions.DiffEntries(ctx, base.Root.Content, current.Root.Content, func(before, after version.Entry) error {
@@ -66,7 +67,9 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 	root.Sequence, root.Parent, root.ParentDirectory = newer.Sequence+1, current.Pointer.Version, newer.ParentDirectory
 	root.Content, root.ContentSequence = newer.Content, newer.ContentSequence
 	root.LinkCount += newer.LinkCount - base.Root.LinkCount
-	root.ChangeTime = tree.Now()
-	root.ModifyTime, drafted.base = root.ChangeTime, current
+	root.ChangeTime, root.ModifyTime, drafted.base = tree.Now(), newer.ModifyTime, current
+	if len(drafted.entries) > 0 {
+		root.ModifyTime = root.ChangeTime
+	}
 	return c.storeDraft(ctx, drafted) == nil
 }
