@@ -132,7 +132,7 @@ A pinned mount whose pin had expired also answered `ENOENT`, by the table of err
 | Wait for READs in flight before dropping pages | Not built: a new one can start at any time |
 | Drop pages from a thread with its own descriptor table | Not built: the write needs `/dev/fuse`, and Go's runtime needs its descriptors |
 | The next peer aborts the connection | Not built: a supervisor starts none until the old one has exited |
-| A child process with a parent-death signal aborts it by `MNT_FORCE` | Chosen. It starts at the first drop. It needs root, and is no help if the whole control group is killed |
+| A child process with a parent-death signal aborts it by `MNT_FORCE` | Chosen. It starts at the first drop. It needs root, and is no help if the whole control group is killed, as at systemd's stop timeout |
 
 The manual had said that an unlock, `rename` and `link` save all writes. Three draft tests showed that they miss dirty
 pages of a mapping, which the kernel has not yet sent. Here the manual was changed, not the product: the only way to get
@@ -152,3 +152,32 @@ planted bugs gave 312 violations in 120 s of pauses, with each bug among them.
 | Small writes through a mapping are dropped | Valid content |
 | A refused save is not kept | Refused saves are kept |
 | A pinned mount writes no pin | Retained versions are readable |
+
+## `last-known` on a minority that lags
+
+In one of the first long run's outages with that traffic, no `last-known` read or snapshot name resolved on any peer. The
+two reachable members had not applied the last commit index that the peers had observed, and a peer refused anything older.
+No answer was wrong, but the busier the ring, the likelier that is.
+
+| Option | Result |
+|---|---|
+| Serve the older tree | Not built: it breaks P3 |
+| Compare only with the newest pointer that the peer has seen | Not built: a peer that has just saved still loses the whole tree |
+| Compare each file with the peer's hint | Not built: hints are evicted |
+| Keep the highest seen commit index in each of 8,192 slots, by identity | Chosen. A collision can only cause an error |
+
+Writing the fix showed that an operation which a batcher had committed did not count as seen by its origin, whose
+`last-known` could then be older. `TestLastKnownIsNotOlderThanAForwardedOperation` fails without that part.
+
+## Undecided keys
+
+Changes of attributes and names need no preceding read, so an outage leaves dozens with an unknown outcome, and the search
+tried their subsets. It reached its one-minute limit on four keys of one history and two of another, which counts as a
+violation. The model now skips orders in which such a change has no visible effect. That can only reject more, and it gives
+the old verdict on 60,000 random histories. The same two histories were judged again, and passed.
+
+## A directory's access time went back
+
+On separate machines, three clients' acknowledged `utimensat` calls on a directory were undone at once. A batch of creates
+that merges onto a newer version of its directory compared the owner, mode and extended attributes, and kept its own old
+access time. Publishes had always merged in this way, and batches had just begun to.
