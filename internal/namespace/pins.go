@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -21,6 +22,8 @@ const (
 	maxPinInterval          = time.Minute
 	// pinRetryInterval applies while the retention period is unknown.
 	pinRetryInterval = time.Second
+	// outageRetryInterval applies while the ring is unavailable. Calls then fail without a request.
+	outageRetryInterval = 100 * time.Millisecond
 	// pastVersionPinDelay applies to a version from history, which may be close to its expiry.
 	pastVersionPinDelay = time.Second
 	maxVersionsPerPin   = 1024
@@ -41,17 +44,18 @@ func (n *Namespace) getPinInterval(ctx context.Context) (interval, timeToLive ti
 // it was opened stays for a retention period anyway, so a file that is closed within one interval costs nothing.
 func (n *Namespace) maintainPins() {
 	key := pinKeyPrefix + n.host + "/" + rand.Text()
-	recordCount := 0
+	recordCount, renewalTime := 0, time.Now()
 	for {
 		interval, timeToLive, err := n.getPinInterval(n.lifetime)
 		select {
-		case <-time.After(interval):
+		case <-time.After(interval - time.Since(renewalTime)):
 		case <-n.openFiles.pastVersionOpened:
 			goroutine.Sleep(n.lifetime, min(interval, pastVersionPinDelay))
 		case <-n.lifetime.Done():
 			return
 		}
 		files := n.openFiles.listAll()
+		renewalTime = time.Now()
 		if err == nil {
 			recordCount, err = n.pinFiles(key, recordCount, files, timeToLive)
 		}
@@ -88,7 +92,7 @@ func (n *Namespace) pinFiles(key string, previousCount int, files []*File, timeT
 	if len(writes) == 0 {
 		return 0, nil
 	}
-	if err := n.commitRecords(ctx, writes...); err != nil {
+	if err := n.commitPins(ctx, writes...); err != nil {
 		return len(writes), err
 	}
 	var err error
@@ -106,13 +110,15 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 	commit := func() error {
 		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
 		defer cancel()
-		return n.commitRecords(ctx, write)
+		return n.commitPins(ctx, write)
 	}
 	n.background.Go(func() {
 		for isPinned := true; isPinned; {
 			interval, timeToLive, err := n.getPinInterval(pinned)
 			if write.TimeToLive = timeToLive; err == nil {
-				err = commit()
+				if err = commit(); isOutage(err) {
+					interval = outageRetryInterval
+				}
 			}
 			if err != nil && pinned.Err() == nil {
 				n.Logger.Warn("renewing a pin failed", "commit_index", index, "error", err)
@@ -123,6 +129,20 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 		_ = commit() // A pin that is not deleted expires.
 	})
 	return release
+}
+
+func isOutage(err error) bool {
+	kind := errkind.Of(err)
+	return kind == errkind.Unavailable || kind == errkind.OutcomeUnknown
+}
+
+// commitPins is commitRecords, repeated through an outage until ctx ends, so that even brief contact renews a pin.
+func (n *Namespace) commitPins(ctx context.Context, writes ...pointer.RecordWrite) error {
+	for {
+		if err := n.commitRecords(ctx, writes...); !isOutage(err) || !goroutine.Sleep(ctx, outageRetryInterval) {
+			return err
+		}
+	}
 }
 
 // commitRecords commits record writes that name no new block.
