@@ -59,7 +59,10 @@ loads went from 284/517, 342/641, 313/589 and 281/492 on two machines to 235/378
 cold load now waits about 20 times, mostly for the sparse blocks of large files.
 
 Interpreter start-up along 200 directories still waited for each level of each package. Loading up to 96 entries below the neighbors cut its
-cold p50 from 1160, 1120 and 1117 ms to 930, 520 and 443 (`pumalo bench search-path --files 30`, 8 cores of a busy machine).
+cold p50 from 1160, 1120 and 1117 ms to 930, 520 and 443 (`pumalo bench search-path --files 30`, 8 cores of a busy machine). On an
+idle machine with 64 peers, all these changes together gave only 591, 897 and 1360 against 1337, 1010 and 1420, and a first `ls -lR` got
+slower: 537, 606 and 577 against 523, 516 and 504. With those of fuse-round-trip.md, the shot load went from 326/660 and 271/527 to 182/330
+and 181/316, in alternating runs.
 
 Two further steps were expected to gain about 10 ms each, and gained nothing. One idle machine, `--rate 10 --duration 12s`, just-published loads:
 
