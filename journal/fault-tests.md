@@ -181,3 +181,47 @@ the old verdict on 60,000 random histories. The same two histories were judged a
 On separate machines, three clients' acknowledged `utimensat` calls on a directory were undone at once. A batch of creates
 that merges onto a newer version of its directory compared the owner, mode and extended attributes, and kept its own old
 access time. Publishes had always merged in this way, and batches had just begun to.
+
+## A pin that brief contact did not renew
+
+A partition and a pause kept one peer from the ring for 47 s, except for 1.5 s between them. The retention period was 40 s,
+and its pinned mounts then failed with `EIO`, because a failed renewal had waited a whole interval. Allowing that interval
+in the rule would have weakened it. Renewals are now repeated every 100 ms through an outage.
+
+## The check of every promise
+
+| Promise | Checked by |
+|---|---|
+| P1: acknowledged content, names, modes, times and extended attributes are durable, and no read, `stat` or listing is older | Linearizability of each key; the audit; a new pinned mount is current; `fsck --read-data` |
+| P1: three synced copies at the acknowledgement | The simulation; power loss on separate machines |
+| P2: stale saves are refused and kept, versions form one line, and each append applies once | Linearizability; the rules for refused saves, version lines and appends |
+| `O_EXCL`, `mkdir`, `link`, `symlink` and locks have one winner | Linearizability; exclusive locks |
+| P3: no mixing and no going back, in descriptors, mappings, pinned trees and `last-known` | Every byte read; a rule for each of those |
+| A publish or restore is atomic | Pinned reads |
+| P4: version IDs, indexes, snapshots, open files and pinned mounts stay readable, and a pinned mount survives a crash | Retained reads |
+| P5: no change is acknowledged without a majority, and those reads continue | The rule for each outage |
+| Only documented errors; unattended recovery | Error codes; `status` on every peer |
+
+The runs on one machine shared its 32 cores with other work. A run on separate machines had seven servers, five power
+losses on all of them, four partitions (two one-way, one partial), three pauses and clock steps of three days. Its faults were
+recorded, each with 10 s for recovery, so P4 and P5 were judged there too. `fsck --read-data` found nothing after any.
+
+| Run | Product code | Faults | Calls | Violations |
+|---|---|---|---|---|
+| 30 minutes, the earlier traffic | ee9d0c1 | 271 | 1,073,065 | 0 |
+| 30 minutes | 3298faa | 239 | 1,104,004 | 1: `last-known` |
+| 30 minutes | 9270a1b | 235 | 1,090,521 | 2 undecided keys; 0 when judged again |
+| Separate machines, with two power losses | 3e42c39 | 6 | 203,151 | 4 undecided keys; 0 when judged again |
+| Separate machines | 141ed79 | 13 | 383,231 | 1: access time |
+| 30 minutes | 141ed79 | 262 | 1,237,677 | 4: access time. The old search also left 1 key undecided, which passes |
+| 30 minutes | 141ed79 | 260 | 1,252,770 | 2: access time; 19: the pin |
+| 20 minutes, delegating every batch | 141ed79 | 209 | 874,870 | 2: access time |
+| Separate machines | 67a99b2 | 13 | 377,474 | 0 |
+| 30 minutes | 67a99b2 | 293 | 1,500,153 | 0 |
+| 15 minutes, delegating every batch | 67a99b2 | 157 | 714,376 | 0 |
+| Separate machines | 7bf4692 | 13 | 380,748 | 0 |
+
+Delegated uploads need 64 peers, so those two runs set the three `minDelegat...` constants to 1.
+
+On 67a99b2, simulation seeds 1-1,000, all 8,798 tests of pjdfstest and 320,000 operations of fsx passed. Six planted bugs
+broke a promise within 40 seeds. Skipping the sync of the Raft log did not: it first did so on seed 120, and on 3 of 200.
