@@ -220,8 +220,10 @@ recorded, each with 10 s for recovery, so P4 and P5 were judged there too. `fsck
 | 30 minutes | 67a99b2 | 293 | 1,500,153 | 0 |
 | 15 minutes, delegating every batch | 67a99b2 | 157 | 714,376 | 0 |
 | Separate machines | 7bf4692 | 13 | 380,748 | 0 |
+| 25 minutes | 7bf4692 | 290 | 1,254,730 | 0 |
 
 Delegated uploads need 64 peers, so those two runs set the three `minDelegat...` constants to 1.
 
-On 67a99b2, simulation seeds 1-1,000, all 8,798 tests of pjdfstest and 320,000 operations of fsx passed. Six planted bugs
+On 67a99b2, simulation seeds 1-1,000, all 8,798 tests of pjdfstest and 320,000 operations of fsx passed. On 7bf4692 the
+seeds passed again, and so did the shot load on 1,000 peers while 23 were replaced. Six planted bugs
 broke a promise within 40 seeds. Skipping the sync of the Raft log did not: it first did so on seed 120, and on 3 of 200.
