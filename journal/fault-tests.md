@@ -221,6 +221,7 @@ recorded, each with 10 s for recovery, so P4 and P5 were judged there too. `fsck
 | 15 minutes, delegating every batch | 67a99b2 | 157 | 714,376 | 0 |
 | Separate machines | 7bf4692 | 13 | 380,748 | 0 |
 | 25 minutes | 7bf4692 | 290 | 1,254,730 | 0 |
+| 30 minutes | 7bf4692 | 323 | 1,526,441 | 0 |
 
 Delegated uploads need 64 peers, so those two runs set the three `minDelegat...` constants to 1.
 
