@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -41,6 +42,9 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 			r.inode.hasMappedWrites.Store(true)
 		}
 		isAppend := input.Flags&unix.O_APPEND != 0 && !isMapped
+		if isAppend && offset != handle.file.GetState().Size { // The request has the descriptor's flags, but not the call's.
+			isAppend = !process.IsOverridingAppend(r.caller.Pid)
+		}
 		defer handle.changeCount.Add(1)
 		if isMapped && r.inode.activeMoveCount.Load() > 0 {
 			return handle.file.RefuseWrite(handle.writer, errkind.Stale.Errorf("a mapping was written while a lock moved its file to a newer version"))
