@@ -222,6 +222,8 @@ recorded, each with 10 s for recovery, so P4 and P5 were judged there too. `fsck
 | Separate machines | 7bf4692 | 13 | 380,748 | 0 |
 | 25 minutes | 7bf4692 | 290 | 1,254,730 | 0 |
 | 30 minutes | 7bf4692 | 323 | 1,526,441 | 0 |
+| 7 minutes | c015d71 | 100 | 367,912 | 0 |
+| Separate machines, with two power losses | c015d71 | 5 | 172,608 | 0 |
 
 Delegated uploads need 64 peers, so those two runs set the three `minDelegat...` constants to 1.
 
