@@ -18,8 +18,6 @@ import (
 const (
 	maxBatchSize   = 512
 	maxQueueLength = 16384
-	// From minDelegatedBatchSize on, sending a batch's blocks to their holders takes longer than a further round trip.
-	minDelegatedBatchSize = 32
 	// contendedAttemptCount is how many conflicts in a row mark a directory as contended. One is only an outdated hint.
 	contendedAttemptCount = 2
 	// contentionPeriod is how long after the last sign of contention operations go to the directory's batcher.
@@ -237,9 +235,6 @@ func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperat
 			change.AllowMerges()
 		}
 		preloadTargets(ctx, change, batch)
-	}
-	if len(batch) >= minDelegatedBatchSize {
-		change.GetUpload().DelegateSmallBlocks()
 	}
 	for _, pending := range batch {
 		pending.result.Outcome, pending.result.err = applyOperation(ctx, change, pending.operation)

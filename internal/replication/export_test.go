@@ -19,8 +19,3 @@ func (s *Service) HandOverBucket(ctx context.Context, hash id.Hash, successors [
 func (s *Service) AddUpstream(contact overlay.Contact) {
 	s.upstreams.addPeer(s.getPeer(contact), s.getUptime())
 }
-
-// SetDelegate is DelegateSmallBlocks with one delegate, in a cluster of any size.
-func (u *Upload) SetDelegate(contact overlay.Contact) {
-	u.delegates = []*peer{u.service.getPeer(contact)}
-}

@@ -31,7 +31,6 @@ var (
 	surveyMethod  = &rpc.Method{ID: 306, Name: "replication.Survey", Callers: rpc.RolePeer, MaxRequestSize: 512 << 10}
 	listMethod    = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
 	donateMethod  = &rpc.Method{ID: 308, Name: "replication.Donate", Callers: rpc.RolePeer}
-	uploadMethod  = &rpc.Method{ID: 309, Name: "replication.Upload", Callers: rpc.RolePeer, MaxRequestSize: maxBatchBytes, Bulk: true}
 )
 
 func (s *Service) registerHandlers() {
@@ -44,7 +43,6 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(s.config.Transport, surveyMethod, s.handleSurvey)
 	rpc.Handle(s.config.Transport, listMethod, s.handleList)
 	rpc.Handle(s.config.Transport, donateMethod, s.handleDonate)
-	rpc.Handle(s.config.Transport, uploadMethod, s.handleUpload)
 	s.config.Overlay.HandleMulticast(searchTopic, s.handleSearch)
 	s.config.Overlay.HandleMulticast(statusTopic, s.handleStatus)
 	s.config.Overlay.HandleMulticast(acceptLossTopic, s.handleAcceptLoss)

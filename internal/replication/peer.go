@@ -25,7 +25,6 @@ type peer struct {
 	overlay.Contact
 	encoded                   *replicationpb.Contact
 	readBackoff, writeBackoff backoff
-	delegateBackoff           backoff // also begins when the holders behind the delegate are slow
 	lanes                     [laneCount]sendLane
 }
 

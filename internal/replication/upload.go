@@ -35,7 +35,6 @@ type Upload struct {
 	putEpoch     id.Epoch // the stamp of new blocks
 	usesReserve  bool
 	firstFailure error
-	delegation
 }
 
 // NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
@@ -86,11 +85,8 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	}
 	u.blocks[hash] = block
 	s.uploading.addBlock(hash, data)
-	isDelegated := u.tryDelegateLocked(block)
 	u.mu.Unlock()
-	if !isDelegated {
-		block.start()
-	}
+	block.start()
 	return nil
 }
 
@@ -119,7 +115,6 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 func (u *Upload) Wait(ctx context.Context) error {
 	var pending []*outgoingBlock
 	u.mu.Lock()
-	u.flushGroupLocked()
 	for _, block := range u.blocks {
 		if block != nil {
 			pending = append(pending, block)
@@ -186,7 +181,6 @@ func (u *Upload) Close() {
 	if u.firstFailure == nil {
 		u.firstFailure = errUploadClosed
 	}
-	u.flushGroupLocked() // only a finished block releases its budget
 	u.service.openUploads.Delete(u)
 }
 

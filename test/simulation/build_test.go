@@ -33,9 +33,6 @@ var reducedLimits = []patch{
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
 	{"internal/replication/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
 	{"internal/replication/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
-	{"internal/replication/delegation.go", "\tminDelegationPeerCount ", "minDelegationPeerCount = 1; _"},
-	{"internal/replication/delegation.go", "\tminDelegatedGroupSize ", "minDelegatedGroupSize = 2; _"},
-	{"internal/namespace/batch.go", "\tminDelegatedBatchSize ", "minDelegatedBatchSize = 1; _"},
 }
 
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.
