@@ -43,7 +43,7 @@ linters:
             - github.com/pumalo/pumalo/internal/ring
             - github.com/pumalo/pumalo/internal/rpc
         replication:
-          files: ["**/internal/replication/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{replication,storage}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: *module
           allow:
@@ -56,6 +56,7 @@ linters:
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/replication
             - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/storage
         tree:
           files: ["**/internal/tree/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -65,7 +66,7 @@ linters:
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/pointer
-            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/version
         namespace:
           files: ["**/internal/namespace/**", "!$test", "!**/internal/*/*test/*"]
@@ -78,8 +79,8 @@ linters:
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/pointer
-            - github.com/pumalo/pumalo/internal/replication
             - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         history:
@@ -93,7 +94,7 @@ linters:
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/pointer
-            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         collection:

@@ -12,7 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -64,7 +64,7 @@ type Batch struct {
 	Entries []Entry
 
 	// Upload, which may be nil, holds the new blocks of the templates. SourceIndex is as in pointer.Transaction.
-	Upload      *replication.Upload
+	Upload      storage.Upload
 	SourceIndex id.CommitIndex
 	// SkipsRefusals commits the other entries when one is refused, instead of failing.
 	SkipsRefusals bool

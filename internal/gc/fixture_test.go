@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -77,7 +78,7 @@ func (f *fixture) interceptFirstRemoteScan(inject func(peerIndex int)) {
 }
 
 // buildContent returns a sparse file with eight tree nodes and eight data blocks that depend on seed.
-func (f *fixture) buildContent(upload *replication.Upload, seed byte) version.Content {
+func (f *fixture) buildContent(upload storage.Upload, seed byte) version.Content {
 	editor := f.tree.Versions.NewFileEditor(version.Content{}, upload)
 	for index := range int64(8) {
 		require.NoError(f.t, editor.WriteAt(f.t.Context(), []byte{seed, byte(index), 1}, index<<30))
@@ -92,7 +93,7 @@ type savedFile struct {
 	hashes []id.Hash
 }
 
-func (f *fixture) commitContent(identity id.Identity, content version.Content, upload *replication.Upload, sourceIndex id.CommitIndex) savedFile {
+func (f *fixture) commitContent(identity id.Identity, content version.Content, upload storage.Upload, sourceIndex id.CommitIndex) savedFile {
 	change, _, err := f.tree.Update(f.t.Context(), func(change *tree.Change) error {
 		change.RequireUpload(upload)
 		change.RequireSource(sourceIndex)

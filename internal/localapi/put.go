@@ -9,8 +9,8 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -23,7 +23,7 @@ func init() {
 
 // contentUpload is the content of one new version, whose blocks stream to their holders as they arrive.
 type contentUpload struct {
-	upload *replication.Upload
+	upload storage.Upload
 
 	// mu serializes the pipelined writes and the final put, and is held across network calls.
 	mu     sync.Mutex

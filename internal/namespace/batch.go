@@ -11,7 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -38,7 +38,7 @@ type batchTable struct {
 
 type pendingOperation struct {
 	operation  *namespacepb.Operation
-	upload     *replication.Upload // nil if the blocks are durable already, with the stamp operation.Epoch
+	upload     storage.Upload // nil if the blocks are durable already, with the stamp operation.Epoch
 	mayForward bool
 
 	result operationResult

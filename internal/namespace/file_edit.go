@@ -6,7 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -21,7 +21,7 @@ type Writer struct {
 // fileEdit holds the writes to a File since its last save. Blocks stream to their holders as they fill.
 type fileEdit struct {
 	editor *version.FileEditor
-	upload *replication.Upload
+	upload storage.Upload
 	writer Writer // the last one
 
 	// savedSize is the size at the last save, and isAppendOnly reports that all writes since then were appends.

@@ -13,8 +13,8 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -54,7 +54,7 @@ func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID
 
 // forward has the directory's batcher commit operation. If that fails it attempts the operation on this peer, and
 // returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
-func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload *replication.Upload) operationResult {
+func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload) operationResult {
 	directory := id.Identity(operation.Directory)
 	if n.findBatcher(ctx, directory) == n.Transport.Address() {
 		n.observeOrigin(directory, n.host)
@@ -101,7 +101,7 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 }
 
 // callBatcher returns a settled result, or the error of the call. The blocks of upload are durable.
-func (n *Namespace) callBatcher(ctx context.Context, address string, timeout time.Duration, operation *namespacepb.Operation, upload *replication.Upload) (operationResult, error) {
+func (n *Namespace) callBatcher(ctx context.Context, address string, timeout time.Duration, operation *namespacepb.Operation, upload storage.Upload) (operationResult, error) {
 	operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
 	if upload != nil {
 		operation.Epoch = uint32(upload.GetEpoch())

@@ -7,7 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -28,7 +28,7 @@ type NewNode struct {
 	Device uint64
 	// Content is the data or the symlink target. Upload, which may be nil, holds its new blocks.
 	Content version.Content
-	Upload  *replication.Upload
+	Upload  storage.Upload
 	// SourceIndex is as in pointer.Transaction.
 	SourceIndex id.CommitIndex
 	// ModifyTime defaults to the present.
@@ -115,7 +115,7 @@ func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *C
 }
 
 // execute commits operation, at the directory's batcher if the directory is contended.
-func (n *Namespace) execute(ctx context.Context, operation *namespacepb.Operation, upload *replication.Upload) (Outcome, error) {
+func (n *Namespace) execute(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload) (Outcome, error) {
 	directory := id.Identity(operation.Directory)
 	if err := CheckName(directory, string(operation.Name)); err != nil {
 		return Outcome{}, err

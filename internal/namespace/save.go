@@ -8,7 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -61,7 +61,7 @@ type SaveRequest struct {
 
 	// Content is the new data. Upload, which may be nil, holds its new blocks.
 	Content version.Content
-	Upload  *replication.Upload
+	Upload  storage.Upload
 	// SourceIndex is as in pointer.Transaction.
 	SourceIndex id.CommitIndex
 

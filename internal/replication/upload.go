@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/storage"
 )
 
 const (
@@ -38,7 +39,7 @@ type Upload struct {
 }
 
 // NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
-func (s *Service) NewUpload(epoch id.Epoch) *Upload {
+func (s *Service) NewUpload(epoch id.Epoch) storage.Upload {
 	return &Upload{service: s, epoch: epoch, putEpoch: epoch, blocks: map[id.Hash]*outgoingBlock{}}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -32,8 +32,8 @@ type Change struct {
 	snapshot *Snapshot
 	drafts   map[id.Identity]*draft
 	order    []*draft
-	upload   *replication.Upload   // the blocks that the change itself stores
-	uploads  []*replication.Upload // every upload that must be durable before the commit
+	upload   storage.Upload   // the blocks that the change itself stores
+	uploads  []storage.Upload // every upload that must be durable before the commit
 	// lookedUpNames is nil unless AllowMerges was called.
 	lookedUpNames map[entryKey]bool
 }
@@ -156,7 +156,7 @@ func (c *Change) SetEntry(directory Node, entry version.Entry) {
 }
 
 // GetUpload returns the upload for blocks that belong to this attempt alone. The change closes it.
-func (c *Change) GetUpload() *replication.Upload {
+func (c *Change) GetUpload() storage.Upload {
 	if c.upload == nil {
 		c.upload = c.snapshot.tree.NewUpload()
 		c.RequireUpload(c.upload)
@@ -165,7 +165,7 @@ func (c *Change) GetUpload() *replication.Upload {
 }
 
 // RequireUpload makes the commit wait until the blocks of upload, which may be nil, are durable.
-func (c *Change) RequireUpload(upload *replication.Upload) {
+func (c *Change) RequireUpload(upload storage.Upload) {
 	if upload != nil {
 		c.uploads = append(c.uploads, upload)
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -25,7 +25,7 @@ const maxCachedPointers = 500_000
 // Config holds the dependencies of a Tree.
 type Config struct {
 	Ring     pointer.Ring
-	Blocks   *replication.Service
+	Blocks   storage.Blocks
 	Versions *version.Store
 
 	// Now is the wall clock for file times; nil means time.Now.
@@ -101,7 +101,7 @@ func New(config Config) *Tree {
 }
 
 // NewUpload starts an upload in the newest known epoch. The caller closes it.
-func (t *Tree) NewUpload() *replication.Upload { return t.Blocks.NewUpload(t.Ring.GetEpoch()) }
+func (t *Tree) NewUpload() storage.Upload { return t.Blocks.NewUpload(t.Ring.GetEpoch()) }
 
 // At returns the tree as of index. The snapshot is immutable, needs no ring majority, and is safe for concurrent use.
 func (t *Tree) At(index id.CommitIndex) *Snapshot {

@@ -30,7 +30,7 @@ func drainPeer(m *machine) {
 	}
 	m.cluster.addMachine(rpc.RolePeer).startProcess()
 	err := m.process.peer.runWithTimeout(func(ctx context.Context, p *peer) error {
-		if err := p.Tree.Blocks.Drain(ctx); err != nil {
+		if err := p.blocks.Drain(ctx); err != nil {
 			return err
 		}
 		return p.Overlay.Leave(ctx)

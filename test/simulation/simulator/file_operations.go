@@ -9,13 +9,14 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
 // contentUpload is the upload of one file's content, with the hashes of its blocks.
 type contentUpload struct {
-	*replication.Upload
+	storage.Upload
 	content version.Content
 	hashes  []id.Hash
 }

@@ -31,6 +31,7 @@ type peer struct {
 	name      string
 	processID int
 	ring      *ringclient.Client
+	blocks    *replication.Service
 	history   *history.History
 	collector *gc.Collector
 }
@@ -77,7 +78,7 @@ func (m *machine) startPeer() error {
 	if err != nil {
 		return err
 	}
-	p := &peer{name: m.name, processID: transport.processID, ring: ringclient.New(ringclient.Config{
+	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, ring: ringclient.New(ringclient.Config{
 		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), Logger: logger,
 	})}
 	getRetention := func(context.Context) (time.Duration, error) { return c.retention, nil }

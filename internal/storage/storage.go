@@ -1,0 +1,40 @@
+// Package storage is the interface to the cluster's blocks, as package pointer is the interface to the ring.
+// Package replication implements it.
+package storage
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+// Blocks stores and locates blocks. It is safe for concurrent use. Reads go through a version.Store.
+type Blocks interface {
+	// NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O. The caller closes it.
+	NewUpload(epoch id.Epoch) Upload
+	// FindHolders returns, for each hash, the peers that confirm a stored copy.
+	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
+	// Warm brings the blocks into this peer's cache.
+	Warm(ctx context.Context, hashes []id.Hash) error
+}
+
+// Upload stores the blocks of one save. It is safe for concurrent use.
+type Upload interface {
+	// Put takes ownership of data and sends it in the background, independently of ctx. It waits only while the peer
+	// has too many bytes in flight. This peer can read the block as soon as Put returns. Put fails once any block has
+	// failed.
+	Put(ctx context.Context, data []byte) (id.Hash, error)
+	// Wait returns once every block that was put before the call is synced on three distinct peers. If a block cannot
+	// be stored, this and every later call fail with errkind.NoSpace or errkind.Unavailable. The end of ctx fails only
+	// this call.
+	Wait(ctx context.Context) error
+	// GetEpoch returns the stamp that every block has at least, once Wait has succeeded.
+	GetEpoch() id.Epoch
+	// Reconfirm stamps three copies of every block with epoch, and stores again the blocks that have fewer.
+	Reconfirm(ctx context.Context, epoch id.Epoch) error
+	// UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
+	UseReserve()
+	// Close abandons the blocks that are not yet durable: they are not retried. Later calls of Put and Wait fail.
+	Close()
+}
