@@ -14,7 +14,7 @@ import (
 const maxStoredBlocks = 16 << 10
 
 // FileEditor builds new content from the content of a file. It is not safe for concurrent use, and its memory is
-// bounded for any write pattern. An editor that is no longer needed can be dropped without a call.
+// bounded for any write pattern. The caller closes it.
 //
 // After an error the editor stays usable, and repeating the call has its full effect. The failed call may have
 // changed bytes within its range, and no others. A block whose Put failed stays in the editor, so a Flush that
@@ -45,6 +45,13 @@ func (s *Store) NewFileEditor(base Content, putter Putter) *FileEditor {
 		e.dirty[0] = &dirtyBlock{data: bytes.Clone(base.inline)}
 	}
 	return e
+}
+
+// Close releases the memory of the editor without storing anything. Content that Flush returned stays valid.
+func (e *FileEditor) Close() {
+	clear(e.dirty)
+	clear(e.stored)
+	e.uploads = nil
 }
 
 // Size returns the length of the edited file.

@@ -39,11 +39,16 @@ func (m fileModel) replaceRange(offset, end, size int64, extents ...modelExtent)
 	return fileModel{size, slices.Concat(m.clipExtents(0, offset, 0), extents, m.clipExtents(end, math.MaxInt64, 0))}
 }
 
-func (m fileModel) checkRead(t require.TestingT, offset, length int64, readAt func([]byte, int64) (int, error)) {
-	expected := make([]byte, max(min(length, m.size-offset), 0))
+func (m fileModel) readRange(offset, length int64) []byte {
+	data := make([]byte, max(min(length, m.size-offset), 0))
 	for _, extent := range m.clipExtents(offset, offset+length, -offset) {
-		copy(expected[extent.offset:], extent.data)
+		copy(data[extent.offset:], extent.data)
 	}
+	return data
+}
+
+func (m fileModel) checkRead(t require.TestingT, offset, length int64, readAt func([]byte, int64) (int, error)) {
+	expected := m.readRange(offset, length)
 	buffer := bytes.Repeat([]byte{0xee}, int(length))
 	byteCount, err := readAt(buffer, offset)
 	require.NoError(t, err)
@@ -115,16 +120,38 @@ func (m *fileMachine) CopyRange(t *rapid.T) {
 	}
 }
 
+// isRangeEqual is the reference implementation of Store.IsRangeEqual.
+func (m fileModel) isRangeEqual(other fileModel, offset, end int64) bool {
+	if max(min(end, m.size), offset) != max(min(end, other.size), offset) {
+		return false
+	}
+	for _, extent := range slices.Concat(m.clipExtents(offset, end, 0), other.clipExtents(offset, end, 0)) {
+		if length := int64(len(extent.data)); !bytes.Equal(m.readRange(extent.offset, length), other.readRange(extent.offset, length)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *fileMachine) checkComparisons(t *rapid.T, previous Content, previousModel fileModel) {
+	for _, bounds := range [][2]int64{{0, min(previous.Size, m.source.Size)}, {m.drawOffset(t), m.drawOffset(t)}, {m.drawOffset(t), m.drawLength(t)}} {
+		isEqual, err := m.store.IsRangeEqual(t.Context(), previous, m.source, bounds[0], bounds[1])
+		require.NoError(t, err)
+		require.Equal(t, previousModel.isRangeEqual(m.sourceModel, bounds[0], bounds[0]+bounds[1]), isEqual, "offset and length %v", bounds)
+	}
+}
+
 func (m *fileMachine) FailPuts(t *rapid.T) { m.blocks.failPuts(rapid.IntRange(1, 3).Draw(t, "count")) }
 
 func (m *fileMachine) FlushEditor(t *rapid.T) {
-	ctx := t.Context()
+	ctx, previous, previousModel := t.Context(), m.source, m.sourceModel
 	retryFailedPuts(t, func() (err error) {
 		m.source, err = m.editor.Flush(ctx)
 		return err
 	})
 	m.sourceModel = m.model
 	m.blocks.failPuts(0)
+	m.checkComparisons(t, previous, previousModel)
 	store, blocks, content := copyVersion(t, m.store, m.blocks, KindFile, m.source)
 
 	// Equal bytes give equal trees, so a file that is written once from the model shows that no other data remains.

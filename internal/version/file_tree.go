@@ -65,6 +65,14 @@ func getTopLevel(size int64, blockShift uint8) uint8 {
 // getChildSpan returns the number of block indexes that each child covers.
 func (n *fileNode) getChildSpan() int64 { return 1 << (fanoutShift * n.level) }
 
+// getChild returns the reference in slot, which is a hole past the last child.
+func (n *fileNode) getChild(slot int) fileReference {
+	if slot >= len(n.children) {
+		return fileReference{}
+	}
+	return n.children[slot]
+}
+
 func (n *fileNode) getDataBytes() int64 {
 	var total int64
 	for _, child := range n.children {
@@ -149,7 +157,7 @@ func (s *Store) putFileNode(ctx context.Context, putter Putter, n *fileNode) (fi
 
 // loadFileChild returns the node in a slot of parent, whose level is not 0. A hole gives an empty node.
 func (s *Store) loadFileChild(ctx context.Context, parent *fileNode, slot int) (*fileNode, error) {
-	if slot >= len(parent.children) || parent.children[slot].isHole() {
+	if parent.getChild(slot).isHole() {
 		return &fileNode{level: parent.level - 1}, nil
 	}
 	hash := parent.children[slot].hash
