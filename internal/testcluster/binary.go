@@ -21,8 +21,11 @@ import (
 var sourceDirectory, _ = os.Getwd()
 
 // buildProgram returns the open program, whose file is already deleted so that the test process leaves nothing behind.
-// GOFLAGS=-race builds the nodes with the race detector.
+// GOFLAGS=-race builds the nodes with the race detector, and PUMALO_TEST_PROGRAM names a program that is already built.
 var buildProgram = sync.OnceValues(func() (*os.File, error) {
+	if path := os.Getenv("PUMALO_TEST_PROGRAM"); path != "" {
+		return os.Open(path)
+	}
 	directory, err := os.MkdirTemp("", "pumalo-build-")
 	if err != nil {
 		return nil, err
