@@ -68,12 +68,25 @@ linters:
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/version
+        filelock:
+          files: ["**/internal/filelock/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/filelock
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
         namespace:
           files: ["**/internal/namespace/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: *module
           allow:
             - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/namespace
@@ -122,6 +135,7 @@ linters:
           allow:
             - github.com/pumalo/pumalo/internal/activity
             - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/mount

@@ -40,6 +40,9 @@ const (
 	NoAttribute
 	WouldBlock // another owner holds a conflicting lock
 	Unsupported
+	LockLost // the lock session on which the operation depends has expired, and nothing was changed
+	TooManyLocks
+	Deadlock
 )
 
 var descriptions = [...]struct {
@@ -71,6 +74,9 @@ var descriptions = [...]struct {
 	NoAttribute:    {"no such attribute", syscall.Errno(0x3d)}, // ENODATA, which package syscall lacks on some ports
 	WouldBlock:     {"locked", syscall.EAGAIN},
 	Unsupported:    {"operation not supported", syscall.EOPNOTSUPP},
+	LockLost:       {"the lock has expired", syscall.EIO},
+	TooManyLocks:   {"too many locks", syscall.ENOLCK},
+	Deadlock:       {"waiting for the lock would deadlock", syscall.EDEADLK},
 }
 
 // normalize maps a kind from a later release to Internal.

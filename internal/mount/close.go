@@ -33,7 +33,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 		owner := lockOwner{id: input.LockOwner}
 		r.inode.assignLockOwner(owner, nil)
 		switch {
-		case fs.Namespace.HoldsLock(r.inode.identity, owner.id):
+		case fs.Namespace.Locks.HoldsLock(r.inode.identity, owner.id):
 			err = r.releaseLocks(handle, owner)
 		case !handle.isWritable, handle.isIdle():
 		case r.mayDeferSave(handle):

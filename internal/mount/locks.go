@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -23,16 +24,16 @@ const (
 	unlockedReaderTimeout = 10 * time.Second
 )
 
-var lockTypes = [...]uint32{namespace.Unlock: syscall.F_UNLCK, namespace.LockShared: syscall.F_RDLCK, namespace.LockExclusive: syscall.F_WRLCK}
+var lockTypes = [...]uint32{filelock.Unlock: syscall.F_UNLCK, filelock.Shared: syscall.F_RDLCK, filelock.Exclusive: syscall.F_WRLCK}
 
 type lockOwner struct {
 	id      uint64
 	isFlock bool
 }
 
-func decodeLock(input *fuse.LkIn) namespace.Lock {
-	return namespace.Lock{
-		Owner: input.Owner, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Type: namespace.LockType(slices.Index(lockTypes[:], input.Lk.Typ)),
+func decodeLock(input *fuse.LkIn) filelock.Lock {
+	return filelock.Lock{
+		Owner: input.Owner, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Type: filelock.Type(slices.Index(lockTypes[:], input.Lk.Typ)),
 		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid, CacheID: input.NodeId,
 	}
 }
@@ -40,9 +41,9 @@ func decodeLock(input *fuse.LkIn) namespace.Lock {
 // GetLk implements fuse.RawFileSystem. Files from history never change, so their locks exclude nobody.
 func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "getlk", func(r *request) (err error) {
-		var conflict namespace.Lock
+		var conflict filelock.Lock
 		if r.inode.kind == currentFile {
-			conflict, err = fs.Namespace.TestLock(r, r.inode.identity, decodeLock(input))
+			conflict, err = fs.Namespace.Locks.TestLock(r, r.inode.identity, decodeLock(input))
 		}
 		out.Lk = fuse.FileLock{Typ: lockTypes[conflict.Type], Start: conflict.Start, End: conflict.End, Pid: conflict.PID}
 		return err
@@ -83,7 +84,7 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) fuse.
 			return nil
 		}
 		handle, lock := fs.files.get(input.Fh), decodeLock(input)
-		if lock.Type == namespace.Unlock && handle.isWritable && !fs.Namespace.HoldsLock(r.inode.identity, lock.Owner) {
+		if lock.Type == filelock.Unlock && handle.isWritable && !fs.Namespace.Locks.HoldsLock(r.inode.identity, lock.Owner) {
 			return r.saveUnlessIdle(handle) // The lock may have expired, and its release is still an acknowledgement.
 		}
 		return r.setLock(handle, lock)
@@ -91,42 +92,41 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) fuse.
 }
 
 // setLock saves before it releases or weakens a lock, and moves the file to the current version after it takes one.
-func (r *request) setLock(handle *fileHandle, lock namespace.Lock) error {
+func (r *request) setLock(handle *fileHandle, lock filelock.Lock) error {
 	identity := r.inode.identity
-	if lock.Type == namespace.Unlock {
-		if !r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+	if lock.Type == filelock.Unlock {
+		if !r.fs.Namespace.Locks.HoldsLock(identity, lock.Owner) {
 			return nil
 		}
-		return cmp.Or(r.save(handle), r.fs.Namespace.SetLock(r, identity, lock))
+		return cmp.Or(r.save(handle), r.fs.Namespace.Locks.Unlock(r, identity, lock))
 	}
-	if lock.Type == namespace.LockShared && r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+	if lock.Type == filelock.Shared && r.fs.Namespace.Locks.HoldsLock(identity, lock.Owner) {
 		if err := r.save(handle); err != nil {
 			return err
 		}
 	}
-	if r.fs.Namespace.HoldsLock(identity, lock.Owner) {
+	if r.fs.Namespace.Locks.HoldsLock(identity, lock.Owner) {
 		return r.acquireLock(handle, lock)
 	}
 	return r.acquireFirstLock(handle, lock)
 }
 
 // acquireFirstLock is acquireLock for an owner that holds no lock on the file, and must hold none after an error.
-func (r *request) acquireFirstLock(handle *fileHandle, lock namespace.Lock) error {
+func (r *request) acquireFirstLock(handle *fileHandle, lock filelock.Lock) error {
 	acquire := r.acquireLock
 	if lock.Start == sqlitePendingByte {
 		acquire = r.acquireDatabaseLock
 	}
 	err := acquire(handle, lock)
-	if err != nil && r.fs.Namespace.HoldsLock(r.inode.identity, lock.Owner) {
-		lock.Type = namespace.Unlock
-		_ = r.fs.Namespace.SetLock(r, r.inode.identity, lock) // A failed unlock is repeated in the background.
+	if err != nil && r.fs.Namespace.Locks.HoldsLock(r.inode.identity, lock.Owner) {
+		_ = r.fs.Namespace.Locks.Unlock(r, r.inode.identity, lock) // A failed unlock is repeated in the background.
 	}
 	return err
 }
 
-func (r *request) acquireLock(handle *fileHandle, lock namespace.Lock) error {
+func (r *request) acquireLock(handle *fileHandle, lock filelock.Lock) error {
 	r.inode.assignLockOwner(lockOwner{lock.Owner, lock.IsFlock}, handle)
-	if err := r.fs.Namespace.SetLock(r, r.inode.identity, lock); err != nil {
+	if _, err := r.fs.Namespace.Locks.TryLock(r, r.inode.identity, lock); err != nil {
 		return err
 	}
 	// A process that truncated the file without having read it, as in (flock 9) 9>file, names the current version.
@@ -205,7 +205,7 @@ func (r *request) replaceCachedContent(file *namespace.File) error {
 
 // releaseLocks saves the file of handle and releases every lock of owner on it.
 func (r *request) releaseLocks(handle *fileHandle, owner lockOwner) error {
-	return r.setLock(handle, namespace.Lock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxInt64})
+	return r.setLock(handle, filelock.Lock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxInt64})
 }
 
 // assignLockOwner makes the release of assigned, and of no other handle of the inode, end the locks of owner. A late

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // acquireDatabaseLock is acquireLock for the first lock of what may be an SQLite connection.
-func (r *request) acquireDatabaseLock(handle *fileHandle, lock namespace.Lock) (err error) {
+func (r *request) acquireDatabaseLock(handle *fileHandle, lock filelock.Lock) (err error) {
 	if lock.ExcludesOtherCaches, err = r.isWALDatabase(handle.file); err != nil {
 		return err
 	}

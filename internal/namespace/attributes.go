@@ -32,6 +32,7 @@ func (n *Namespace) EditAttributes(ctx context.Context, credentials *Credentials
 		if !node.Exists() {
 			return errkind.NotFound
 		}
+		credentials.LockSession.Require(change)
 		change.Author = n.GetAuthor(credentials)
 		return edit(credentials, change.Modify(node))
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -37,9 +38,10 @@ type batchTable struct {
 }
 
 type pendingOperation struct {
-	operation  *namespacepb.Operation
-	upload     storage.Upload // nil if the blocks are durable already, with the stamp operation.Epoch
-	mayForward bool
+	operation   *namespacepb.Operation
+	upload      storage.Upload    // nil if the blocks are durable already, with the stamp operation.Epoch
+	lockSession *filelock.Session // nil if the operation depends on no lock
+	mayForward  bool
 
 	result operationResult
 	done   chan struct{}
@@ -206,6 +208,9 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 			batch = n.finishDuplicates(ctx, batch, duplicate)
 			continue
 		}
+		if errors.Is(err, filelock.ErrSessionLost) {
+			continue // The next attempt refuses the operations of that session, and commits the others.
+		}
 		if errkind.Of(err) == errkind.Canceled { // a caller that times out closes its upload
 			previousCount := len(batch)
 			if batch = finishFailedUploads(ctx, batch); len(batch) < previousCount {
@@ -237,7 +242,9 @@ func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperat
 		preloadTargets(ctx, change, batch)
 	}
 	for _, pending := range batch {
-		pending.result.Outcome, pending.result.err = applyOperation(ctx, change, pending.operation)
+		if pending.result = (operationResult{err: filelock.ErrSessionLost}); !pending.lockSession.IsLost() {
+			pending.result.Outcome, pending.result.err = applyOperation(ctx, change, pending.operation)
+		}
 		if requestID, hasID := getRequestID(pending.operation); hasID {
 			operation := pointer.Operation{ID: requestID, Outcome: errkind.Of(pending.result.err)}
 			change.Transaction.Operations = append(change.Transaction.Operations, operation)
@@ -246,6 +253,7 @@ func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperat
 			continue
 		}
 		change.RequireUpload(pending.upload)
+		pending.lockSession.Require(change)
 		if pending.hasForeignBlocks() {
 			change.Transaction.Epoch = min(change.Transaction.Epoch, id.Epoch(pending.operation.Epoch))
 		}

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 )
@@ -83,41 +83,20 @@ func TestLockSerializesIncrements(t *testing.T) {
 				file := peer.OpenFile(node)
 				defer file.Close()
 				for range 20 {
-					for peer.SetLock(ctx, node.Identity, namespace.Lock{Owner: 1, Type: namespace.LockExclusive}) != nil {
-						time.Sleep(time.Millisecond)
-					}
-					_, err := file.Refresh(ctx)
+					_, err := peer.Locks.WaitForLock(ctx, node.Identity, filelock.Lock{Owner: 1, Type: filelock.Exclusive})
+					assert.NoError(t, err)
+					_, err = file.Refresh(ctx)
 					assert.NoError(t, err)
 					count, _ := strconv.Atoi(readAll(t, file))
 					assert.NoError(t, file.Write(ctx, writer, []byte(strconv.Itoa(count+1)), 0, false))
 					_, err = file.Save(ctx)
 					assert.NoError(t, err)
-					assert.NoError(t, peer.SetLock(ctx, node.Identity, namespace.Lock{Owner: 1}))
+					assert.NoError(t, peer.Locks.Unlock(ctx, node.Identity, filelock.Lock{Owner: 1}))
 				}
 			})
 		}
 		workers.Wait()
 		require.Equal(t, "60", readPath(t, cluster.Namespaces[0], "file"))
-	})
-}
-
-func TestLockLastsUntilItsPeerDies(t *testing.T) {
-	runOnCluster(t, 4, func(t *testing.T, cluster *namespacetest.Cluster) {
-		ctx, holder, other := t.Context(), cluster.Namespaces[0], cluster.Namespaces[1]
-		identity := createNode(t, holder, "file", newFile).Identity
-		newLock := func(lockType namespace.LockType, start, end uint64) namespace.Lock {
-			return namespace.Lock{Owner: 1, Type: lockType, Start: start, End: end}
-		}
-		require.NoError(t, holder.SetLock(ctx, identity, newLock(namespace.LockExclusive, 0, 99)))
-		require.NoError(t, holder.SetLock(ctx, identity, newLock(namespace.Unlock, 40, 59)))
-		time.Sleep(time.Minute)
-		require.NoError(t, other.SetLock(ctx, identity, newLock(namespace.LockExclusive, 40, 59)))
-		require.ErrorIs(t, other.SetLock(ctx, identity, newLock(namespace.LockShared, 39, 40)), errkind.WouldBlock)
-		require.ErrorIs(t, other.SetLock(ctx, identity, newLock(namespace.LockShared, 59, 60)), errkind.WouldBlock)
-
-		cluster.Peers[0].Kill()
-		time.Sleep(time.Minute)
-		require.NoError(t, other.SetLock(ctx, identity, newLock(namespace.LockExclusive, 0, 99)))
 	})
 }
 

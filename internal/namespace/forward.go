@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -35,6 +36,10 @@ const (
 
 var applyOperationMethod = &rpc.Method{ID: 400, Name: "namespace.ApplyOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 
+// applyFencedOperationMethod carries an operation that has a lock session. A batcher that would ignore that field does
+// not have the method.
+var applyFencedOperationMethod = &rpc.Method{ID: 403, Name: "namespace.ApplyFencedOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
+
 // peerObservation is a peer that was associated with a directory at some time.
 type peerObservation struct {
 	peer string
@@ -54,11 +59,11 @@ func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID
 
 // forward has the directory's batcher commit operation. If that fails it attempts the operation on this peer, and
 // returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
-func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload) operationResult {
+func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload, lockSession *filelock.Session) operationResult {
 	directory := id.Identity(operation.Directory)
 	if n.findBatcher(ctx, directory) == n.Transport.Address() {
 		n.observeOrigin(directory, n.host)
-		return n.submit(ctx, &pendingOperation{operation: operation, upload: upload})
+		return n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: lockSession})
 	}
 	if upload != nil {
 		if err := upload.Wait(ctx); err != nil {
@@ -68,14 +73,21 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 	requestID, release := n.Tree.Ring.NewRequestID()
 	defer release()
 	operation.RequestSession, operation.RequestSequence = requestID.Session[:], requestID.Sequence
+	if lockSession != nil {
+		name, revision := lockSession.GetReference()
+		operation.LockSession, operation.LockSessionRevision = name, uint64(revision)
+	}
 
 	var silentAddress string // of a batcher that may have received the operation
 	for round := 0; ; round++ {
 		address := n.findBatcher(ctx, directory)
 		isRemote := address != n.Transport.Address()
-		if address != "" && isRemote {
+		if address != "" && isRemote && !lockSession.IsLost() {
 			result, err := n.callBatcher(ctx, address, forwardTimeout<<min(round, maxTimeoutDoublings), operation, upload)
 			if err == nil {
+				if errors.Is(result.err, filelock.ErrSessionLost) {
+					lockSession.MarkLost()
+				}
 				return result
 			}
 			if wasUndelivered := errors.Is(err, rpc.ErrTransport) && errkind.Of(err) == errkind.Unavailable; !wasUndelivered {
@@ -85,7 +97,7 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 			n.batchers.Set(directory, peerObservation{time: time.Now()})
 		}
 		operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
-		result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload, mayForward: isRemote})
+		result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: lockSession, mayForward: isRemote})
 		if errors.Is(result.err, errContended) {
 			n.batchers.Invalidate(directory)
 			if result.err = tree.WaitBeforeRetry(ctx, contendedAttemptCount*(round+1)); result.err == nil {
@@ -108,8 +120,12 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	method := applyOperationMethod
+	if operation.LockSession != "" {
+		method = applyFencedOperationMethod
+	}
 	var reply namespacepb.OperationReply
-	if err := n.Transport.Call(ctx, address, applyOperationMethod, operation, &reply); err != nil {
+	if err := n.Transport.Call(ctx, address, method, operation, &reply); err != nil {
 		return operationResult{}, err
 	}
 	if reply.IsContended {
@@ -173,7 +189,11 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 		return nil, errkind.Invalid.Errorf("forwarded operation has no request ID")
 	}
 	n.observeOrigin(directory, caller.Name)
-	result := n.submit(ctx, &pendingOperation{operation: operation})
+	pending := &pendingOperation{operation: operation}
+	if operation.LockSession != "" {
+		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))
+	}
+	result := n.submit(ctx, pending)
 	if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}

@@ -1,4 +1,4 @@
-// Package namespace gives the tree POSIX semantics: paths, permissions, directory operations, open files, locks,
+// Package namespace gives the tree POSIX semantics: paths, permissions, directory operations, open files,
 // and the rule that a stale update is refused. The mount and the local API are adapters over it.
 package namespace
 
@@ -10,6 +10,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -33,6 +34,8 @@ type Config struct {
 // Namespace is one peer's POSIX view of the tree. It is safe for concurrent use.
 type Namespace struct {
 	Config
+	// Locks has this peer's flock and fcntl locks.
+	Locks *filelock.Client
 
 	host string
 	// lifetime ends at Close, and with it all background work.
@@ -42,7 +45,6 @@ type Namespace struct {
 
 	batches   batchTable
 	openFiles openFileTable
-	locks     lockClient
 	rules     ruleCache
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
@@ -58,15 +60,17 @@ func New(config Config) *Namespace {
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.batches.initialize()
 	n.openFiles.initialize()
-	n.locks.initialize()
+	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
+	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, confirmAbsenceMethod, n.handleAbsenceRequest)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
 	return n
 }
 
-// Close stops background work. Locks and pins then expire.
+// Close releases this peer's locks and stops background work. Pins then expire.
 func (n *Namespace) Close() {
+	n.Locks.Close()
 	n.stop()
 	n.background.Wait()
 }

@@ -75,7 +75,7 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 	}
 	operation := n.newOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
 	operation.NewRoot, operation.SourceIndex = root.Encode(), uint64(node.SourceIndex)
-	outcome, err := n.execute(ctx, operation, node.Upload)
+	outcome, err := n.execute(ctx, credentials, operation, node.Upload)
 	return outcome.Node, err
 }
 
@@ -83,18 +83,18 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 func (n *Namespace) Link(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) (tree.Node, error) {
 	operation := n.newOperation(namespacepb.Operation_KIND_LINK, credentials, entry)
 	operation.Identity = file[:]
-	outcome, err := n.execute(ctx, operation, nil)
+	outcome, err := n.execute(ctx, credentials, operation, nil)
 	return outcome.Node, err
 }
 
 // Unlink removes a name of anything but a directory.
 func (n *Namespace) Unlink(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
-	return n.execute(ctx, n.newOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry), nil)
+	return n.execute(ctx, credentials, n.newOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry), nil)
 }
 
 // RemoveDirectory removes an empty directory.
 func (n *Namespace) RemoveDirectory(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
-	return n.execute(ctx, n.newOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry), nil)
+	return n.execute(ctx, credentials, n.newOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry), nil)
 }
 
 // Rename moves source to target atomically.
@@ -104,7 +104,7 @@ func (n *Namespace) Rename(ctx context.Context, credentials *Credentials, source
 	}
 	operation := n.newOperation(renameKinds[mode], credentials, target)
 	operation.SourceDirectory, operation.SourceName, operation.SourceBase = source.Directory[:], []byte(source.Name), source.Base.encode()
-	return n.execute(ctx, operation, nil)
+	return n.execute(ctx, credentials, operation, nil)
 }
 
 func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *namespacepb.Operation {
@@ -115,17 +115,17 @@ func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *C
 }
 
 // execute commits operation, at the directory's batcher if the directory is contended.
-func (n *Namespace) execute(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload) (Outcome, error) {
+func (n *Namespace) execute(ctx context.Context, credentials *Credentials, operation *namespacepb.Operation, upload storage.Upload) (Outcome, error) {
 	directory := id.Identity(operation.Directory)
 	if err := CheckName(directory, string(operation.Name)); err != nil {
 		return Outcome{}, err
 	}
 	var result operationResult
 	if result.err = errContended; !n.batches.isContended(directory) {
-		result = n.submit(ctx, &pendingOperation{operation: operation, upload: upload, mayForward: true})
+		result = n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: credentials.LockSession, mayForward: true})
 	}
 	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.
-		result = n.forward(ctx, operation, upload)
+		result = n.forward(ctx, operation, upload, credentials.LockSession)
 	} else {
 		n.sampleContention(directory)
 	}

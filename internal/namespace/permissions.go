@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -16,6 +17,8 @@ type Credentials struct {
 	UID, GID uint32
 	Groups   []uint32
 	User     string // the name that versions record as their author
+	// LockSession, if set, makes every change with these credentials fail with filelock.ErrSessionLost once it has expired.
+	LockSession *filelock.Session
 }
 
 var userNames sync.Map // UID to name

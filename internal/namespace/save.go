@@ -89,6 +89,7 @@ func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request 
 		if err != nil {
 			return err
 		}
+		credentials.LockSession.Require(change)
 		change.Author = n.GetAuthor(credentials)
 		change.RequireUpload(request.Upload)
 		change.RequireSource(request.SourceIndex)

@@ -34,6 +34,7 @@ type Change struct {
 	order    []*draft
 	upload   storage.Upload   // the blocks that the change itself stores
 	uploads  []storage.Upload // every upload that must be durable before the commit
+	guards   map[string]Guard // by record key
 	// lookedUpNames is nil unless AllowMerges was called.
 	lookedUpNames map[entryKey]bool
 }

@@ -92,7 +92,7 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 		transaction.Epoch = min(transaction.Epoch, upload.GetEpoch())
 	}
 
-	commit, err := t.Ring.Commit(ctx, transaction)
+	commit, err := t.commitGuarded(ctx, change)
 	if errors.Is(err, pointer.ErrEpochExpired) {
 		return commit, t.reconfirmUploads(ctx, change)
 	}

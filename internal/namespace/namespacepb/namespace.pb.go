@@ -107,8 +107,11 @@ type Operation struct {
 	// Set once the operation has been sent to another peer.
 	RequestSession  []byte `protobuf:"bytes,17,opt,name=request_session,json=requestSession,proto3" json:"request_session,omitempty"`
 	RequestSequence uint64 `protobuf:"varint,18,opt,name=request_sequence,json=requestSequence,proto3" json:"request_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the operation applies only while this lock session lasts. It is then sent by ApplyFencedOperation.
+	LockSession         string `protobuf:"bytes,19,opt,name=lock_session,json=lockSession,proto3" json:"lock_session,omitempty"`
+	LockSessionRevision uint64 `protobuf:"varint,20,opt,name=lock_session_revision,json=lockSessionRevision,proto3" json:"lock_session_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -263,6 +266,20 @@ func (x *Operation) GetRequestSession() []byte {
 func (x *Operation) GetRequestSequence() uint64 {
 	if x != nil {
 		return x.RequestSequence
+	}
+	return 0
+}
+
+func (x *Operation) GetLockSession() string {
+	if x != nil {
+		return x.LockSession
+	}
+	return ""
+}
+
+func (x *Operation) GetLockSessionRevision() uint64 {
+	if x != nil {
+		return x.LockSessionRevision
 	}
 	return 0
 }
@@ -674,164 +691,11 @@ func (x *Node) GetCommitUnixNano() int64 {
 	return 0
 }
 
-// LockTable is the value of the ring record that holds the locks on one identity.
-type LockTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locks         []*Lock                `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
-	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockTable) Reset() {
-	*x = LockTable{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockTable) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockTable) ProtoMessage() {}
-
-func (x *LockTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockTable.ProtoReflect.Descriptor instead.
-func (*LockTable) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *LockTable) GetLocks() []*Lock {
-	if x != nil {
-		return x.Locks
-	}
-	return nil
-}
-
-func (x *LockTable) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
-type Lock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Owner         uint64                 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	IsFlock       bool                   `protobuf:"varint,3,opt,name=is_flock,json=isFlock,proto3" json:"is_flock,omitempty"`
-	IsExclusive   bool                   `protobuf:"varint,4,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
-	Start         uint64                 `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"` // inclusive
-	Pid           uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
-	CacheId       uint64                 `protobuf:"varint,8,opt,name=cache_id,json=cacheId,proto3" json:"cache_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lock) Reset() {
-	*x = Lock{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lock) ProtoMessage() {}
-
-func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lock.ProtoReflect.Descriptor instead.
-func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Lock) GetSession() string {
-	if x != nil {
-		return x.Session
-	}
-	return ""
-}
-
-func (x *Lock) GetOwner() uint64 {
-	if x != nil {
-		return x.Owner
-	}
-	return 0
-}
-
-func (x *Lock) GetIsFlock() bool {
-	if x != nil {
-		return x.IsFlock
-	}
-	return false
-}
-
-func (x *Lock) GetIsExclusive() bool {
-	if x != nil {
-		return x.IsExclusive
-	}
-	return false
-}
-
-func (x *Lock) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Lock) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *Lock) GetPid() uint32 {
-	if x != nil {
-		return x.Pid
-	}
-	return 0
-}
-
-func (x *Lock) GetCacheId() uint64 {
-	if x != nil {
-		return x.CacheId
-	}
-	return 0
-}
-
 var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\n" +
-	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\x84\x06\n" +
+	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xdb\x06\n" +
 	"\tOperation\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .pumalo.namespace.Operation.KindR\x04kind\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x12\n" +
@@ -854,7 +718,9 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x05epoch\x18\x0f \x01(\rR\x05epoch\x12!\n" +
 	"\fsource_index\x18\x10 \x01(\x04R\vsourceIndex\x12'\n" +
 	"\x0frequest_session\x18\x11 \x01(\fR\x0erequestSession\x12)\n" +
-	"\x10request_sequence\x18\x12 \x01(\x04R\x0frequestSequence\"\xa8\x01\n" +
+	"\x10request_sequence\x18\x12 \x01(\x04R\x0frequestSequence\x12!\n" +
+	"\flock_session\x18\x13 \x01(\tR\vlockSession\x122\n" +
+	"\x15lock_session_revision\x18\x14 \x01(\x04R\x13lockSessionRevision\"\xa8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\r\n" +
@@ -891,19 +757,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNano\"`\n" +
-	"\tLockTable\x12,\n" +
-	"\x05locks\x18\x01 \x03(\v2\x16.pumalo.namespace.LockR\x05locks\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xc9\x01\n" +
-	"\x04Lock\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x19\n" +
-	"\bis_flock\x18\x03 \x01(\bR\aisFlock\x12!\n" +
-	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x10\n" +
-	"\x03pid\x18\a \x01(\rR\x03pid\x12\x19\n" +
-	"\bcache_id\x18\b \x01(\x04R\acacheIdB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
+	"\x10commit_unix_nano\x18\x04 \x01(\x03R\x0ecommitUnixNanoB9Z7github.com/pumalo/pumalo/internal/namespace/namespacepbb\x06proto3"
 
 var (
 	file_internal_namespace_namespacepb_namespace_proto_rawDescOnce sync.Once
@@ -918,7 +772,7 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
@@ -929,21 +783,18 @@ var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(*ContentionRequest)(nil), // 6: pumalo.namespace.ContentionRequest
 	(*ContentionReply)(nil),   // 7: pumalo.namespace.ContentionReply
 	(*Node)(nil),              // 8: pumalo.namespace.Node
-	(*LockTable)(nil),         // 9: pumalo.namespace.LockTable
-	(*Lock)(nil),              // 10: pumalo.namespace.Lock
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
-	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	8,  // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	8,  // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	10, // 5: pumalo.namespace.LockTable.locks:type_name -> pumalo.namespace.Lock
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
+	2, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	2, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	8, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	8, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -957,7 +808,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

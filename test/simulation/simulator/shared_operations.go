@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -140,9 +141,9 @@ func (w *workload) moveToken(ctx context.Context, p *peer) error {
 
 // holdLock takes an exclusive lock, checks that no other client has it, and releases it.
 func (w *workload) holdLock(ctx context.Context, p *peer) error {
-	lock := namespace.Lock{Owner: uint64(w.advanceTime()), IsFlock: true, Type: namespace.LockExclusive, End: math.MaxInt64}
+	lock := filelock.Lock{Owner: uint64(w.advanceTime()), IsFlock: true, Type: filelock.Exclusive, End: math.MaxInt64}
 	guaranteedTime := time.Now().Add(guaranteedLockDuration)
-	if err := p.SetLock(ctx, w.fixtures["log"], lock); errkind.Of(err) == errkind.WouldBlock {
+	if _, err := p.Locks.TryLock(ctx, w.fixtures["log"], lock); errkind.Of(err) == errkind.WouldBlock {
 		return nil
 	} else if err != nil {
 		return err
@@ -158,6 +159,5 @@ func (w *workload) holdLock(ctx context.Context, p *peer) error {
 	if w.lockGuaranteedTime.Equal(guaranteedTime) {
 		w.lockGuaranteedTime = time.Time{}
 	}
-	lock.Type = namespace.Unlock
-	return p.SetLock(ctx, w.fixtures["log"], lock)
+	return p.Locks.Unlock(ctx, w.fixtures["log"], lock)
 }
