@@ -12,7 +12,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,pointer,process,rpc,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,pointer,process,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -56,7 +56,17 @@ linters:
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/replication
             - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/storage
+        replication-paths:
+          files: ["**/internal/replication/{fetch,placement,upload}/**", "!$test"]
+          deny:
+            - {pkg: github.com/pumalo/pumalo/internal/replication/clusterstatus, desc: it is not below this layer}
+            - {pkg: github.com/pumalo/pumalo/internal/replication/fetch, desc: it is not below this layer}
+            - {pkg: github.com/pumalo/pumalo/internal/replication/placement, desc: it is not below this layer}
+            - {pkg: github.com/pumalo/pumalo/internal/replication/reconcile, desc: it is not below this layer}
+            - {pkg: github.com/pumalo/pumalo/internal/replication/repair, desc: it is not below this layer}
+            - {pkg: github.com/pumalo/pumalo/internal/replication/upload, desc: it is not below this layer}
         tree:
           files: ["**/internal/tree/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax

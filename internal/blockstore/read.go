@@ -88,3 +88,9 @@ func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause erro
 	s.metrics.corruptBlocks.Inc()
 	s.config.Logger.Error("quarantined a block", "file", name, "error", errors.Join(cause, err))
 }
+
+// Contains reports whether a block is stored.
+func (s *Store) Contains(hash id.Hash) bool {
+	_, isStored := s.Stat(hash)
+	return isStored
+}

@@ -139,3 +139,8 @@ func Of(err error) Kind {
 	}
 	return Internal
 }
+
+// NewContextError describes action, which the end of ctx interrupted.
+func NewContextError(ctx context.Context, action string) error {
+	return Of(ctx.Err()).Errorf("%s: %w", action, ctx.Err())
+}

@@ -61,7 +61,7 @@ type PeerConfig struct {
 	RepairGracePeriod Duration `toml:"repair_grace_period,omitempty"`
 	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
 	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second
-	HotBlocks         string   `toml:"hot_blocks,omitempty"`  // a replication.HotBlockPolicy
+	HotBlocks         string   `toml:"hot_blocks,omitempty"`  // a fetch.HotBlockPolicy
 
 	Timeout Duration `toml:"timeout,omitempty"`
 	// DisableReadLeases makes every lookup ask the ring, which removes the assumption that this machine's clock keeps

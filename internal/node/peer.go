@@ -22,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -98,8 +99,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.blocks, err = replication.New(replication.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
-		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: replication.HotBlockPolicy(settings.HotBlocks),
-		PreloadHints: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: fetch.HotBlockPolicy(settings.HotBlocks),
+		PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
@@ -168,7 +169,7 @@ func (p *peer) Drain(ctx context.Context) error { return p.blocks.Drain(ctx) }
 func (p *peer) AcceptLoss(ctx context.Context) error { return p.blocks.AcceptLoss(ctx) }
 
 // CreateBuckets implements localapi.Node.
-func (p *peer) CreateBuckets(ctx context.Context) error { return p.blocks.LoadHints(ctx) }
+func (p *peer) CreateBuckets(ctx context.Context) error { return p.blocks.LoadLocations(ctx) }
 
 // GetStoredBytes implements localapi.Node.
 func (p *peer) GetStoredBytes() int64 { return p.store.GetUsage().LiveBytes }

@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -27,7 +28,7 @@ var benchmarkPeerCount = flag.Int("benchmark-peers", 16, "number of peers in the
 const largeBlockSize = 256 << 10
 
 // startTLSCluster starts peers in this process, with TLS on loopback and files in the temporary directory.
-func startTLSCluster(b *testing.B, policy replication.HotBlockPolicy) *cluster {
+func startTLSCluster(b *testing.B, policy fetch.HotBlockPolicy) *cluster {
 	authority, directory := pki.NewAuthority(), b.TempDir()
 	return replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
 		name := config.Overlay.Self.Name
@@ -78,7 +79,7 @@ func measureRun(b *testing.B, c *cluster, run func()) {
 		isMoving = status.MovingBucketCount > 0
 	}
 	for _, peer := range c.Peers {
-		require.NoError(b, peer.Service.LoadHints(b.Context()))
+		require.NoError(b, peer.Service.LoadLocations(b.Context()))
 	}
 	startCPUTime := getCPUTime()
 	b.ReportAllocs()

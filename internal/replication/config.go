@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -30,9 +31,9 @@ type Config struct {
 	BucketBits int
 	// AllowSameMachine lets peers with equal Contact.Machine count as distinct copies, for a local cluster.
 	AllowSameMachine bool
-	// PreloadHints calls LoadHints once the overlay has stopped growing, instead of at the first reads and writes.
+	// PreloadLocations calls LoadLocations once the overlay has stopped growing, instead of at the first reads and writes.
 	// Set it on a peer with a mount.
-	PreloadHints bool
+	PreloadLocations bool
 
 	// RepairGracePeriod is how long a bucket with two complete members waits for the third to return before another is
 	// recruited. The default is one minute. A bucket with one complete member does not wait.
@@ -42,8 +43,8 @@ type Config struct {
 
 	// ServeBytesPerSecond limits the blocks that this peer sends to others. The default of 1 GiB/s costs about one core.
 	ServeBytesPerSecond int64
-	// HotBlockPolicy applies to this peer's reads. The default is RelayByUpstreams.
-	HotBlockPolicy HotBlockPolicy
+	// HotBlockPolicy applies to this peer's reads. The default is fetch.RelayByUpstreams.
+	HotBlockPolicy fetch.HotBlockPolicy
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -56,11 +57,11 @@ func (c *Config) applyDefaults() {
 	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, time.Minute)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, 50<<20)
 	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
-	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, RelayByUpstreams)
+	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, fetch.RelayByUpstreams)
 }
 
 func (c *Config) validate() error {
-	switch policies := []HotBlockPolicy{RelayByUpstreams, RelayAlongRoute, RelayByReaders, NeverRelay}; {
+	switch policies := []fetch.HotBlockPolicy{fetch.RelayByUpstreams, fetch.RelayAlongRoute, fetch.RelayByReaders, fetch.NeverRelay}; {
 	case c.BucketBits < 1 || c.BucketBits > MaxBucketBits:
 		return errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", c.BucketBits, MaxBucketBits)
 	case c.RepairGracePeriod < 0 || c.RepairBytesPerSecond < 0 || c.ServeBytesPerSecond < 0:

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -17,16 +19,16 @@ func (s *Service) Drain(ctx context.Context) error {
 	if err := s.checkDrainable(ctx); err != nil {
 		return err
 	}
-	s.holdings.setDraining(true)
+	s.holdings.SetDraining(true)
 	for {
-		counts, _ := s.holdings.getStateCounts()
-		heldCount := s.layout.count - counts[stateNone]
+		counts, _ := s.holdings.GetStateCounts()
+		heldCount := s.layout.Count - counts[bucket.None]
 		if heldCount == 0 {
-			return s.syncPublications(ctx, s.layout.listBuckets())
+			return s.holdings.SyncPublications(ctx, s.layout.ListBuckets())
 		}
 		if !goroutine.Sleep(ctx, drainPollInterval) {
-			s.holdings.setDraining(false)
-			return newContextError(ctx, fmt.Sprintf("drain peer %s, which still holds %d buckets", s.self.Name, heldCount))
+			s.holdings.SetDraining(false)
+			return errkind.NewContextError(ctx, fmt.Sprintf("drain peer %s, which still holds %d buckets", s.peers.Self.Name, heldCount))
 		}
 	}
 }
@@ -37,26 +39,19 @@ func (s *Service) checkDrainable(ctx context.Context) error {
 	if err != nil || status.BucketCount == 0 {
 		return err
 	}
-	var others []*peer
+	var others []*peers.Peer
 	var freeBytes int64
 	for _, other := range status.Peers {
-		if other.Contact.ID != s.self.ID && !other.IsDraining {
-			others, freeBytes = append(others, s.getPeer(other.Contact)), freeBytes+other.FreeBytes
+		if other.Contact.ID != s.peers.Self.ID && !other.IsDraining {
+			others, freeBytes = append(others, s.peers.GetPeer(other.Contact)), freeBytes+other.FreeBytes
 		}
 	}
-	if count := s.countCopies(others); count < CopyCount {
+	if count := s.peers.CountCopies(others); count < CopyCount {
 		return errkind.Unavailable.Errorf("cannot drain peer %s: %d other machines are reachable, and %d are required; add a peer first",
-			s.self.Name, count, CopyCount)
+			s.peers.Self.Name, count, CopyCount)
 	}
 	if liveBytes := s.config.Store.GetUsage().LiveBytes; freeBytes < liveBytes {
-		return errkind.NoSpace.Errorf("cannot drain peer %s: it stores %d bytes, and the other peers have %d bytes free", s.self.Name, liveBytes, freeBytes)
+		return errkind.NoSpace.Errorf("cannot drain peer %s: it stores %d bytes, and the other peers have %d bytes free", s.peers.Self.Name, liveBytes, freeBytes)
 	}
 	return nil
-}
-
-func (h *holdings) setDraining(isDraining bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.isDraining = isDraining
-	h.changeSignal.Notify()
 }

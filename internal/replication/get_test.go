@@ -13,7 +13,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -47,7 +46,7 @@ func TestReadTailWithAFailedHolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 				time.Sleep(time.Minute)
-				require.NoError(t, c.Peers[0].Service.LoadHints(t.Context()))
+				require.NoError(t, c.Peers[0].Service.LoadLocations(t.Context()))
 				hashes := uploadBlocks(t, c.Peers[0], 6000, 100)
 				measureLoad(t, c.Peers[1], hashes[:300], 1)
 				healthy := measureLoad(t, c.Peers[1], hashes[300:400], 1)
@@ -103,7 +102,7 @@ func TestBlockThatIsCorruptedInTransitIsRejected(t *testing.T) {
 	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
 		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
 		for _, peer := range c.Peers[2:4] {
-			rpc.Handle(peer.Endpoint, replication.FetchMethod, func(context.Context, *rpc.Caller, *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+			rpc.Handle(peer.Endpoint, replicationpb.FetchMethod, func(context.Context, *rpc.Caller, *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
 				return &replicationpb.FetchResponse{Results: []*replicationpb.FetchResult{{IsFound: true, Data: []byte("corrupt")}}}, nil
 			})
 		}

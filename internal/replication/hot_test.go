@@ -12,13 +12,13 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 )
 
 // gigabitBytesPerSecond makes the serving limit stand for a workstation's link.
 const gigabitBytesPerSecond = 112 << 20
 
-var hotBlockPolicies = []replication.HotBlockPolicy{replication.NeverRelay, replication.RelayByReaders, replication.RelayAlongRoute, replication.RelayByUpstreams}
+var hotBlockPolicies = []fetch.HotBlockPolicy{fetch.NeverRelay, fetch.RelayByReaders, fetch.RelayAlongRoute, fetch.RelayByUpstreams}
 
 var crowdWorkloads = []struct {
 	name                             string
@@ -46,18 +46,18 @@ func measureLoad(t testing.TB, reader *testPeer, hashes []id.Hash, batchSize int
 
 // requireSpread requires that some peer has sent over a quarter of the copies of one block exactly if relaying is off.
 // RelayAlongRoute cannot avoid one copy for each peer whose next hop a relay is, so those do not count.
-func requireSpread(t *testing.T, c *cluster, policy replication.HotBlockPolicy, hash id.Hash, sentBytes []float64, meanBytes float64) {
+func requireSpread(t *testing.T, c *cluster, policy fetch.HotBlockPolicy, hash id.Hash, sentBytes []float64, meanBytes float64) {
 	t.Helper()
 	shares := map[string]float64{}
 	for index, peer := range c.Peers {
 		shares[peer.Name] += sentBytes[index] / meanBytes
-		if hop, isRoot := peer.Overlay.GetNextHop(overlay.ID(hash[:])); policy == replication.RelayAlongRoute && !isRoot {
+		if hop, isRoot := peer.Overlay.GetNextHop(overlay.ID(hash[:])); policy == fetch.RelayAlongRoute && !isRoot {
 			shares[hop.Name]--
 		}
 	}
 	busiestShare := slices.Max(slices.Collect(maps.Values(shares))) / float64(len(c.Peers))
-	require.Equal(t, policy == replication.NeverRelay, busiestShare > 0.25, "the busiest peer sent %.2f of all bytes", busiestShare)
-	if policy != replication.NeverRelay {
+	require.Equal(t, policy == fetch.NeverRelay, busiestShare > 0.25, "the busiest peer sent %.2f of all bytes", busiestShare)
+	if policy != fetch.NeverRelay {
 		require.Less(t, sumMetric(t, "served_bytes_total", listHolders(c, hash)...)/meanBytes/float64(len(c.Peers)), 0.9, "the holders' share")
 	}
 }
@@ -95,7 +95,7 @@ func TestCrowdOfReaders(t *testing.T) {
 					if workload.blockCount == 1 {
 						requireSpread(t, c, policy, hashes[0], sentBytes, meanBytes)
 					}
-					if policy == replication.RelayByReaders || policy == replication.RelayByUpstreams {
+					if policy == fetch.RelayByReaders || policy == fetch.RelayByUpstreams {
 						require.Less(t, busiestShare, workload.maxBusiestShare)
 					}
 				})

@@ -6,123 +6,136 @@
 //
 // Safety rests on two rules that depend on no bucket state. An upload succeeds only after three distinct peers have
 // each synced the block and published its bucket. A peer deletes its copy only after three other peers, none of
-// which is releasing that block, have verified theirs. Membership, hints and digests decide only cost and time.
+// which is releasing that block, have verified theirs. Membership, cached locations and digests decide only cost and time.
+//
+// This package only connects the packages below it, each of which has one job; docs/architecture.md lists them.
 package replication
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
-	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
+	"github.com/pumalo/pumalo/internal/replication/holdings"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/placement"
+	"github.com/pumalo/pumalo/internal/replication/reconcile"
+	"github.com/pumalo/pumalo/internal/replication/repair"
+	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/replication/upload"
 )
 
 const (
 	// CopyCount is the number of distinct peers that store each block.
-	CopyCount = 3
-
-	// DefaultBucketBits is the default length of the hash prefix that selects a bucket.
-	DefaultBucketBits = 12
+	CopyCount = bucket.CopyCount
+	// DefaultBucketBits is the default of Config.BucketBits.
+	DefaultBucketBits = bucket.DefaultBits
 	// MaxBucketBits limits Config.BucketBits.
-	MaxBucketBits = 16
+	MaxBucketBits = bucket.MaxBits
 )
 
-var errClosed = errkind.Unavailable.Errorf("the replication service is closed")
-
-// Service is one peer's part in replication. It is safe for concurrent use.
+// Service is one peer's part in replication. It implements storage.Blocks and version.Getter, and is safe for
+// concurrent use.
 type Service struct {
-	config    Config
-	layout    bucketLayout
-	self      *peer
-	startTime time.Time
-	metrics   *metrics
+	config Config
+	layout bucket.Layout
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	loops       sync.WaitGroup
 
-	peers    sync.Map // overlay.Contact to *peer
-	hints    *hintTable
-	holdings *holdings
+	peers      *peers.Table
+	locator    *locator.Locator
+	holdings   *holdings.Table
+	replicas   *replicas.Service
+	fetcher    *fetch.Client
+	uploader   *upload.Uploader
+	placer     *placement.Placer
+	copier     *reconcile.Copier
+	maintainer *repair.Maintainer
+	reporter   *clusterstatus.Reporter
 
-	placementLock    *semaphore.Weighted // held while this peer creates or donates buckets
-	transferQueue    transferQueue
-	repairLimiter    *rate.Limiter
 	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
-
-	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
-	uploading      uploadingBlocks
-	openUploads    sync.Map // set of the *Upload that have a block
-	storeLatencies [laneCount]latencyEstimator
-
-	fetches        fetchTable
-	fetchLatencies [fetchClassCount]latencyEstimator
-	prefetchBudget *semaphore.Weighted // blocks
-	hedgeSlots     *semaphore.Weighted
-	searchLimiter  *rate.Limiter
-	upstreams      upstreamSet
-
-	popularity    popularityTable
-	upstreamQuota upstreamQuota
-	servingSlots  *semaphore.Weighted
-	serveLimiter  *rate.Limiter
 }
 
 // New returns a service that answers requests on config.Transport. Call Start once the overlay is joined.
-func New(config Config) (*Service, error) {
+func New(config Config) (s *Service, err error) {
 	config.applyDefaults()
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	layout := newBucketLayout(config.BucketBits)
-	s := &Service{
-		config: config, layout: layout, startTime: time.Now(),
-		hints:          newHintTable(layout),
-		holdings:       newHoldings(layout),
-		repairLimiter:  rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxBatchBytes),
-		placementLock:  semaphore.NewWeighted(1),
-		uploadBudget:   semaphore.NewWeighted(maxUploadingBytes),
-		prefetchBudget: semaphore.NewWeighted(maxPrefetchCount),
-		hedgeSlots:     semaphore.NewWeighted(maxSpeculativeHedges),
-		servingSlots:   semaphore.NewWeighted(maxServingCount),
-		serveLimiter:   rate.NewLimiter(rate.Limit(config.ServeBytesPerSecond), maxBatchBytes),
-		searchLimiter:  rate.NewLimiter(searchesPerSecond, searchesPerSecond),
-	}
-	for class := range s.fetchLatencies {
-		s.fetchLatencies[class].initialize(initialFetchHedgeDelay)
-	}
-	s.self = s.getPeer(config.Overlay.Self())
-	if err := s.loadHoldings(); err != nil {
+	metrics := promauto.With(prometheus.WrapRegistererWithPrefix("pumalo_replication_", config.Metrics))
+	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits), peers: peers.NewTable(config.Transport, config.Overlay, config.AllowSameMachine)}
+	s.locator = locator.New(config.Overlay, s.peers, s.layout, metrics)
+	s.holdings, err = holdings.Open(holdings.Config{
+		Layout: s.layout, Peers: s.peers, Overlay: config.Overlay, Store: config.Store, FS: config.FS, Directory: config.Directory,
+		Logger: config.Logger, Metrics: metrics,
+	})
+	if err != nil {
 		return nil, err
 	}
-	s.metrics = newMetrics(s)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.registerHandlers()
+	s.replicas = replicas.New(replicas.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Locator: s.locator, Holdings: s.holdings,
+		Store: config.Store, Metrics: metrics,
+	})
+	s.placer = placement.New(placement.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
+		Holdings: s.holdings, Logger: config.Logger, Metrics: metrics, RepairGracePeriod: config.RepairGracePeriod,
+	})
+	pending := new(upload.PendingBlocks)
+	s.fetcher = fetch.New(fetch.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
+		Store: config.Store, Cache: config.Cache, Logger: config.Logger, Metrics: metrics,
+		GetPendingBlock: pending.GetBlock, GetCompleteness: s.holdings.GetCompleteness,
+		ServeBytesPerSecond: config.ServeBytesPerSecond, HotBlockPolicy: config.HotBlockPolicy,
+	})
+	s.uploader = upload.New(upload.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator, Replicas: s.replicas,
+		Cache: config.Cache, Pending: pending, Metrics: metrics, GetBlock: s.fetcher.Get,
+		ResolveMembers: func(ctx context.Context, buckets []bucket.Number) error {
+			return s.placer.ResolveMembers(ctx, buckets, false)
+		},
+	})
+	s.copier = reconcile.New(reconcile.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Holdings: s.holdings, Replicas: s.replicas,
+		Fetcher: s.fetcher, Store: config.Store, Logger: config.Logger, Metrics: metrics,
+		IsGarbage: s.isGarbage, BytesPerSecond: config.RepairBytesPerSecond,
+	})
+	s.maintainer = repair.New(repair.Config{
+		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Locator: s.locator, Holdings: s.holdings,
+		Placer: s.placer, Copier: s.copier, Logger: config.Logger, RepairGracePeriod: config.RepairGracePeriod,
+	})
+	s.reporter = clusterstatus.New(clusterstatus.Config{Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Holdings: s.holdings, Placer: s.placer})
 	return s, nil
 }
 
 // Start begins the background work, and returns once this peer's buckets are published. If ctx ends first, it fails,
 // and publishing continues in the background.
 func (s *Service) Start(ctx context.Context) error {
-	s.loops.Go(s.runHintLoop)
-	s.loops.Go(s.runSaveLoop)
-	s.loops.Go(s.runMaintenanceLoop)
-	s.loops.Go(s.runRebalanceLoop)
-	if s.config.PreloadHints {
-		s.loops.Go(s.preloadHints)
+	s.loops.Go(func() { s.locator.RunRefreshLoop(s.lifetime, s.placer.LoadLocations, s.config.Logger) })
+	s.loops.Go(func() { s.holdings.RunSaveLoop(s.lifetime) })
+	s.loops.Go(s.maintainer.RunRounds)
+	s.loops.Go(s.placer.RunRebalanceLoop)
+	if s.config.PreloadLocations {
+		s.loops.Go(s.placer.PreloadLocations)
 	}
-	return s.syncPublications(ctx, s.layout.listBuckets())
+	return s.holdings.SyncPublications(ctx, s.layout.ListBuckets())
 }
 
 // Close stops the service. It leaves the transport, overlay, store and cache open.
 func (s *Service) Close() error {
 	s.endLifetime()
 	s.loops.Wait()
+	s.copier.WaitForTransfers()
 	return nil
 }
 

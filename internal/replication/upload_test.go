@@ -31,7 +31,7 @@ func TestUploadSurvivesPowerLossOnAllPeers(t *testing.T) {
 }
 
 func TestSmallSaveTakesOneRoundTrip(t *testing.T) {
-	runCluster(t, options{PeerCount: 12, Configure: func(_ int, config *peerConfig) { config.Replication.PreloadHints = true }}, func(t *testing.T, c *cluster) {
+	runCluster(t, options{PeerCount: 12, Configure: func(_ int, config *peerConfig) { config.Replication.PreloadLocations = true }}, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Minute)
 		for _, writer := range c.Peers {
 			startTime := time.Now()
@@ -46,7 +46,7 @@ func TestSubstituteReplacesAFailedHolderAndHandsOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 				time.Sleep(time.Minute)
-				require.NoError(t, c.Peers[0].Service.LoadHints(t.Context()))
+				require.NoError(t, c.Peers[0].Service.LoadLocations(t.Context()))
 				setFault(c, c.Peers[7], true)
 				time.Sleep(20 * time.Second)
 				var hashes []id.Hash

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 )
 
 var upstreamOptions = options{PeerCount: 24, Configure: func(_ int, config *peerConfig) {
-	config.Replication.HotBlockPolicy = replication.RelayByUpstreams
+	config.Replication.HotBlockPolicy = fetch.RelayByUpstreams
 }}
 
 // makeUpstream has downstream read new blocks after upstream, which the holders then name.

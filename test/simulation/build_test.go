@@ -31,8 +31,8 @@ var reducedLimits = []patch{
 	{"internal/ring/maintenance.go", "\tmaxUnflushedLogSize ", "maxUnflushedLogSize = 32 << 10; _"},
 	{"internal/ring/state/generations.go", "\tmaxGenerationRows ", "maxGenerationRows = 64; _"},
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
-	{"internal/replication/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
-	{"internal/replication/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
+	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
+	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
 }
 
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.

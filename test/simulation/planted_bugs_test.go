@@ -18,7 +18,7 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{"acknowledging with two copies", []patch{
-		{"internal/replication/upload_block.go", "syncedCount >= CopyCount", "syncedCount >= CopyCount-1"},
+		{"internal/replication/upload/block.go", "syncedCount >= bucket.CopyCount", "syncedCount >= bucket.CopyCount-1"},
 	}},
 	{"skipping the sync of a block", []patch{
 		{"internal/blockstore/commit.go", "segment.file.SyncData()", "segment.file.Prefetch(0, 0)"},
@@ -37,7 +37,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"skipping the hash check", []patch{
 		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
-		{"internal/replication/fetch_request.go", "id.HashBlock(data) == hash", "len(data) > 0"},
+		{"internal/replication/fetch/request.go", "id.HashBlock(data) == hash", "len(data) > 0"},
 	}},
 }
 

@@ -7,11 +7,12 @@
 package replicationpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -300,7 +301,7 @@ func (x *StoreResponse) GetIsSubstitute() bool {
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a fetchMode
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
 	Reader        *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1305,27 +1306,27 @@ func (x *ListResponse) GetEpochs() []uint32 {
 	return nil
 }
 
-type DonateResponse struct {
+type RebalanceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	HasDonated    bool                   `protobuf:"varint,1,opt,name=has_donated,json=hasDonated,proto3" json:"has_donated,omitempty"`
+	HasMoved      bool                   `protobuf:"varint,1,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DonateResponse) Reset() {
-	*x = DonateResponse{}
+func (x *RebalanceResponse) Reset() {
+	*x = RebalanceResponse{}
 	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DonateResponse) String() string {
+func (x *RebalanceResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DonateResponse) ProtoMessage() {}
+func (*RebalanceResponse) ProtoMessage() {}
 
-func (x *DonateResponse) ProtoReflect() protoreflect.Message {
+func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1337,14 +1338,14 @@ func (x *DonateResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DonateResponse.ProtoReflect.Descriptor instead.
-func (*DonateResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
+func (*RebalanceResponse) Descriptor() ([]byte, []int) {
 	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *DonateResponse) GetHasDonated() bool {
+func (x *RebalanceResponse) GetHasMoved() bool {
 	if x != nil {
-		return x.HasDonated
+		return x.HasMoved
 	}
 	return false
 }
@@ -1453,10 +1454,9 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\rchild_digests\x18\x01 \x03(\x06R\fchildDigests\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05sizes\x18\x03 \x03(\rR\x05sizes\x12\x16\n" +
-	"\x06epochs\x18\x04 \x03(\rR\x06epochs\"1\n" +
-	"\x0eDonateResponse\x12\x1f\n" +
-	"\vhas_donated\x18\x01 \x01(\bR\n" +
-	"hasDonatedB=Z;github.com/pumalo/pumalo/internal/replication/replicationpbb\x06proto3"
+	"\x06epochs\x18\x04 \x03(\rR\x06epochs\"0\n" +
+	"\x11RebalanceResponse\x12\x1b\n" +
+	"\thas_moved\x18\x01 \x01(\bR\bhasMovedB=Z;github.com/pumalo/pumalo/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_replication_proto_rawDescOnce sync.Once
@@ -1492,7 +1492,7 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*SurveyResponse)(nil),    // 17: pumalo.replication.SurveyResponse
 	(*ListRequest)(nil),       // 18: pumalo.replication.ListRequest
 	(*ListResponse)(nil),      // 19: pumalo.replication.ListResponse
-	(*DonateResponse)(nil),    // 20: pumalo.replication.DonateResponse
+	(*RebalanceResponse)(nil), // 20: pumalo.replication.RebalanceResponse
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block

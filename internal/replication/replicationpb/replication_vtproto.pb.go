@@ -7,10 +7,11 @@ package replicationpb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	unsafe "unsafe"
+
+	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1383,7 +1384,7 @@ func (m *ListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DonateResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *RebalanceResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1396,12 +1397,12 @@ func (m *DonateResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DonateResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RebalanceResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DonateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RebalanceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1413,9 +1414,9 @@ func (m *DonateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasDonated {
+	if m.HasMoved {
 		i--
-		if m.HasDonated {
+		if m.HasMoved {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1912,13 +1913,13 @@ func (m *ListResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *DonateResponse) SizeVT() (n int) {
+func (m *RebalanceResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.HasDonated {
+	if m.HasMoved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5581,11 +5582,11 @@ func (m *ListResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *DonateResponse) UnmarshalVT(dAtA []byte) error {
+func (m *RebalanceResponse) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *DonateResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *RebalanceResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -5612,15 +5613,15 @@ func (m *DonateResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DonateResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: RebalanceResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DonateResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RebalanceResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDonated", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMoved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5637,7 +5638,7 @@ func (m *DonateResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.HasDonated = bool(v != 0)
+			m.HasMoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9293,11 +9294,11 @@ func (m *ListResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *DonateResponse) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RebalanceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	return m.unmarshalVTUnsafeDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *DonateResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
+func (m *RebalanceResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -9324,15 +9325,15 @@ func (m *DonateResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DonateResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: RebalanceResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DonateResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RebalanceResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDonated", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMoved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9349,7 +9350,7 @@ func (m *DonateResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.HasDonated = bool(v != 0)
+			m.HasMoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

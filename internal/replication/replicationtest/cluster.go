@@ -87,7 +87,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.AddPeer()
 	}
 	if options.PeerCount >= replication.CopyCount {
-		require.NoError(t, c.Peers[0].Service.LoadHints(t.Context()))
+		require.NoError(t, c.Peers[0].Service.LoadLocations(t.Context()))
 	}
 	return c
 }

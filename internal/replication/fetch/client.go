@@ -1,0 +1,71 @@
+// Package fetch reads blocks from this peer's caches and from other peers, and serves their reads.
+package fetch
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Config holds the dependencies and settings of a Client.
+type Config struct {
+	Lifetime  context.Context
+	Layout    bucket.Layout
+	Transport rpc.Transport
+	Overlay   *overlay.Node
+	Peers     *peers.Table
+	Locator   *locator.Locator
+	Store     *blockstore.Store
+	Cache     *blockcache.Cache
+	Logger    *slog.Logger
+	Metrics   promauto.Factory
+
+	// GetPendingBlock returns a block that this peer is uploading.
+	GetPendingBlock func(hash id.Hash) (data []byte, isPending bool)
+	// GetCompleteness tells what it proves that this peer lacks a block of a bucket.
+	GetCompleteness func(b bucket.Number) (isComplete, isRecreated bool)
+
+	ServeBytesPerSecond int64
+	HotBlockPolicy      HotBlockPolicy
+}
+
+// Client reads blocks for this peer. It is safe for concurrent use.
+type Client struct {
+	Config
+	metrics *metrics
+	server  *server
+
+	fetches        fetchTable
+	fetchLatencies [fetchClassCount]peers.LatencyEstimator
+	prefetchBudget *semaphore.Weighted // blocks
+	hedgeSlots     *semaphore.Weighted
+	searchLimiter  *rate.Limiter
+	upstreams      upstreamSet
+}
+
+// New returns a Client, and answers the reads of other peers on config.Transport.
+func New(config Config) *Client {
+	c := &Client{
+		Config: config, metrics: newMetrics(config.Metrics),
+		prefetchBudget: semaphore.NewWeighted(maxPrefetchCount),
+		hedgeSlots:     semaphore.NewWeighted(maxSpeculativeHedges),
+		searchLimiter:  rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+	}
+	for class := range c.fetchLatencies {
+		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)
+	}
+	c.server = startServer(c)
+	return c
+}

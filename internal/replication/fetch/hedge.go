@@ -1,0 +1,143 @@
+package fetch
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+const (
+	// Latencies are estimated separately for requests of 1, up to 7, up to 31, and more blocks.
+	fetchClassCount = 4
+
+	// A request is repeated at another holder after the estimated upper bound of its latency, within these limits.
+	minimumFetchHedgeDelay = 5 * time.Millisecond
+	maximumFetchHedgeDelay = time.Second
+
+	// RequestTimeout ends a request after its hedge has failed. So a timely request needs no second timer at either end.
+	RequestTimeout = 20 * time.Second
+
+	// initialFetchHedgeDelay applies until latencies are known. The first requests also open connections.
+	initialFetchHedgeDelay = 25 * time.Millisecond
+
+	// relayHedgeDelay is added for the hops behind a relay. Each such hedge returns load to a hot holder.
+	relayHedgeDelay = 50 * time.Millisecond
+
+	// maxSpeculativeHedges limits the concurrent hedges against peers that are not known to be slow. When all
+	// requests are late, the cause is load, which more requests would only raise.
+	maxSpeculativeHedges = 2
+)
+
+// hedge repeats a batch at other locations if its answer is late.
+type hedge struct {
+	client        *Client
+	batch         *fetchBatch
+	depth         int // the number of earlier requests for these blocks that are in flight
+	delay         time.Duration
+	cancelRequest context.CancelFunc
+
+	mu        sync.Mutex
+	timer     *time.Timer
+	startTime time.Duration // of the current request
+	isStopped bool
+	done      chan struct{} // not nil once the hedge has started
+}
+
+// fetchWithHedge requests batch on the caller's goroutine. It continues with other locations after a miss or a
+// failure, and concurrently if the answer is late.
+func (c *Client) fetchWithHedge(ctx context.Context, batch *fetchBatch, depth int) {
+	requestCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	estimator := &c.fetchLatencies[min(bits.Len(uint(len(batch.fetches)))/2, fetchClassCount-1)]
+	upperBound := max(estimator.GetUpperBound(), minimumFetchHedgeDelay)
+	delay := upperBound << min(depth, 8)
+	if batch.mode.IsForReader() {
+		delay += relayHedgeDelay
+	}
+	h := &hedge{client: c, batch: batch, depth: depth, delay: min(delay, maximumFetchHedgeDelay), cancelRequest: cancel, startTime: c.Peers.GetUptime()}
+	h.mu.Lock()
+	h.timer = time.AfterFunc(h.delay, func() { h.run(requestCtx) })
+	h.mu.Unlock()
+
+	for remaining := batch.fetches; len(remaining) > 0; {
+		deferred, err := c.requestBlocks(requestCtx, batch.fetchTarget, remaining)
+		if err != nil {
+			break
+		}
+		remaining = selectUnfinished(deferred)
+		latency := h.recordAnswer()
+		if latency < h.delay {
+			batch.source.ReadBackoff.RecordSuccess()
+		}
+		estimator.AddSample(min(latency, upperBound, maximumFetchHedgeDelay))
+	}
+	if done := h.stop(); done != nil && len(selectUnfinished(batch.fetches)) > 0 {
+		<-done
+	}
+	c.fetchFromUntried(ctx, selectUnfinished(batch.fetches), depth)
+}
+
+// recordAnswer returns the latency of the current request, and restarts the delay for the next.
+func (h *hedge) recordAnswer() (latency time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	latency = h.client.Peers.GetUptime() - h.startTime
+	h.startTime += latency
+	return latency
+}
+
+// stop prevents the hedge, or else returns a channel that is closed when it ends.
+func (h *hedge) stop() chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.isStopped = true
+	h.timer.Stop()
+	return h.done
+}
+
+func (h *hedge) run(ctx context.Context) {
+	c := h.client
+	isStarted, isSpeculative := h.tryStart()
+	if !isStarted {
+		return
+	}
+	defer close(h.done)
+	if isSpeculative {
+		defer c.hedgeSlots.Release(1)
+	}
+	c.metrics.hedgedFetches.Inc()
+	c.fetchFromUntried(ctx, selectUnfinished(h.batch.fetches), h.depth+1)
+	if len(selectUnfinished(h.batch.fetches)) == 0 && ctx.Err() == nil {
+		h.batch.source.ReadBackoff.RecordFailure(c.Peers.GetUptime())
+		h.cancelRequest()
+		return
+	}
+	if h.batch.mode == replicationpb.ModeUpstream { // It is waiting for the holders that have just failed.
+		h.cancelRequest()
+		return
+	}
+	timeout := time.AfterFunc(RequestTimeout, h.cancelRequest)
+	context.AfterFunc(ctx, func() { timeout.Stop() })
+}
+
+// tryStart sets the timer again unless the hedge is due and allowed.
+func (h *hedge) tryStart() (isStarted, isSpeculative bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.client.Peers.GetUptime()
+	elapsed := now - h.startTime
+	isSpeculative = h.depth == 0 && elapsed < maximumFetchHedgeDelay && !h.batch.source.ReadBackoff.IsActive(now)
+	switch {
+	case h.isStopped:
+	case elapsed < h.delay:
+		h.timer.Reset(h.delay - elapsed)
+	case isSpeculative && !h.client.hedgeSlots.TryAcquire(1):
+		h.timer.Reset(elapsed / 4)
+	default:
+		h.done = make(chan struct{})
+	}
+	return h.done != nil, isSpeculative
+}

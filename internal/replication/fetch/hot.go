@@ -1,0 +1,105 @@
+package fetch
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+// HotBlockPolicy selects where a reader goes when a holder reports that a block is hot. journal/hot-blocks.md has
+// the measurements.
+type HotBlockPolicy string
+
+const (
+	// RelayByUpstreams (the default) is RelayByReaders, and also asks recent readers for the following blocks before
+	// their holders.
+	RelayByUpstreams HotBlockPolicy = "upstreams"
+
+	// RelayByReaders asks a recent reader that the holder names. That reader answers from its cache, or as soon as its
+	// own request completes. A popular shot then takes three times the requests. Use it if workstations must serve
+	// from their caches only in a crowd.
+	RelayByReaders HotBlockPolicy = "readers"
+
+	// RelayAlongRoute asks the next hop toward the block's hash. Each hop caches the block and merges concurrent
+	// requests. It uses only connections to overlay neighbors, but the hops near a root send over 3x the mean. Use
+	// it if connections between arbitrary workstations are expensive.
+	RelayAlongRoute HotBlockPolicy = "route"
+
+	// NeverRelay reads every block from its holders. It saves a round trip for each hot block, but the holders'
+	// links then limit a crowd of readers. Use it if the holders' links are much faster than the readers'.
+	NeverRelay HotBlockPolicy = "off"
+)
+
+const (
+	// A block is hot at a holder that has sent it both hotRequestCount times and for hotBytes within hotWindow. The
+	// second condition reflects that sending a small block costs little more than declining it.
+	hotRequestCount = 6
+	hotBytes        = 64 << 10
+	hotWindow       = 5 * time.Second
+
+	popularitySlotCount = 4096
+
+	// With RelayByReaders, the last maxRecentReaders readers of a block form a tree with this fanout.
+	readerFanout     = 2
+	maxRecentReaders = 256
+
+	// relayBatchDelay is how long a relay that has some of the requested blocks waits for the others. It must not wait
+	// for all, because two relays may each need a block from the other's batch.
+	relayBatchDelay = 2 * time.Millisecond
+)
+
+// popularityTable counts recent requests in fixed memory. A block takes over the slot of another.
+type popularityTable struct {
+	mu    sync.Mutex
+	slots []popularity // allocated on first use
+}
+
+type popularity struct {
+	fingerprint   uint64
+	windowEndTime time.Duration
+	requestCount  int
+	readers       []*peers.Peer
+}
+
+// recordRequest reports whether the block is hot. If reader is not nil, it also returns an earlier reader.
+func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peers.Peer, now time.Duration) (isHot bool, earlierReader *peers.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.slots == nil {
+		t.slots = make([]popularity, popularitySlotCount)
+	}
+	fingerprint := bucket.GetFingerprint(hash)
+	slot := &t.slots[fingerprint%popularitySlotCount]
+	if slot.fingerprint != fingerprint || now >= slot.windowEndTime || len(slot.readers) == maxRecentReaders {
+		*slot = popularity{fingerprint: fingerprint, windowEndTime: now + hotWindow}
+	}
+	isHot = slot.requestCount >= hotRequestCount && slot.requestCount*size >= hotBytes
+	if slot.requestCount++; reader != nil {
+		if count := len(slot.readers); count >= hotRequestCount {
+			earlierReader = slot.readers[(count-hotRequestCount)/readerFanout]
+		} else if count > 0 {
+			earlierReader = slot.readers[count/readerFanout]
+		}
+		slot.readers = append(slot.readers, reader)
+	}
+	return isHot, earlierReader
+}
+
+// divertFetch makes f try one relay next, and afterwards the holders with ModeServeHot. namedReader may be nil.
+func (c *Client) divertFetch(f *fetch, namedReader *peers.Peer) {
+	relay := namedReader
+	if c.HotBlockPolicy == RelayAlongRoute {
+		hop, _ := c.Overlay.GetNextHop(overlay.ID(f.hash[:]))
+		relay = c.Peers.GetPeer(hop)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isHot && relay != nil && relay != c.Peers.Self && !relay.ReadBackoff.IsActive(c.Peers.GetUptime()) {
+		f.relay = relay
+	}
+	f.isHot = true
+}

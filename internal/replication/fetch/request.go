@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+// requestBlocks makes one request, and finishes the fetches whose blocks arrive intact. It returns those that must be
+// requested again.
+func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
+	request := &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listHashes(fetches)), Mode: uint32(target.mode)}
+	usesUpstreams := c.HotBlockPolicy == RelayByUpstreams
+	if usesUpstreams || c.HotBlockPolicy == RelayByReaders {
+		request.Reader = c.Peers.Self.Encoded
+	}
+	results, err := c.CallFetch(ctx, target.source, request)
+	if usesUpstreams {
+		c.updateUpstreams(target, results)
+	}
+	for index, f := range fetches {
+		switch {
+		case err != nil:
+			c.recordFetchFailure(ctx, target, f)
+		case results[index].IsDeferred:
+			deferred = append(deferred, f)
+		default:
+			c.applyFetchResult(ctx, target, f, results[index])
+		}
+	}
+	return deferred, err
+}
+
+func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult) {
+	switch {
+	case !result.IsFound && target.mode == replicationpb.ModeUpstream:
+		c.metrics.upstreamMisses.Inc()
+	case result.IsHot && target.mode == replicationpb.ModeDeclineHot:
+		c.divertFetch(f, c.Peers.DecodeOptionalPeer(result.Relay))
+		f.allowRetry(target.source)
+	case result.IsBucketComplete:
+		f.mu.Lock()
+		f.isDeniedByMember = true
+		f.isDeniedByContinuousMember = f.isDeniedByContinuousMember || !result.IsBucketRecreated
+		f.mu.Unlock()
+	case !result.IsFound:
+		c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
+	case !c.VerifyBlock(target.source, f.hash, result.Data):
+		c.recordFetchFailure(ctx, target, f)
+	default:
+		if !f.isScan {
+			c.metrics.peerReadBytes.Add(float64(len(result.Data)))
+			c.Cache.Put(f.hash, result.Data)
+		}
+		if target.mode == replicationpb.ModeUpstream {
+			c.metrics.upstreamHits.Inc()
+		}
+		c.fetches.finishFetch(f, result.Data, nil)
+	}
+}
+
+func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
+	if target.mode.IsForReader() {
+		return
+	}
+	if ctx.Err() == nil {
+		c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failureCount++
+}
+
+// VerifyBlock reports whether data, which source has sent, matches hash.
+func (c *Client) VerifyBlock(source *peers.Peer, hash id.Hash, data []byte) bool {
+	isIntact := id.HashBlock(data) == hash
+	if !isIntact {
+		c.metrics.corruptFetches.Inc()
+		c.Logger.Warn("a peer sent a block that does not match its hash", "peer", source.Name, "block", hash)
+	}
+	return isIntact
+}
+
+// CallFetch returns a result for each of the request's hashes. At least one is not deferred.
+func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest) (_ []*replicationpb.FetchResult, err error) {
+	response := &replicationpb.FetchResponse{}
+	if source == c.Peers.Self {
+		response, err = c.server.handleFetch(ctx, nil, request)
+	} else {
+		err = c.Peers.CallPeer(ctx, source, replicationpb.FetchMethod, request, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isAnswered := func(result *replicationpb.FetchResult) bool { return !result.IsDeferred }
+	if count, hashCount := len(response.Results), len(request.Hashes)/replicationpb.HashSize; count != hashCount || !slices.ContainsFunc(response.Results, isAnswered) {
+		return nil, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
+	}
+	return response.Results, nil
+}

@@ -1,0 +1,186 @@
+package fetch
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+const (
+	maxHashesPerFetch = 128
+
+	// consolidationThreshold is the size from which a batch goes to as few holders as possible. Smaller batches are
+	// mostly read-ahead of large blocks, which gains from using many.
+	consolidationThreshold = 64
+)
+
+// fetchProgress is what a fetch has tried in its current round.
+type fetchProgress struct {
+	hasAskedHolder atomic.Bool // in any round
+
+	mu               sync.Mutex
+	locations        []locator.Location // the peers that may have the block
+	isLocatedAtRoots bool
+	tried            []*peers.Peer
+	isHot            bool
+	upstream, relay  *peers.Peer // if not nil, the next peer to ask
+	failureCount     int         // holders that gave no answer
+	isDeniedByMember bool        // a complete member lacks the block
+
+	isDeniedByContinuousMember bool
+}
+
+// startRound forgets earlier attempts.
+func (p *fetchProgress) startRound(locations []locator.Location, isLocatedAtRoots bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.locations, p.isLocatedAtRoots, p.tried, p.failureCount = locations, isLocatedAtRoots, nil, 0
+	p.isDeniedByMember, p.isDeniedByContinuousMember = false, false
+}
+
+func (p *fetchProgress) allowRetry(source *peers.Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tried = slices.DeleteFunc(p.tried, func(tried *peers.Peer) bool { return tried == source })
+}
+
+type fetchTarget struct {
+	source *peers.Peer // nil for blocks that have no untried location
+	mode   replicationpb.FetchMode
+}
+
+// fetchBatch is the blocks of one request.
+type fetchBatch struct {
+	fetchTarget
+	fetches []*fetch
+}
+
+// fetchFromHolders asks the cached holders, and then those that the roots know. It leaves the fetches that it cannot
+// satisfy unfinished.
+func (c *Client) fetchFromHolders(ctx context.Context, fetches []*fetch) {
+	unlocated := sliceutil.Filter(fetches, func(f *fetch) bool { return c.Locator.GetLocations(c.Layout.GetBucket(f.hash)) == nil })
+	if len(unlocated) > 0 {
+		// After a failure the blocks have no location, so the roots are asked next.
+		_, _ = c.Locator.Locate(ctx, c.Layout.ListDistinctBuckets(listHashes(unlocated)))
+		defer c.Locator.RecordMisses(len(unlocated))
+	}
+	for _, f := range fetches {
+		f.startRound(c.Locator.GetLocations(c.Layout.GetBucket(f.hash)), false)
+	}
+	c.upstreams.assignFetches(fetches, c.Peers.GetUptime())
+	c.fetchFromUntried(ctx, fetches, 0)
+}
+
+// fetchFromUntried tries the remaining locations of fetches. hedgeCount earlier requests for them are in flight.
+func (c *Client) fetchFromUntried(ctx context.Context, fetches []*fetch, hedgeCount int) {
+	if len(fetches) == 0 || ctx.Err() != nil {
+		return
+	}
+	goroutine.RunInParallel(c.planBatches(fetches), func(batch *fetchBatch) {
+		if batch.source == nil {
+			c.fetchFromUntried(ctx, c.relocateFetches(ctx, batch.fetches), hedgeCount)
+		} else {
+			c.fetchWithHedge(ctx, batch, hedgeCount)
+		}
+	})
+}
+
+// planBatches chooses the next source of each fetch.
+func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
+	var batches []*fetchBatch
+	openBatches := map[fetchTarget]*fetchBatch{}
+	now := c.Peers.GetUptime()
+	for _, f := range fetches {
+		mode := replicationpb.ModeDeclineHot
+		if f.isScan || c.HotBlockPolicy == NeverRelay {
+			mode = replicationpb.ModeServeHot
+		}
+		target := f.takeNextTarget(mode, func(holder locator.Location) (rank int) {
+			if holder.ReadBackoff.IsActive(now) {
+				rank += 8
+			}
+			if holder.Peer == c.Peers.Self {
+				rank += 4 // the block was not here a moment ago
+			}
+			if !holder.State.IsComplete() {
+				rank += 2
+			}
+			if len(fetches) >= consolidationThreshold && openBatches[fetchTarget{holder.Peer, mode}] == nil {
+				rank++
+			}
+			return rank
+		})
+		batch := openBatches[target]
+		if batch == nil || len(batch.fetches) == maxHashesPerFetch {
+			batch = &fetchBatch{fetchTarget: target}
+			openBatches[target], batches = batch, append(batches, batch)
+		}
+		batch.fetches = append(batch.fetches, f)
+	}
+	return batches
+}
+
+// takeNextTarget returns the upstream or relay, else a random one of the untried locations with the lowest rank, if any.
+func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, getRank func(locator.Location) int) fetchTarget {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if source := p.upstream; source != nil {
+		p.upstream = nil
+		return fetchTarget{source, replicationpb.ModeUpstream}
+	}
+	p.hasAskedHolder.Store(true)
+	if relay := p.relay; relay != nil {
+		p.relay = nil
+		return fetchTarget{relay, replicationpb.ModeRelay}
+	}
+	if p.isHot {
+		mode = replicationpb.ModeServeHot
+	}
+	var best *peers.Peer
+	bestRank, tieCount := 0, 0
+	for _, holder := range p.locations {
+		if slices.Contains(p.tried, holder.Peer) {
+			continue
+		}
+		if rank := getRank(holder); best == nil || rank < bestRank {
+			best, bestRank, tieCount = holder.Peer, rank, 1
+		} else if rank == bestRank {
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				best = holder.Peer
+			}
+		}
+	}
+	if best != nil {
+		p.tried = append(p.tried, best)
+	}
+	return fetchTarget{best, mode}
+}
+
+// relocateFetches gives the roots' locations to those of fetches that have only used cached locations, and returns them.
+func (c *Client) relocateFetches(ctx context.Context, fetches []*fetch) []*fetch {
+	fetches = sliceutil.Filter(fetches, func(f *fetch) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return !f.isLocatedAtRoots
+	})
+	buckets := c.Layout.ListDistinctBuckets(listHashes(fetches))
+	located, err := c.Locator.LocateAtRoots(ctx, buckets)
+	if err != nil {
+		return nil
+	}
+	for _, f := range fetches {
+		index, _ := slices.BinarySearch(buckets, c.Layout.GetBucket(f.hash))
+		f.mu.Lock()
+		f.locations, f.isLocatedAtRoots = located[index], true
+		f.mu.Unlock()
+	}
+	return selectUnfinished(fetches)
+}

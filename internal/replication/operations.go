@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
+	"github.com/pumalo/pumalo/internal/storage"
+)
+
+// Get calls [fetch.Client.Get].
+func (s *Service) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
+	return s.fetcher.Get(ctx, hash)
+}
+
+// GetMany calls [fetch.Client.GetMany].
+func (s *Service) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
+	return s.fetcher.GetMany(ctx, hashes)
+}
+
+// FetchUncached calls [fetch.Client.FetchUncached].
+func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
+	return s.fetcher.FetchUncached(ctx, hashes)
+}
+
+// Prefetch calls [fetch.Client.Prefetch].
+func (s *Service) Prefetch(hashes []id.Hash) {
+	s.fetcher.Prefetch(hashes)
+}
+
+// Warm calls [fetch.Client.Warm].
+func (s *Service) Warm(ctx context.Context, hashes []id.Hash) error {
+	return s.fetcher.Warm(ctx, hashes)
+}
+
+// NewUpload calls [upload.Uploader.NewUpload].
+func (s *Service) NewUpload(epoch id.Epoch) storage.Upload {
+	return s.uploader.NewUpload(epoch)
+}
+
+// GetOldestUploadEpoch calls [upload.Uploader.GetOldestUploadEpoch].
+func (s *Service) GetOldestUploadEpoch() (oldest id.Epoch, hasUpload bool) {
+	return s.uploader.GetOldestUploadEpoch()
+}
+
+// FindHolders calls [replicas.Service.FindHolders].
+func (s *Service) FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error) {
+	return s.replicas.FindHolders(ctx, hashes)
+}
+
+// LoadLocations calls [placement.Placer.LoadLocations].
+func (s *Service) LoadLocations(ctx context.Context) error {
+	return s.placer.LoadLocations(ctx)
+}
+
+// ClusterStatus is the result of GetClusterStatus.
+type ClusterStatus = clusterstatus.ClusterStatus
+
+// GetClusterStatus calls [clusterstatus.Reporter.GetClusterStatus].
+func (s *Service) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
+	return s.reporter.GetClusterStatus(ctx)
+}
+
+// AcceptLoss calls [clusterstatus.Reporter.AcceptLoss].
+func (s *Service) AcceptLoss(ctx context.Context) error {
+	return s.reporter.AcceptLoss(ctx)
+}

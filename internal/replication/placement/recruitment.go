@@ -1,0 +1,157 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+// Recruitment describes buckets that have the same members, and too few.
+type Recruitment struct {
+	Buckets       []bucket.Number
+	Members       []*peers.Peer // the reachable members that stay
+	ReplacesSelf  bool          // this peer is a member, and leaves
+	RequiredBytes int64
+	isNew         bool // no member is reachable
+	isRecreated   bool // isNew, and there have been members before
+}
+
+// AddBucket adds b, of which this peer has byteCount bytes.
+func (r *Recruitment) AddBucket(b bucket.Number, byteCount int64) {
+	r.Buckets = append(r.Buckets, b)
+	r.RequiredBytes += byteCount
+}
+
+// halve drops the upper half of the buckets. All members of a group halve it alike.
+func (r *Recruitment) halve() {
+	count := (len(r.Buckets) + 1) / 2
+	r.RequiredBytes = r.RequiredBytes * int64(count) / int64(len(r.Buckets))
+	r.Buckets = r.Buckets[:count]
+}
+
+// recruitMembers adds members from candidates until there are CopyCount, and updates the candidates' loads.
+func (p *Placer) recruitMembers(ctx context.Context, r Recruitment, candidates []*candidate) error {
+	for p.Peers.CountCopies(r.Members) < bucket.CopyCount {
+		chosen := p.chooseCandidate(r, candidates)
+		if chosen == nil {
+			return errkind.Unavailable.Errorf("bucket %d has %d of %d members, and no other reachable machine has %d bytes free",
+				r.Buckets[0], len(r.Members), bucket.CopyCount, r.RequiredBytes)
+		}
+		if p.assignBuckets(ctx, r, chosen) {
+			r.Members = append(slices.Clip(r.Members), chosen.Peer)
+		}
+	}
+	return nil
+}
+
+// chooseCandidate returns the least loaded eligible candidate, in a zone without a member if there is one.
+func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candidate {
+	eligible := sliceutil.Filter(candidates, func(c *candidate) bool {
+		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.RequiredBytes &&
+			p.Peers.IsIndependent(c.Peer, r.Members) && (!r.ReplacesSelf || c.Peer != p.Peers.Self)
+	})
+	if len(eligible) == 0 {
+		return nil
+	}
+	return slices.MinFunc(eligible, func(a, b *candidate) int {
+		return cmp.Or(countInZone(r.Members, a.Zone)-countInZone(r.Members, b.Zone), cmp.Compare(a.getCost(len(r.Buckets)), b.getCost(len(r.Buckets))))
+	})
+}
+
+// countInZone returns how many of members are in zone. A peer without a zone shares it with no other.
+func countInZone(members []*peers.Peer, zone string) int {
+	return len(sliceutil.Filter(members, func(member *peers.Peer) bool { return zone != "" && member.Zone == zone }))
+}
+
+// assignBuckets asks chosen to become a member. It refuses if its load has grown since it was sampled, so that
+// concurrent recruiters do not all choose the same peer.
+func (p *Placer) assignBuckets(ctx context.Context, r Recruitment, chosen *candidate) bool {
+	ctx, cancel := context.WithTimeout(ctx, assignTimeout)
+	defer cancel()
+	request := &replicationpb.AssignRequest{
+		Target: chosen.ID[:], Buckets: bucket.EncodeNumbers(r.Buckets),
+		Members:        sliceutil.Map(r.Members, func(member *peers.Peer) *replicationpb.Contact { return member.Encoded }),
+		MaxBucketCount: chosen.load.BucketCount, IsNew: r.isNew, IsRecreated: r.isRecreated,
+	}
+	if r.ReplacesSelf {
+		request.Members = append(request.Members, p.Peers.Self.Encoded)
+	}
+	p.changeReplacedState(r, bucket.Complete, bucket.Leaving) // first, or chosen would resign as a surplus
+	response := &replicationpb.AssignResponse{}
+	var err error
+	if chosen.Peer == p.Peers.Self {
+		response, err = p.handleAssign(ctx, nil, request)
+	} else {
+		err = p.Peers.CallPeer(ctx, chosen.Peer, replicationpb.AssignMethod, request, response)
+	}
+	if err != nil {
+		response = &replicationpb.AssignResponse{}
+	}
+	if chosen.load = response.Load; !response.IsAccepted {
+		p.changeReplacedState(r, bucket.Leaving, bucket.Complete)
+	} else if chosen.Peer != p.Peers.Self {
+		p.Holdings.AddPartner(r.Buckets, chosen.Peer)
+	}
+	return response.IsAccepted
+}
+
+// changeReplacedState changes this peer's state of the buckets, if r replaces it.
+func (p *Placer) changeReplacedState(r Recruitment, from, to bucket.State) {
+	if r.ReplacesSelf {
+		for _, b := range r.Buckets {
+			p.Holdings.ChangeState(b, from, to)
+		}
+	}
+}
+
+func (p *Placer) handleAssign(ctx context.Context, _ *rpc.Caller, request *replicationpb.AssignRequest) (*replicationpb.AssignResponse, error) {
+	if err := p.Peers.CheckTarget(request.Target); err != nil {
+		return nil, err
+	}
+	buckets, err := p.Layout.DecodeNumbers(request.Buckets)
+	if err != nil {
+		return nil, err
+	}
+	partners := make([]*peers.Peer, len(request.Members))
+	for index, member := range request.Members {
+		if partners[index], err = p.Peers.DecodePeer(member); err != nil {
+			return nil, err
+		}
+	}
+	state := bucket.Joining
+	if request.IsNew {
+		state = bucket.Complete
+	}
+	isAccepted := p.Holdings.JoinBuckets(buckets, state, request.IsNew && !request.IsRecreated, partners, int(request.MaxBucketCount))
+	if isAccepted {
+		err = p.Holdings.SyncPublications(ctx, buckets)
+	}
+	return &replicationpb.AssignResponse{IsAccepted: isAccepted, Load: p.Holdings.GetLoad()}, err
+}
+
+// RunRecruitments brings each of recruitments to CopyCount members, as far as peers with space are found.
+func (p *Placer) RunRecruitments(recruitments []*Recruitment) {
+	if len(recruitments) == 0 {
+		return
+	}
+	candidates := p.sampleCandidates(p.Lifetime, candidateSampleSize, p.sampleUnderloadedPeers())
+	for _, r := range recruitments {
+		// The buckets stay together, which keeps the number of member sets constant, unless no peer has space for all.
+		for len(r.Buckets) > 1 && p.Peers.CountCopies(r.Members) < bucket.CopyCount && p.chooseCandidate(*r, candidates) == nil {
+			r.halve()
+		}
+		if err := p.recruitMembers(p.Lifetime, *r, candidates); err != nil {
+			p.recruitmentWarning.Do(func() { p.Logger.Warn("cannot recruit a bucket member", "error", err) })
+			continue
+		}
+		p.Logger.Info("recruited bucket members", "buckets", len(r.Buckets), "bytes", r.RequiredBytes)
+		p.changeReplacedState(*r, bucket.Complete, bucket.Leaving) // a surplus member leaves without an assignment
+	}
+}

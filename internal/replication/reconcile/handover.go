@@ -1,0 +1,102 @@
+package reconcile
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+// HandOverBucket gives the blocks of a partial bucket to successors, and deletes those that three of them verify.
+//
+// While it runs, this peer verifies no block of the bucket for another. Of all peers that release a block, the last
+// to begin therefore gets its three confirmations from peers that keep it.
+func (c *Copier) HandOverBucket(ctx context.Context, b bucket.Number, successors []*peers.Peer) error {
+	c.Holdings.SetReleasing(b, true)
+	defer c.Holdings.SetReleasing(b, false)
+	entriesByEpoch := map[id.Epoch][]blockstore.Entry{}
+	first, last := c.Layout.GetRange(b).GetBounds()
+	err := c.Store.Scan(first, last, func(entry blockstore.Entry) bool {
+		if !c.IsGarbage(entry) {
+			entriesByEpoch[entry.Epoch] = append(entriesByEpoch[entry.Epoch], entry)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for epoch, entries := range entriesByEpoch {
+		for batch := range c.throttleBatches(ctx, entries) {
+			if c.Holdings.GetState(b) != bucket.Partial {
+				return nil
+			}
+			if err := c.releaseBlocks(ctx, listEntryHashes(batch), epoch, successors); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// releaseBlocks deletes those of the blocks, all stamped with epoch, that three of successors have or accept.
+func (c *Copier) releaseBlocks(ctx context.Context, hashes []id.Hash, epoch id.Epoch, successors []*peers.Peer) error {
+	confirmations := make([][]bool, len(successors))
+	var group errgroup.Group
+	for index, successor := range successors {
+		group.Go(func() (err error) {
+			confirmations[index], err = c.handOverBlocks(ctx, successor, hashes, epoch)
+			return err
+		})
+	}
+	handOverErr := group.Wait()
+	var confirmed []id.Hash
+	for hashIndex, hash := range hashes {
+		var holders []*peers.Peer
+		for index, areStored := range confirmations {
+			if areStored != nil && areStored[hashIndex] {
+				holders = append(holders, successors[index])
+			}
+		}
+		if c.Peers.CountCopies(holders) >= bucket.CopyCount {
+			confirmed = append(confirmed, hash)
+		}
+	}
+	// A writer that has raised the stamp meanwhile relies on this copy, because the others have the old stamp.
+	deletedCount, err := c.Store.Delete(ctx, confirmed, func(entry blockstore.Entry) bool { return entry.Epoch <= epoch })
+	c.releasedBlocks.Add(float64(deletedCount))
+	if err != nil {
+		return err
+	}
+	return handOverErr
+}
+
+// handOverBlocks reports for each hash whether successor has an intact copy with a stamp of at least epoch, after
+// sending those that it lacked. The result, unless nil, is valid even with an error.
+func (c *Copier) handOverBlocks(ctx context.Context, successor *peers.Peer, hashes []id.Hash, epoch id.Epoch) ([]bool, error) {
+	areStored, err := c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, true)
+	if err != nil {
+		return nil, err
+	}
+	var missing []blockstore.Block
+	for index, hash := range hashes {
+		if areStored[index] {
+			continue
+		}
+		if data, err := c.Store.Get(hash); err == nil {
+			missing = append(missing, blockstore.Block{Hash: hash, Data: data, Epoch: epoch})
+			c.handedOverBytes.Add(float64(len(data)))
+		}
+	}
+	if len(missing) == 0 {
+		return areStored, nil
+	}
+	if _, err := c.Replicas.StoreAtPeer(successor, missing); err != nil {
+		return areStored, err
+	}
+	// A store succeeds even on a peer that is releasing, so it is no confirmation.
+	return c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, true)
+}

@@ -1,0 +1,179 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/placement"
+	"github.com/pumalo/pumalo/internal/replication/reconcile"
+)
+
+const (
+	// urgentRepairDelay replaces the grace period when at most one complete member is reachable. It spans two surveys.
+	urgentRepairDelay = 3 * time.Second
+
+	// One surplus member of a bucket with at least TrivialBytes stays for surplusPeriod, so that the next absence of
+	// the member that it replaced needs no repair.
+	surplusPeriod = 24 * time.Hour
+)
+
+type recruitmentKey struct {
+	members      peers.SetKey
+	replacesSelf bool
+}
+
+// roundPlan decides what this peer does about each of its buckets. It changes local states at once, and collects the
+// work that needs the network.
+type roundPlan struct {
+	*Config
+	now             time.Duration
+	isDraining      bool
+	hasSurplusSpace bool
+
+	transfers    []reconcile.Transfer
+	recruitments map[recruitmentKey]*placement.Recruitment
+}
+
+func newRoundPlan(config *Config) *roundPlan {
+	load := config.Holdings.GetLoad()
+	return &roundPlan{
+		Config: config, now: config.Peers.GetUptime(), isDraining: load.IsDraining, hasSurplusSpace: load.FreeBytes > load.LiveBytes/3,
+		recruitments: map[recruitmentKey]*placement.Recruitment{},
+	}
+}
+
+func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
+	staying := view.selectMembers(func(member memberView) bool { return member.state != bucket.Leaving })
+	hasDeficit, hasSurplus := p.Peers.CountCopies(staying) < bucket.CopyCount, len(staying) > bucket.CopyCount
+	if hasDeficit != history.hasDeficit || hasSurplus != history.hasSurplus {
+		history.hasDeficit, history.hasSurplus, history.changeTime = hasDeficit, hasSurplus, p.now
+		history.nextLocateTime, history.locateInterval = 0, 0
+	}
+	age := p.now - history.changeTime
+	if slices.ContainsFunc(view.members, func(member memberView) bool { return member.isContinuous && member.digest == view.self.digest }) {
+		p.Holdings.MarkContinuous(view.bucket)
+	}
+
+	switch state := view.self.state; {
+	case state == bucket.Partial:
+		p.planPartial(view, age)
+		return
+	case state == bucket.Leaving:
+		p.planLeaving(view, hasDeficit && age >= 2*p.RepairGracePeriod)
+	case hasSurplus && age > 0 && p.shouldResign(view, age):
+		p.Holdings.ChangeState(view.bucket, state, bucket.Partial)
+	case state == bucket.Joining:
+		p.planJoining(view, age)
+	case p.isDraining:
+		p.addRecruitment(view, slices.DeleteFunc(staying, func(member *peers.Peer) bool { return member == p.Peers.Self }), true)
+		return
+	default:
+		p.planReconciliation(view, history)
+	}
+	if hasDeficit && p.shouldRecruit(view, age) {
+		p.addRecruitment(view, staying, false)
+	}
+}
+
+// listSuccessors returns the complete members that are not leaving.
+func (v *bucketView) listSuccessors() []*peers.Peer {
+	return v.selectMembers(func(member memberView) bool { return member.state == bucket.Complete })
+}
+
+func (p *roundPlan) planPartial(view *bucketView, age time.Duration) {
+	successors := view.listSuccessors()
+	switch {
+	case p.Holdings.WithdrawIfEmpty(view.bucket):
+	case p.Peers.CountCopies(successors) >= bucket.CopyCount:
+		p.transfers = append(p.transfers, reconcile.Transfer{Bucket: view.bucket, CompleteCount: bucket.CopyCount, Run: func(ctx context.Context) error {
+			return p.Copier.HandOverBucket(ctx, view.bucket, successors)
+		}})
+	case len(view.members) == 0 && age >= p.RepairGracePeriod:
+		p.Holdings.ChangeState(view.bucket, bucket.Partial, bucket.Joining) // no member is left to repair these blocks
+		if !p.Holdings.IsClusterInitialized() {
+			p.Holdings.MarkContinuous(view.bucket)
+		}
+	}
+}
+
+func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
+	if p.Peers.CountCopies(view.listSuccessors()) >= bucket.CopyCount && !view.isOnlyContinuousMember() {
+		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Partial)
+	} else if isIrreplaceable {
+		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Complete)
+	}
+}
+
+// shouldResign reports whether enough older members are complete without this peer.
+func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
+	var older []*peers.Peer
+	for _, member := range view.members {
+		if member.Peer == p.Peers.Self {
+			break
+		}
+		if member.state == bucket.Complete {
+			older = append(older, member.Peer)
+		}
+	}
+	isWorthKeeping := view.self.state == bucket.Complete && view.byteCount >= placement.TrivialBytes && age < surplusPeriod && p.hasSurplusSpace
+	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isOnlyContinuousMember()
+}
+
+// planJoining catches up from one complete member. If there is none, as after a restart of the whole cluster, it
+// catches up from all others.
+func (p *roundPlan) planJoining(view *bucketView, age time.Duration) {
+	completeCount := len(view.listCompleteMembers())
+	sources := view.selectMembers(func(member memberView) bool {
+		return member.digest != view.self.digest && (completeCount == 0 || member.state.IsComplete())
+	})
+	switch {
+	case len(view.members) == 1 && age < p.RepairGracePeriod:
+		return
+	case len(sources) == 0 || len(sources) < completeCount:
+		p.Holdings.ChangeState(view.bucket, bucket.Joining, bucket.Complete)
+		return
+	case completeCount > 0:
+		sources = []*peers.Peer{sources[rand.IntN(len(sources))]}
+	}
+	p.addPull(view, sources)
+}
+
+// planReconciliation pulls from the complete members whose digests differ in two consecutive rounds. A single
+// difference is usually a write in flight.
+func (p *roundPlan) planReconciliation(view *bucketView, history *bucketHistory) {
+	sources := view.selectMembers(func(member memberView) bool { return member.state.IsComplete() && member.digest != view.self.digest })
+	if len(sources) > 0 && history.hadMismatch {
+		p.addPull(view, sources)
+	}
+	history.hadMismatch = len(sources) > 0
+}
+
+func (p *roundPlan) addPull(view *bucketView, sources []*peers.Peer) {
+	p.transfers = append(p.transfers, reconcile.Transfer{Bucket: view.bucket, CompleteCount: len(view.listCompleteMembers()), Run: func(ctx context.Context) error {
+		return p.Copier.PullBucket(ctx, view.bucket, sources, view.listContinuousMembers())
+	}})
+}
+
+// shouldRecruit reports whether this peer must now repair a deficit of the given age. The oldest complete member does.
+func (p *roundPlan) shouldRecruit(view *bucketView, age time.Duration) bool {
+	complete := view.listCompleteMembers()
+	delay := p.RepairGracePeriod
+	if isRestarting := p.Holdings.IsRestarted && p.now < delay; len(complete) <= 1 && !isRestarting {
+		delay = min(delay, urgentRepairDelay)
+	}
+	return len(complete) > 0 && complete[0] == p.Peers.Self && age >= delay
+}
+
+func (p *roundPlan) addRecruitment(view *bucketView, members []*peers.Peer, replacesSelf bool) {
+	key := recruitmentKey{peers.GetSetKey(members), replacesSelf}
+	r := p.recruitments[key]
+	if r == nil {
+		r = &placement.Recruitment{Members: members, ReplacesSelf: replacesSelf}
+		p.recruitments[key] = r
+	}
+	r.AddBucket(view.bucket, view.byteCount)
+}

@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+// memberView is one holder's state of a bucket.
+type memberView struct {
+	*peers.Peer
+	state        bucket.State
+	digest       uint64
+	memberSince  int64
+	isContinuous bool
+}
+
+// bucketView is what one survey has learned of a bucket that this peer holds.
+type bucketView struct {
+	bucket      bucket.Number
+	self        memberView
+	byteCount   int64
+	members     []memberView // the reachable members, possibly with this peer, from the oldest to the newest
+	unreachable []*peers.Peer
+	nonMembers  []*peers.Peer
+}
+
+func (v *bucketView) selectMembers(isSelected func(memberView) bool) []*peers.Peer {
+	var selected []*peers.Peer
+	for _, member := range v.members {
+		if isSelected(member) {
+			selected = append(selected, member.Peer)
+		}
+	}
+	return selected
+}
+
+func (v *bucketView) listMembers() []*peers.Peer {
+	return v.selectMembers(func(memberView) bool { return true })
+}
+
+func (v *bucketView) listCompleteMembers() []*peers.Peer {
+	return v.selectMembers(func(member memberView) bool { return member.state.IsComplete() })
+}
+
+func (v *bucketView) listContinuousMembers() []*peers.Peer {
+	return v.selectMembers(func(member memberView) bool { return member.isContinuous })
+}
+
+// isOnlyContinuousMember reports whether this peer must stay a member until another has caught up from it.
+func (v *bucketView) isOnlyContinuousMember() bool {
+	return v.self.isContinuous && !slices.ContainsFunc(v.members, func(member memberView) bool {
+		return member.Peer != v.self.Peer && member.isContinuous && member.state == bucket.Complete
+	})
+}

@@ -1,0 +1,156 @@
+// Package replicas has the two operations on which the copy count rests: storing blocks at one peer, and confirming
+// that a peer has them.
+package replicas
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/holdings"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+// StoreTimeout limits one request that carries blocks.
+const StoreTimeout = 30 * time.Second
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Lifetime  context.Context
+	Layout    bucket.Layout
+	Transport rpc.Transport
+	Peers     *peers.Table
+	Locator   *locator.Locator
+	Holdings  *holdings.Table
+	Store     *blockstore.Store
+	Metrics   promauto.Factory
+}
+
+// Service stores and confirms copies at any peer, this one included. It is safe for concurrent use.
+type Service struct {
+	Config
+	substituteWrites prometheus.Counter
+}
+
+// New returns a Service that answers requests on config.Transport.
+func New(config Config) *Service {
+	s := &Service{Config: config, substituteWrites: config.Metrics.NewCounter(prometheus.CounterOpts{
+		Name: "substitute_writes_total", Help: "Writes accepted for a bucket of which this peer is not a member.",
+	})}
+	rpc.Handle(config.Transport, replicationpb.StoreMethod, s.handleStore)
+	rpc.Handle(config.Transport, replicationpb.ConfirmMethod, s.handleConfirm)
+	return s
+}
+
+// StoreAtPeer returns once target has synced blocks and published their buckets.
+func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block) (isSubstitute bool, err error) {
+	if s.Lifetime.Err() != nil {
+		return false, peers.ErrClosed
+	}
+	ctx, cancel := context.WithTimeout(s.Lifetime, StoreTimeout)
+	defer cancel()
+	if target == s.Peers.Self {
+		return s.StoreLocally(ctx, blocks)
+	}
+	var response replicationpb.StoreResponse
+	err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, encodeStoreRequest(target, blocks), &response)
+	return response.IsSubstitute, err
+}
+
+func encodeStoreRequest(target *peers.Peer, blocks []blockstore.Block) *replicationpb.StoreRequest {
+	messages := make([]replicationpb.Block, len(blocks))
+	request := &replicationpb.StoreRequest{Target: target.ID[:], Blocks: make([]*replicationpb.Block, len(blocks))}
+	for index := range blocks {
+		block, message := &blocks[index], &messages[index]
+		message.Hash, message.Data, message.Epoch, message.UseReserve = block.Hash[:], block.Data, uint32(block.Epoch), block.UseReserve
+		request.Blocks[index] = message
+	}
+	return request
+}
+
+// slowPublicationDelay is how long a substitute waits for all roots before it checks whether some have its publication.
+const slowPublicationDelay = 5 * time.Millisecond
+
+func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *replicationpb.StoreRequest) (*replicationpb.StoreResponse, error) {
+	blocks, err := s.decodeStoreRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	isSubstitute, err := s.StoreLocally(ctx, blocks)
+	return &replicationpb.StoreResponse{IsSubstitute: isSubstitute}, err
+}
+
+// decodeStoreRequest returns verified blocks, which alias request.
+func (s *Service) decodeStoreRequest(request *replicationpb.StoreRequest) ([]blockstore.Block, error) {
+	if err := s.Peers.CheckTarget(request.Target); err != nil {
+		return nil, err
+	}
+	blocks := make([]blockstore.Block, len(request.Blocks))
+	for index, block := range request.Blocks {
+		hash := id.HashBlock(block.Data)
+		if !bytes.Equal(hash[:], block.Hash) {
+			return nil, errkind.Corrupt.Errorf("received block %x, whose %d bytes have the hash %s", block.Hash, len(block.Data), hash)
+		}
+		blocks[index] = blockstore.Block{Hash: hash, Data: block.Data, Epoch: id.Epoch(block.Epoch), UseReserve: block.UseReserve}
+	}
+	return blocks, nil
+}
+
+// StoreLocally returns once blocks are synced and readers can locate this peer for them.
+func (s *Service) StoreLocally(ctx context.Context, blocks []blockstore.Block) (isSubstitute bool, err error) {
+	buckets := sliceutil.Map(blocks, func(block blockstore.Block) bucket.Number { return s.Layout.GetBucket(block.Hash) })
+	unpublished, isSubstitute, err := s.Holdings.BeginWrite(buckets)
+	if err != nil {
+		return false, err
+	}
+	defer s.Holdings.EndWrite(buckets)
+	if err := s.Store.Put(ctx, blocks); err != nil {
+		return false, err
+	}
+	if isSubstitute {
+		s.substituteWrites.Inc()
+	}
+	return isSubstitute, s.waitUntilLocatable(ctx, unpublished)
+}
+
+// waitUntilLocatable publishes buckets, and returns once a lookup at their roots finds this peer. It does not wait for
+// every root, because the slow peer that made this one a substitute is often one of them.
+func (s *Service) waitUntilLocatable(ctx context.Context, buckets []bucket.Number) error {
+	if len(buckets) == 0 {
+		return nil
+	}
+	results := make(chan error, 2)
+	go func() {
+		publishCtx, cancel := context.WithTimeout(s.Lifetime, locator.OverlayTimeout)
+		defer cancel()
+		results <- s.Holdings.SyncPublications(publishCtx, buckets)
+	}()
+	lookup := time.AfterFunc(slowPublicationDelay, func() {
+		located, err := s.Locator.LocateAtRoots(ctx, buckets)
+		lacksSelf := func(locations []locator.Location) bool {
+			return !slices.ContainsFunc(locations, func(holder locator.Location) bool { return holder.Peer == s.Peers.Self })
+		}
+		if err == nil && !slices.ContainsFunc(located, lacksSelf) {
+			results <- nil
+		}
+	})
+	defer lookup.Stop()
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return errkind.NewContextError(ctx, "publish buckets")
+	}
+}

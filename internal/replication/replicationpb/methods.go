@@ -1,0 +1,74 @@
+// Package replicationpb has the messages and methods of the replication protocol.
+package replicationpb
+
+import (
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// Multicast topics and limits.
+const (
+	SearchTopic     = "replication.search"
+	StatusTopic     = "replication.status"
+	AcceptLossTopic = "replication.acceptLoss"
+
+	// HashSize is the length of each element of a hash list.
+	HashSize = len(id.Hash{})
+
+	// MaxHashesPerRequest limits the hashes of a confirmation or a search.
+	MaxHashesPerRequest = 4096
+	// MaxBatchBytes is the size from which a request or response takes no further block.
+	MaxBatchBytes = 1 << 20
+	// BlockOverheadBytes approximates the memory of a block's bookkeeping, and counts toward MaxBatchBytes.
+	BlockOverheadBytes = 1024
+)
+
+// The methods. ID 309 was used by an earlier release.
+var (
+	StoreMethod     = &rpc.Method{ID: 300, Name: "replication.Store", Callers: rpc.RolePeer, MaxRequestSize: 8 << 20, Bulk: true}
+	FetchMethod     = &rpc.Method{ID: 301, Name: "replication.Fetch", Callers: rpc.RolePeer, Bulk: true}
+	ConfirmMethod   = &rpc.Method{ID: 302, Name: "replication.Confirm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	CreateMethod    = &rpc.Method{ID: 303, Name: "replication.Create", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	GetLoadMethod   = &rpc.Method{ID: 304, Name: "replication.GetLoad", Callers: rpc.RolePeer}
+	AssignMethod    = &rpc.Method{ID: 305, Name: "replication.Assign", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	SurveyMethod    = &rpc.Method{ID: 306, Name: "replication.Survey", Callers: rpc.RolePeer, MaxRequestSize: 512 << 10}
+	ListMethod      = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
+	RebalanceMethod = &rpc.Method{ID: 308, Name: "replication.Rebalance", Callers: rpc.RolePeer}
+)
+
+// EncodeHashes concatenates hashes.
+func EncodeHashes(hashes []id.Hash) []byte {
+	encoded := make([]byte, 0, len(hashes)*HashSize)
+	for index := range hashes {
+		encoded = append(encoded, hashes[index][:]...)
+	}
+	return encoded
+}
+
+// DecodeHashes reverses EncodeHashes.
+func DecodeHashes(encoded []byte) ([]id.Hash, error) {
+	if len(encoded)%HashSize != 0 {
+		return nil, errkind.Invalid.Errorf("hash list has %d bytes, expected a multiple of %d", len(encoded), HashSize)
+	}
+	hashes := make([]id.Hash, len(encoded)/HashSize)
+	for index := range hashes {
+		hashes[index] = id.Hash(encoded[index*HashSize:])
+	}
+	return hashes, nil
+}
+
+// FetchMode tells a peer how to answer a request for blocks. The numbers are sent: never renumber.
+type FetchMode uint32
+
+// The modes.
+const (
+	ModeDeclineHot FetchMode = iota // send a block unless it is hot
+	ModeServeHot                    // send a block even if it is hot
+	ModeRepair                      // like ModeServeHot, but not counted as serving a reader
+	ModeRelay                       // fetch a block that is not cached
+	ModeUpstream                    // send only a block that is in memory or being fetched
+)
+
+// IsForReader reports whether the request goes to a peer that need not have the block.
+func (m FetchMode) IsForReader() bool { return m == ModeRelay || m == ModeUpstream }

@@ -1,0 +1,257 @@
+package upload
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+const (
+	// uploadTimeout is how long a block is retried while too few peers accept it.
+	uploadTimeout    = 15 * time.Second
+	uploadRetryDelay = 250 * time.Millisecond
+
+	// maxTargetCount limits the peers to which one round of attempts sends a block.
+	maxTargetCount = 16
+
+	// unansweredHedgeDelay is how long a block waits for its first copy before it is sent to substitutes.
+	unansweredHedgeDelay = 5 * time.Second
+)
+
+// minimumStoreHedgeDelays is how long, by lane, the other copies may take at least after one is synced.
+var minimumStoreHedgeDelays = [laneCount]time.Duration{smallLane: 30 * time.Millisecond, largeLane: 500 * time.Millisecond}
+
+type copyStatus byte
+
+const (
+	copyInFlight copyStatus = iota
+	copyLate                // still in flight, and another peer was asked in its place
+	copySynced
+	copyFailed
+)
+
+type copyAttempt struct {
+	target *peers.Peer
+	status copyStatus
+}
+
+// outgoingBlock is the state machine that obtains three synced copies of one block. It has no goroutine: the senders
+// and its timer drive it.
+type outgoingBlock struct {
+	upload    *Upload
+	bucket    bucket.Number
+	lane      int
+	startTime time.Duration
+	done      chan struct{}
+
+	mu          sync.Mutex
+	block       blockstore.Block
+	isFinished  bool
+	attempts    []copyAttempt // of the current round
+	syncedCount int
+	hedgeTimer  *time.Timer
+	lastError   error // of the current round; errkind.NoSpace takes precedence
+}
+
+func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
+	uploader := upload.uploader
+	return &outgoingBlock{
+		upload: upload, block: block, bucket: uploader.Layout.GetBucket(block.Hash), lane: getLane(block.Data), startTime: uploader.Peers.GetUptime(),
+		done: make(chan struct{}),
+	}
+}
+
+func (b *outgoingBlock) start() {
+	uploader := b.upload.uploader
+	if !uploader.Locator.IsVacant(b.bucket) {
+		b.startRound(nil)
+		return
+	}
+	uploader.Locator.RecordMisses(locator.BulkLoadMissCount)
+	go b.resolveAndStartRound()
+}
+
+func (b *outgoingBlock) resolveAndStartRound() {
+	uploader := b.upload.uploader
+	ctx, cancel := context.WithTimeout(uploader.Lifetime, unansweredHedgeDelay)
+	defer cancel()
+	b.startRound(uploader.ResolveMembers(ctx, []bucket.Number{b.bucket})) // without members, substitutes take the block
+}
+
+func (b *outgoingBlock) startRound(resolveErr error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.attempts, b.lastError = make([]copyAttempt, 0, bucket.CopyCount), resolveErr
+	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelay, b.hedgeLateCopies)
+	b.advanceLocked()
+}
+
+// getBlock returns the block, unless it needs no further copy.
+func (b *outgoingBlock) getBlock() (block blockstore.Block, isNeeded bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.block, !b.isFinished
+}
+
+// recordResult is called once for each attempt.
+func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
+	uploader := b.upload.uploader
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isFinished {
+		return
+	}
+	attempt := &b.attempts[b.findAttemptLocked(target)]
+	if err != nil {
+		if attempt.status = copyFailed; !errors.Is(b.lastError, errkind.NoSpace) {
+			b.lastError = err
+		}
+	} else {
+		if attempt.status == copyInFlight {
+			target.WriteBackoff.RecordSuccess()
+		}
+		attempt.status = copySynced
+		latency, estimator := uploader.Peers.GetUptime()-b.startTime, &uploader.storeLatencies[b.lane]
+		if b.syncedCount++; b.syncedCount == bucket.CopyCount-1 { // the median, which one slow peer cannot raise
+			estimator.AddSample(min(latency, max(minimumStoreHedgeDelays[b.lane], estimator.GetUpperBound())))
+		}
+		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
+		b.hedgeTimer.Reset(max(minimumStoreHedgeDelays[b.lane], 2*latency, 2*estimator.GetUpperBound()))
+	}
+	b.advanceLocked()
+}
+
+func (b *outgoingBlock) hedgeLateCopies() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isFinished || len(b.attempts) == 0 {
+		return
+	}
+	now := b.upload.uploader.Peers.GetUptime()
+	for index := range b.attempts {
+		if attempt := &b.attempts[index]; attempt.status == copyInFlight {
+			attempt.status = copyLate
+			attempt.target.WriteBackoff.RecordFailure(now)
+		}
+	}
+	b.hedgeTimer.Reset(now - b.startTime)
+	b.advanceLocked()
+}
+
+// advanceLocked finishes the block, or sends it to further peers until three copies are synced or on time.
+func (b *outgoingBlock) advanceLocked() {
+	uploader := b.upload.uploader
+	counted := make([]*peers.Peer, 0, maxTargetCount)
+	counted = b.appendTargetsLocked(counted, copySynced)
+	syncedCount := uploader.Peers.CountCopies(counted)
+	if syncedCount >= bucket.CopyCount {
+		b.finishLocked(nil)
+		return
+	}
+	counted = b.appendTargetsLocked(counted, copyInFlight)
+	for uploader.Peers.CountCopies(counted) < bucket.CopyCount && len(b.attempts) < maxTargetCount {
+		target := b.chooseTargetLocked(counted)
+		if target == nil {
+			break
+		}
+		counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target})
+		uploader.enqueueBlock(target, b)
+	}
+	if !slices.ContainsFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.status <= copyLate }) {
+		b.endRoundLocked(syncedCount)
+	}
+}
+
+// endRoundLocked fails the block or schedules another round, after every attempt has ended.
+func (b *outgoingBlock) endRoundLocked(syncedCount int) {
+	uploader := b.upload.uploader
+	kind, cause := errkind.Unavailable, b.lastError
+	if errors.Is(cause, errkind.NoSpace) {
+		kind = errkind.NoSpace
+	} else if cause == nil {
+		cause = errors.New("no peer on another machine is reachable")
+	}
+	if kind == errkind.NoSpace || uploader.Peers.GetUptime()-b.startTime > uploadTimeout || uploader.Lifetime.Err() != nil || b.upload.getFailure() != nil {
+		b.finishLocked(kind.Errorf("block %s is stored on %d of the required %d peers: %w", b.block.Hash, syncedCount, bucket.CopyCount, cause))
+		return
+	}
+	b.hedgeTimer.Stop()
+	b.attempts = nil
+	go func() {
+		goroutine.Sleep(uploader.Lifetime, goroutine.AddJitter(uploadRetryDelay+(uploader.Peers.GetUptime()-b.startTime)/4))
+		b.resolveAndStartRound()
+	}()
+}
+
+func (b *outgoingBlock) finishLocked(err error) {
+	b.hedgeTimer.Stop()
+	b.upload.finishBlock(b.block, err)
+	b.isFinished, b.block.Data = true, nil
+	close(b.done)
+}
+
+func (b *outgoingBlock) findAttemptLocked(target *peers.Peer) int {
+	return slices.IndexFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.target == target })
+}
+
+func (b *outgoingBlock) appendTargetsLocked(targets []*peers.Peer, status copyStatus) []*peers.Peer {
+	for _, attempt := range b.attempts {
+		if attempt.status == status {
+			targets = append(targets, attempt.target)
+		}
+	}
+	return targets
+}
+
+// chooseTargetLocked returns an untried peer that is independent of counted, or nil. Peers in backoff come last.
+func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer) *peers.Peer {
+	uploader := b.upload.uploader
+	now := uploader.Peers.GetUptime()
+	for _, allowsBackoff := range []bool{false, true} {
+		target := uploader.chooseWriteTarget(b.bucket, func(p *peers.Peer) bool {
+			return b.findAttemptLocked(p) < 0 && uploader.Peers.IsIndependent(p, counted) && (allowsBackoff || !p.WriteBackoff.IsActive(now))
+		})
+		if target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// chooseWriteTarget returns an eligible member of b, else a substitute, else nil. A substitute is a peer that already
+// publishes b, or else the neighbor nearest to its key, so that different writers tend to choose the same one.
+func (uploader *Uploader) chooseWriteTarget(b bucket.Number, isEligible func(*peers.Peer) bool) *peers.Peer {
+	var substitute *peers.Peer
+	for _, holder := range uploader.Locator.GetLocations(b) {
+		if !isEligible(holder.Peer) {
+			continue
+		}
+		if holder.State.IsMember() {
+			return holder.Peer
+		}
+		substitute = holder.Peer
+	}
+	uploader.Locator.MarkStale(b)
+	if substitute != nil {
+		return substitute
+	}
+	key, leastDistance := b.GetKey(), uint64(math.MaxUint64)
+	for _, contact := range append(uploader.Overlay.GetNeighbors(), uploader.Peers.Self.Contact) {
+		distance := binary.BigEndian.Uint64(contact.ID[:]) ^ binary.BigEndian.Uint64(key[:])
+		if distance <= leastDistance && isEligible(uploader.Peers.GetPeer(contact)) {
+			substitute, leastDistance = uploader.Peers.GetPeer(contact), distance
+		}
+	}
+	return substitute
+}

@@ -1,0 +1,180 @@
+package upload
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+const (
+	// maxUploadingBytes limits the blocks of all uploads of a peer that are not yet durable.
+	maxUploadingBytes = 96 << 20
+	// Beyond maxCachedUploadBytes, an upload caches only small blocks, so that saving a large file evicts nothing.
+	maxCachedUploadBytes = 64 << 20
+)
+
+var errUploadClosed = errkind.Canceled.Errorf("the upload is closed")
+
+// Upload stores the blocks of one save. It is safe for concurrent use.
+type Upload struct {
+	uploader     *Uploader
+	durableBytes atomic.Int64
+
+	mu sync.Mutex
+	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
+	blocks       map[id.Hash]*outgoingBlock
+	epoch        id.Epoch // the oldest stamp on which the upload relies
+	putEpoch     id.Epoch // the stamp of new blocks
+	usesReserve  bool
+	firstFailure error
+}
+
+// UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
+func (u *Upload) UseReserve() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.usesReserve = true
+}
+
+// GetEpoch returns the stamp that every block has at least, once Wait has succeeded.
+func (u *Upload) GetEpoch() id.Epoch {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.epoch
+}
+
+// Put takes ownership of data and sends it in the background, independently of ctx. It waits only while the peer has
+// too many bytes in flight. PendingBlocks or the cache has the block as soon as Put returns. Put fails once any block has failed.
+func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
+	if len(data) > blockstore.MaxBlockSize {
+		return id.Hash{}, errkind.TooLarge.Errorf("block has %d bytes, and the limit is %d", len(data), blockstore.MaxBlockSize)
+	}
+	hash := id.HashBlock(data)
+	return hash, u.sendBlock(ctx, hash, data, false)
+}
+
+// sendBlock starts to send a block, unless the upload has done so before and isResend is false.
+func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isResend bool) error {
+	uploader := u.uploader
+	cost := getBudgetCost(data)
+	if !uploader.uploadBudget.TryAcquire(cost) && uploader.uploadBudget.Acquire(ctx, cost) != nil {
+		return errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
+	}
+	u.mu.Lock()
+	if pending, isKnown := u.blocks[hash]; u.firstFailure != nil || pending != nil || isKnown && !isResend {
+		defer u.mu.Unlock()
+		uploader.uploadBudget.Release(cost)
+		return u.firstFailure
+	}
+	block := newOutgoingBlock(u, blockstore.Block{Hash: hash, Data: data, Epoch: u.putEpoch, UseReserve: u.usesReserve})
+	if len(u.blocks) == 0 {
+		uploader.openUploads.Store(u, nil)
+	}
+	u.blocks[hash] = block
+	uploader.Pending.addBlock(hash, data)
+	u.mu.Unlock()
+	block.start()
+	return nil
+}
+
+func getBudgetCost(data []byte) int64 { return int64(len(data)) + replicationpb.BlockOverheadBytes }
+
+// finishBlock records the outcome of a block, and releases its memory.
+func (u *Upload) finishBlock(block blockstore.Block, err error) {
+	uploader := u.uploader
+	if err == nil {
+		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
+			uploader.Cache.PutInMemory(block.Hash, block.Data)
+		}
+		uploader.uploadedBytes.Add(float64(len(block.Data)))
+	}
+	u.mu.Lock()
+	if u.blocks[block.Hash] = nil; u.firstFailure == nil {
+		u.firstFailure = err
+	}
+	u.mu.Unlock()
+	uploader.Pending.removeBlock(block.Hash)
+	uploader.uploadBudget.Release(getBudgetCost(block.Data))
+}
+
+// Wait returns once every block that was put before the call is synced on three distinct peers. If a block cannot be
+// stored, this and every later call fail with errkind.NoSpace or errkind.Unavailable. The end of ctx fails only this call.
+func (u *Upload) Wait(ctx context.Context) error {
+	var pending []*outgoingBlock
+	u.mu.Lock()
+	for _, block := range u.blocks {
+		if block != nil {
+			pending = append(pending, block)
+		}
+	}
+	u.mu.Unlock()
+	for _, block := range pending {
+		if u.getFailure() != nil {
+			break
+		}
+		select {
+		case <-block.done:
+		case <-ctx.Done():
+			return errkind.NewContextError(ctx, "wait for three synced copies of each block")
+		}
+	}
+	return u.getFailure()
+}
+
+func (u *Upload) getFailure() error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.firstFailure
+}
+
+// Reconfirm stamps three copies of every block with epoch, and stores again the blocks that have fewer.
+func (u *Upload) Reconfirm(ctx context.Context, epoch id.Epoch) error {
+	u.mu.Lock()
+	u.putEpoch = max(u.putEpoch, epoch)
+	hashes := slices.Collect(maps.Keys(u.blocks))
+	u.mu.Unlock()
+	if err := u.Wait(ctx); err != nil {
+		return err
+	}
+	holders, err := u.uploader.Replicas.ConfirmAtHolders(ctx, hashes, epoch)
+	if err != nil {
+		return err
+	}
+	for index, hash := range hashes {
+		if u.uploader.Peers.CountCopies(holders[index]) >= bucket.CopyCount {
+			continue
+		}
+		data, err := u.uploader.GetBlock(ctx, hash)
+		if err != nil {
+			return errkind.Unavailable.Errorf("confirm an uploaded block for epoch %d: %w", epoch, err)
+		}
+		if err := u.sendBlock(ctx, hash, data, true); err != nil {
+			return err
+		}
+	}
+	if err := u.Wait(ctx); err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.epoch = max(u.epoch, epoch)
+	return nil
+}
+
+// Close abandons the blocks that are not yet durable: they are not retried. Later calls of Put and Wait fail.
+func (u *Upload) Close() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.firstFailure == nil {
+		u.firstFailure = errUploadClosed
+	}
+	u.uploader.openUploads.Delete(u)
+}

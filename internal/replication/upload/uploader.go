@@ -1,0 +1,73 @@
+// Package upload obtains three synced copies of each new block.
+package upload
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/storage"
+)
+
+// Config holds the dependencies of an Uploader.
+type Config struct {
+	Lifetime context.Context
+	Layout   bucket.Layout
+	Overlay  *overlay.Node
+	Peers    *peers.Table
+	Locator  *locator.Locator
+	Replicas *replicas.Service
+	Cache    *blockcache.Cache
+	Pending  *PendingBlocks
+	Metrics  promauto.Factory
+
+	// ResolveMembers refreshes the locations of buckets, and has those without a member created.
+	ResolveMembers func(ctx context.Context, buckets []bucket.Number) error
+	// GetBlock reads a block, which Reconfirm then stores again.
+	GetBlock func(ctx context.Context, hash id.Hash) ([]byte, error)
+}
+
+// Uploader has the state that a peer's uploads share. It is safe for concurrent use.
+type Uploader struct {
+	Config
+	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
+	openUploads    sync.Map            // set of the *Upload that have a block
+	storeLatencies [laneCount]peers.LatencyEstimator
+	lanes          laneTable
+	uploadedBytes  prometheus.Counter
+}
+
+// New returns an Uploader.
+func New(config Config) *Uploader {
+	return &Uploader{
+		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}},
+		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
+		}),
+	}
+}
+
+// NewUpload returns an upload whose blocks are stamped with epoch. It performs no I/O.
+func (uploader *Uploader) NewUpload(epoch id.Epoch) storage.Upload {
+	return &Upload{uploader: uploader, epoch: epoch, putEpoch: epoch, blocks: map[id.Hash]*outgoingBlock{}}
+}
+
+// GetOldestUploadEpoch returns the lowest epoch of the uploads that have a block and are not closed, if there are any.
+func (uploader *Uploader) GetOldestUploadEpoch() (oldest id.Epoch, hasUpload bool) {
+	for upload := range uploader.openUploads.Range {
+		if epoch := upload.(*Upload).GetEpoch(); !hasUpload || epoch < oldest {
+			oldest, hasUpload = epoch, true
+		}
+	}
+	return oldest, hasUpload
+}

@@ -1,0 +1,22 @@
+// Package sliceutil has the slice functions that the standard library lacks.
+package sliceutil
+
+// Map returns the result of convert for each of items.
+func Map[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}
+
+// Filter returns a new slice of the items for which shouldKeep returns true.
+func Filter[Item any](items []Item, shouldKeep func(Item) bool) []Item {
+	var kept []Item
+	for _, item := range items {
+		if shouldKeep(item) {
+			kept = append(kept, item)
+		}
+	}
+	return kept
+}
