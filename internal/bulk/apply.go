@@ -92,7 +92,7 @@ func (a *application) applyEntry(ctx context.Context, parent tree.Node, entry *E
 	case entry.LinkPath != "":
 		return tree.Node{}, a.putLink(ctx, parent, entry, current)
 	}
-	return tree.Node{}, a.putFile(parent, entry, current)
+	return tree.Node{}, a.putFile(ctx, parent, entry, current)
 }
 
 func (a *application) lookupName(ctx context.Context, directory tree.Node, name string) (tree.Node, error) {
@@ -146,12 +146,12 @@ func (a *application) putDirectory(parent tree.Node, entry *Entry, directory tre
 	return directory, nil
 }
 
-func (a *application) putFile(parent tree.Node, entry *Entry, current tree.Node) error {
+func (a *application) putFile(ctx context.Context, parent tree.Node, entry *Entry, current tree.Node) error {
 	template := entry.Template
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
-	if a.isUnchanged(parent, template, current) {
+	if a.isUnchanged(ctx, parent, template, current) {
 		a.keptIdentities[current.Identity] = true
 		a.result.UnchangedCount++
 		return nil

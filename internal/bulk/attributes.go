@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"syscall"
@@ -76,12 +77,16 @@ func (a *application) hasPermissions(root *version.Root, parent tree.Node, templ
 
 // isUnchanged reports whether current needs no new version to match template, which is not a directory. It is false
 // for a file that the caller cannot read, whose content the answer would otherwise disclose.
-func (a *application) isUnchanged(parent tree.Node, template *version.Root, current tree.Node) bool {
+func (a *application) isUnchanged(ctx context.Context, parent tree.Node, template *version.Root, current tree.Node) bool {
 	root := current.Root
-	if !current.Exists() || !root.HasSameContent(template) || a.Credentials.CheckAccess(root, namespace.AccessRead) != nil {
+	if !current.Exists() || a.Credentials.CheckAccess(root, namespace.AccessRead) != nil {
 		return false
 	}
-	return !a.Credentials.IsOwnerOrRoot(root) || (root.ModifyTime.Equal(template.ModifyTime) && a.hasPermissions(root, parent, template))
+	if a.Credentials.IsOwnerOrRoot(root) && (!root.ModifyTime.Equal(template.ModifyTime) || !a.hasPermissions(root, parent, template)) {
+		return false
+	}
+	hasSameContent, err := a.Namespace.Tree.Versions.HasSameContent(ctx, root, template)
+	return hasSameContent && err == nil // a version with a missing block is replaced
 }
 
 // planDirectoryEdit returns the function that drafts the attributes of directory, or nil if they stay.

@@ -137,7 +137,7 @@ func (e *Entry) matchesFile(node tree.Node) bool {
 	if node.Exists() && node.Root.Kind == version.KindFile && e.Template.Kind == version.KindFile {
 		return node.Root.Content.Size == e.Size && node.Root.ModifyTime.Equal(e.Template.ModifyTime)
 	}
-	return node.Exists() && node.Root.HasSameContent(e.Template)
+	return node.Exists() && node.Root.Kind == e.Template.Kind && node.Root.Device == e.Template.Device && node.Root.Content.Equal(e.Template.Content)
 }
 
 // checkKinds refuses to replace a directory with a file, or a file with a directory.

@@ -44,7 +44,22 @@ type stagedFile struct {
 	isComplete bool
 }
 
-func (b *stagedBatch) release() { b.Upload.Close() }
+func (b *stagedBatch) release() {
+	b.Upload.Close()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closeFiles()
+}
+
+// closeFiles releases the buffers of the partly written files. The caller holds mu.
+func (b *stagedBatch) closeFiles() {
+	for _, file := range b.files {
+		if file.editor != nil {
+			file.editor.Close()
+		}
+	}
+	b.files = nil
+}
 
 func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenBatchRequest) (*localapipb.OpenBatchResponse, error) {
 	if err := checkWritablePath(request.Path); err != nil {
@@ -114,15 +129,16 @@ func (b *stagedBatch) writeChunk(ctx context.Context, chunk *localapipb.FileChun
 	}
 	defer func() {
 		if file.isClosed = err != nil || chunk.IsLast || chunk.IsAbandoned; file.isClosed {
+			file.editor.Close()
 			file.editor, file.isComplete = nil, err == nil && !chunk.IsAbandoned
 			b.editorCount.Add(-1)
 		}
 	}()
 	if file.editor == nil {
+		file.editor = b.Namespace.Tree.Versions.NewFileEditor(version.Content{}, b.Upload)
 		if b.editorCount.Add(1) > maxBatchEditors {
 			return errkind.Overloaded.Errorf("the batch has %d partly written files, which is the limit", maxBatchEditors)
 		}
-		file.editor = b.Namespace.Tree.Versions.NewFileEditor(version.Content{}, b.Upload)
 	}
 	if err := file.editor.WriteAt(ctx, chunk.Data, chunk.Offset); err != nil || !chunk.IsLast {
 		return err
@@ -151,7 +167,7 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 			batch.Entries[index].Action = bulk.Skip
 		}
 	}
-	batch.files = nil
+	batch.closeFiles()
 	s.recordActivity(activity.Change, []byte(batch.Path), 0)
 	result, err := batch.Commit(ctx)
 	return encodeBatchResult(result), err

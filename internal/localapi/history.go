@@ -71,22 +71,29 @@ func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message
 	}
 	return s.openStream(caller, from, to, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{Enter: func(pair *history.Pair) error {
-			if event := encodeDifference(pair); event != nil {
-				return sendEvent(event)
+			ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
+			defer cancel()
+			event, err := s.encodeDifference(ctx, pair)
+			if event == nil {
+				return err
 			}
-			return nil
+			return sendEvent(event)
 		}})
 	})
 }
 
 // encodeDifference returns nil if only times or link counts differ.
-func encodeDifference(pair *history.Pair) *localapipb.StreamEvent {
-	event := &localapipb.StreamEvent{Path: []byte(pair.Path), IsUnreadable: pair.IsUnreadable}
+func (s *Server) encodeDifference(ctx context.Context, pair *history.Pair) (event *localapipb.StreamEvent, err error) {
+	event = &localapipb.StreamEvent{Path: []byte(pair.Path), IsUnreadable: pair.IsUnreadable}
 	from, to := pair.From.Root, pair.To.Root
 	if from != nil && to != nil {
-		event.HasSameContent = to.Kind == version.KindDirectory || from.HasSameContent(to)
+		if event.HasSameContent = to.Kind == version.KindDirectory; !event.HasSameContent {
+			if event.HasSameContent, err = s.Namespace.Tree.Versions.HasSameContent(ctx, from, to); err != nil {
+				return nil, err
+			}
+		}
 		if event.HasSameContent && from.HasSameAttributes(to) && !pair.IsUnreadable {
-			return nil
+			return nil, nil
 		}
 	}
 	if from != nil {
@@ -95,7 +102,7 @@ func encodeDifference(pair *history.Pair) *localapipb.StreamEvent {
 	if to != nil {
 		event.Info = encodeFileInfo(pair.Name, pair.To)
 	}
-	return event
+	return event, nil
 }
 
 func (s *Server) handleOpenRestore(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {

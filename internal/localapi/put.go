@@ -50,6 +50,7 @@ func (u *contentUpload) release() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.failure = errkind.Canceled.Errorf("the upload is closed")
+	u.editor.Close()
 	u.upload.Close()
 }
 

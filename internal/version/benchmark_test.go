@@ -82,3 +82,26 @@ func BenchmarkDirectory(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWritePatterns compares patches with rewriting whole blocks of several sizes. Run it with -benchtime 1x.
+func BenchmarkWritePatterns(b *testing.B) {
+	for _, pattern := range writePatterns {
+		for _, design := range []struct {
+			name       string
+			blockShift uint8
+			hasPatches bool
+		}{{"256 KiB blocks", 18, false}, {"16 KiB blocks", 14, false}, {"4 KiB blocks", 12, false}, {"patches", 18, true}} {
+			b.Run(pattern.name+"/"+design.name, func(b *testing.B) {
+				for b.Loop() {
+					f := newPatchedFile(b, 2, design.blockShift, pattern.size)
+					f.store.hasPatchesEnabled.Store(design.hasPatches)
+					for range pattern.commitCount {
+						f.commitWrites(pattern.getRanges(f)...)
+					}
+					b.ReportMetric(float64(f.blocks.storedBytes/f.commitCount), "stored-bytes/commit")
+					b.ReportMetric(float64(f.checkContent()), "fetches/read")
+				}
+			})
+		}
+	}
+}

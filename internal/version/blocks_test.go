@@ -16,6 +16,7 @@ type memoryBlocks struct {
 	mu                 sync.Mutex
 	blocks             map[id.Hash][]byte
 	getCount, putCount int
+	storedBytes        int // of distinct blocks
 	failingPutCount    int // the number of next Put calls that fail
 }
 
@@ -59,6 +60,7 @@ func (m *memoryBlocks) Put(_ context.Context, data []byte) (id.Hash, error) {
 		return id.Hash{}, errkind.NoSpace
 	}
 	m.putCount++
+	m.storedBytes += len(data) - len(m.blocks[hash])
 	m.blocks[hash] = data
 	return hash, nil
 }

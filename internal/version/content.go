@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// MaxInlineSize is the size up to which a file's bytes are always stored in its root block.
+// MaxInlineSize is the size up to which the bytes of a file that was written whole are stored in its root block.
 const MaxInlineSize = 16 << 10
 
 // Content is the immutable content of a version. The zero value is an empty file or an empty directory.
@@ -27,6 +27,7 @@ const (
 	layoutInline = iota // also the empty directory
 	layoutFileTree
 	layoutDirectory
+	layoutPatchedFile
 )
 
 // NewInlineContent returns the content of a small file or a symlink, and takes ownership of data. It panics if data
@@ -44,12 +45,23 @@ func NewInlineContent(data []byte) Content {
 // GetInline returns the bytes of content that is stored in the root block, empty content included. They are shared.
 func (c Content) GetInline() ([]byte, bool) { return c.inline, c.file == nil && c.directory == nil }
 
-// Equal reports whether c and other are stored identically. Files with one block size are Equal exactly when their
-// bytes are. Large directories with the same entries but different edit histories may not be.
+func (c Content) hasPatches() bool { return c.file != nil && c.file.patches != nil }
+
+func (c Content) getFormatVersion() byte {
+	if c.hasPatches() {
+		return patchFormatVersion
+	}
+	return formatVersion
+}
+
+// Equal reports whether c and other are stored identically. Files with patches and large directories may not be,
+// although they have the same bytes or entries; Store.IsContentEqual compares the bytes.
 func (c Content) Equal(other Content) bool {
 	switch {
 	case c.Size != other.Size || (c.file == nil) != (other.file == nil) || (c.directory == nil) != (other.directory == nil):
 		return false
+	case c.hasPatches() || other.hasPatches():
+		return c.file == other.file || bytes.Equal(c.appendTo(nil), other.appendTo(nil))
 	case c.file != nil:
 		return c.file.blockShift == other.file.blockShift && slices.Equal(c.file.top.children, other.file.top.children)
 	case c.directory != nil:
@@ -58,8 +70,12 @@ func (c Content) Equal(other Content) bool {
 	return bytes.Equal(c.inline, other.inline)
 }
 
-// GetAllocatedBytes returns the bytes of file data that are stored, which excludes holes. It is zero for a directory.
+// GetAllocatedBytes returns the bytes of file data that are stored, up to the size. That excludes holes, and includes
+// bytes that a patch overrides. It is zero for a directory.
 func (c Content) GetAllocatedBytes() int64 {
+	if c.hasPatches() {
+		return int64(min(uint64(c.file.top.getDataBytes())+uint64(c.file.patches.summarize().dataBytes), uint64(c.Size)))
+	}
 	if c.file != nil {
 		return c.file.top.getDataBytes()
 	}
@@ -69,6 +85,8 @@ func (c Content) GetAllocatedBytes() int64 {
 // getSizeEstimate approximates the size of c in memory, not counting names.
 func (c Content) getSizeEstimate() int {
 	switch {
+	case c.hasPatches():
+		return c.file.top.getSizeEstimate() + c.file.patches.getSizeEstimate()
 	case c.file != nil:
 		return c.file.top.getSizeEstimate()
 	case c.directory != nil:
@@ -82,9 +100,12 @@ func (c Content) getSizeEstimate() int {
 //	size | layout 0 | the bytes
 //	size | layout 1 | log2 of the block size | top file node
 //	size | layout 2 | top directory node
+//	size | layout 3 | log2 of the block size | top file node | top patch node
 func (c Content) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(c.Size))
 	switch {
+	case c.hasPatches():
+		return c.file.patches.appendTo(c.file.top.appendTo(append(buffer, layoutPatchedFile, c.file.blockShift)))
 	case c.file != nil:
 		return c.file.top.appendTo(append(buffer, layoutFileTree, c.file.blockShift))
 	case c.directory != nil:
@@ -95,13 +116,13 @@ func (c Content) appendTo(buffer []byte) []byte {
 
 func (d *decoder) readContent(kind Kind) Content {
 	size := int64(d.readUvarint("content size", math.MaxInt64))
-	layout := d.readUvarint("content layout", layoutDirectory)
+	layout := d.readUvarint("content layout", layoutPatchedFile)
 	switch {
 	case d.err != nil || (layout == layoutInline && size == 0):
 	case layout == layoutInline && size <= MaxInlineSize && (kind == KindFile || kind == KindSymlink):
 		return NewInlineContent(bytes.Clone(d.readSlice(int(size))))
-	case layout == layoutFileTree && size > MaxInlineSize && kind == KindFile:
-		return Content{Size: size, file: d.readFileTree(size)}
+	case kind == KindFile && ((layout == layoutFileTree && size > MaxInlineSize) || (layout == layoutPatchedFile && size > 0)):
+		return Content{Size: size, file: d.readFileTree(size, layout == layoutPatchedFile)}
 	case layout == layoutDirectory && kind == KindDirectory:
 		top := d.readDirectoryNode()
 		if top.entryCount != size {

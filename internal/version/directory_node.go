@@ -137,7 +137,7 @@ func (d *decoder) readDirectoryNode() *directoryNode {
 
 // decodeDirectoryNode decodes a node below the top: "PMLD" | format version (1) | node.
 func decodeDirectoryNode(block []byte) (*directoryNode, error) {
-	d := newDecoder(block, directoryNodeMagic, "directory node")
+	d := newDecoder(block, directoryNodeMagic, "directory node", formatVersion)
 	n := d.readDirectoryNode()
 	return n, d.finish()
 }

@@ -4,19 +4,25 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// formatVersion follows the magic number of every block that this package encodes.
-const formatVersion = 1
+// A format version follows the magic number of every block that this package encodes. A block has the lowest version
+// that can express it, so its hash does not depend on the release that wrote it.
+const (
+	formatVersion      = 1
+	patchFormatVersion = 2 // patch nodes, and the roots of files with patches
+)
 
 const (
 	magicPrefix        = "PML"
 	rootMagic          = magicPrefix + "R"
 	fileNodeMagic      = magicPrefix + "F"
 	directoryNodeMagic = magicPrefix + "D"
+	patchNodeMagic     = magicPrefix + "P"
 	// escapedDataMagic precedes file data that starts with magicPrefix; other data blocks have no header. So no file
 	// content is ever a valid root, whose mode and block references its author could choose.
 	escapedDataMagic = magicPrefix + "B"
@@ -51,14 +57,14 @@ type decoder struct {
 	err       error
 }
 
-func newDecoder(block []byte, magic, blockType string) *decoder {
+func newDecoder(block []byte, magic, blockType string, formatVersions ...byte) *decoder {
 	d := &decoder{block: block, blockType: blockType}
 	switch {
 	case !hasMagic(block, magic):
 		d.fail("the block does not start with %q", magic)
-	case block[len(magic)] != formatVersion:
-		d.err = errkind.Unsupported.Errorf("%s has format version %d, and this release reads only version %d: upgrade pumalo",
-			blockType, block[len(magic)], formatVersion)
+	case !slices.Contains(formatVersions, block[len(magic)]):
+		d.err = errkind.Unsupported.Errorf("%s has format version %d, and this release reads only versions %d: upgrade pumalo",
+			blockType, block[len(magic)], formatVersions)
 	default:
 		d.offset = headerSize
 	}

@@ -1,122 +1,101 @@
 package version
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
 )
 
+// The limits of one editor bound the work that is left for Flush. writeMemory limits all editors together.
 const (
-	// maxDirtyBytes limits an editor's buffers. Past it, the least recently written block is stored.
-	maxDirtyBytes = 32 << 20
+	maxDirtyBytes  = 32 << 20
+	maxDirtyBlocks = 1024
+	// maxDirtyExtents limits the extents of a dirty block. Past it, the rest of the block is loaded.
+	maxDirtyExtents = 256
 	// maxUploads limits an editor's concurrent Put calls, which hash their blocks in parallel with the writer.
 	maxUploads = 8
 )
 
-// dirtyBlock is a data block that is not known to be stored. Bytes past len(data) are zero, up to cap(data) too.
-type dirtyBlock struct {
-	index   int64
-	data    []byte // immutable while upload is set, because the Putter owns it
-	lastUse uint64
-	upload  *blockUpload
-}
-
-// blockUpload is a Put in flight. Its result is set before done is closed.
+// blockUpload is a blockWrite in progress. Its result is set before done is closed.
 type blockUpload struct {
-	done      chan struct{}
-	reference fileReference
-	err       error
+	done   chan struct{}
+	change blockChange
+	err    error
 }
 
-func (b *dirtyBlock) write(data []byte, offset, blockSize int) {
-	end := offset + len(data)
-	if len(b.data) == 0 && len(data) == blockSize {
-		b.data = cloneBlock(data)
-		return
-	}
-	if end > cap(b.data) {
-		capacity := blockSize
-		if b.index == 0 { // most files are small
-			capacity = min(max(end, 4*cap(b.data)), blockSize)
-		}
-		b.data = append(make([]byte, 0, capacity), b.data...)
-	}
-	b.data = b.data[:max(end, len(b.data))]
-	copy(b.data[offset:], data)
-}
-
-// cloneBlock returns a copy without spare capacity. Unlike make and copy, it does not zero the memory first.
-func cloneBlock(data []byte) []byte { return slices.Clip(bytes.Clone(data)) }
-
-// putDataBlock stores data without its trailing zero bytes.
-func putDataBlock(ctx context.Context, putter Putter, data []byte) (fileReference, error) {
-	const stride = 512
-	for len(data) >= stride && bytes.Equal(data[len(data)-stride:], zeroBlock[:stride]) {
-		data = data[:len(data)-stride]
-	}
-	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 {
-		return fileReference{}, nil
-	}
-	dataBytes := int64(len(data))
-	if bytes.HasPrefix(data, []byte(magicPrefix)) {
-		data = slices.Concat(appendHeader(nil, escapedDataMagic), data)
-	} else if len(data) < cap(data)/2 {
-		data = cloneBlock(data) // the Putter accounts for its memory by length
-	}
-	hash, err := putter.Put(ctx, data)
-	return fileReference{hash: hash, dataBytes: dataBytes}, err
-}
-
-// getWritableBlock returns the dirty block at index. With isOverwritten, the caller is about to replace all of its
-// bytes before the end of the file, so they are not fetched.
-func (e *FileEditor) getWritableBlock(ctx context.Context, index int64, isOverwritten bool) (*dirtyBlock, error) {
-	block := e.dirty[index]
-	if block == nil {
-		if err := e.evictBlocks(ctx); err != nil {
-			return nil, err
-		}
-		block = &dirtyBlock{index: index}
-		if !isOverwritten {
-			current, err := e.getBlocks(ctx, blockRange{index, index + 1})
-			if err != nil {
-				return nil, err
-			}
-			block.data = cloneBlock(current[0])
-		}
-		e.dirty[index] = block
-	} else if block.upload != nil {
+// getWritableBlock returns the dirty block at index, which has no upload.
+func (e *FileEditor) getWritableBlock(ctx context.Context, index int64) (*dirtyBlock, error) {
+	var err error
+	if block := e.dirty[index]; block != nil && block.upload != nil {
 		// Waiting, instead of abandoning the upload, keeps the number of goroutines bounded.
-		if err := e.finishUpload(ctx, block); err != nil {
-			return nil, err
-		}
-		return e.getWritableBlock(ctx, index, isOverwritten)
+		err = e.finishUpload(ctx, block)
+	} else if block != nil && len(block.extents) >= maxDirtyExtents {
+		err = e.loadWholeBlock(ctx, block)
 	}
-	e.useCount++
-	block.lastUse = e.useCount
-	return block, nil
+	if err == nil && e.dirty[index] == nil && (len(e.dirty) >= maxDirtyBlocks || e.dirtyBytes >= maxDirtyBytes) {
+		err = e.storeDirtyBlocks(ctx)
+	}
+	if err == nil && e.dirty[index] == nil {
+		e.dirty[index] = &dirtyBlock{index: index}
+		e.dirtyBytes += dirtyBlockOverhead
+	}
+	return e.dirty[index], err
 }
 
-// evictBlocks stores the least recently written blocks until there is room for another dirty block.
-func (e *FileEditor) evictBlocks(ctx context.Context) error {
-	for int64(len(e.dirty)) >= maxDirtyBytes/max(e.tree.getBlockSize(), BlockSize) {
-		var oldest *dirtyBlock
-		for _, block := range e.dirty {
-			if block.upload == nil && (oldest == nil || block.lastUse < oldest.lastUse) {
-				oldest = block
-			}
-		}
-		var err error
-		if oldest != nil {
-			err = e.startUpload(ctx, oldest)
-		} else {
-			err = e.finishUpload(ctx, e.uploads[0])
-		}
+// changeBlock calls change, and accounts for its effect on the memory of block.
+func (e *FileEditor) changeBlock(block *dirtyBlock, change func()) {
+	e.dirtyBytes -= block.getMemoryBytes()
+	change()
+	e.dirtyBytes += block.getMemoryBytes()
+}
+
+// loadWholeBlock replaces the extents of block with a single one.
+func (e *FileEditor) loadWholeBlock(ctx context.Context, block *dirtyBlock) error {
+	stored, err := e.getStoredBlocks(ctx, blockRange{block.index, block.index + 1})
+	if err != nil {
+		return err
+	}
+	extents := overlayExtents(stored[0].listExtents(), block.extents)
+	data, err := e.store.joinExtents(ctx, appendRange(nil, extents, 0, getExtentsEnd(extents)))
+	if err == nil {
+		e.changeBlock(block, func() { block.extents = []extent{newDataExtent(0, data)} })
+	}
+	return err
+}
+
+// discardDirtyBlock drops the dirty block at index, if there is one, and ignores the result of its upload.
+func (e *FileEditor) discardDirtyBlock(index int64) {
+	if block := e.dirty[index]; block != nil {
+		e.detachUpload(block)
+		e.dirtyBytes -= block.getMemoryBytes()
+		delete(e.dirty, index)
+	}
+}
+
+// prepareUpload adds an upload to block, and returns the function that performs it without access to the editor.
+func (e *FileEditor) prepareUpload(ctx context.Context, block *dirtyBlock) (run func(context.Context), err error) {
+	blockSize, shift := e.tree.getBlockSize(), e.tree.blockShift
+	write := blockWrite{written: block.extents, blockSize: blockSize, maxSources: maxPatchSources, mustFold: true}
+	isOverwritten := sumExtentLengths(block.extents) == blockSize
+	if !isOverwritten {
+		stored, err := e.getStoredBlocks(ctx, blockRange{block.index, block.index + 1})
 		if err != nil {
-			return err
+			return nil, err
+		}
+		// The block that appends have just filled is folded, so only the tail of a log has patches.
+		isFilled := e.flushedSize&(blockSize-1) != 0 && block.index == e.flushedSize>>shift && block.index < e.size>>shift
+		write.previous, write.mustFold = stored[0], block.mustFold || isFilled || !e.store.hasPatchesEnabled.Load()
+		if block.index == e.size>>shift {
+			write.maxSources = maxTailPatchSources
 		}
 	}
-	return nil
+	upload, store, putter := &blockUpload{done: make(chan struct{})}, e.store, e.putter
+	block.upload, e.uploads = upload, append(e.uploads, block)
+	return func(ctx context.Context) {
+		defer close(upload.done)
+		upload.change.storedBlock, upload.err = store.storeBlockWrite(ctx, putter, write)
+		upload.change.hasNewBase = isOverwritten || upload.change.base != write.previous.base
+	}, nil
 }
 
 // startUpload stores block in the background. The Put outlives the call that starts it, so it ignores the
@@ -127,13 +106,11 @@ func (e *FileEditor) startUpload(ctx context.Context, block *dirtyBlock) error {
 			return err
 		}
 	}
-	upload, putter, data := &blockUpload{done: make(chan struct{})}, e.putter, block.data
-	block.upload, e.uploads = upload, append(e.uploads, block)
-	go func() {
-		defer close(upload.done)
-		upload.reference, upload.err = putDataBlock(context.WithoutCancel(ctx), putter, data)
-	}()
-	return nil
+	run, err := e.prepareUpload(ctx, block)
+	if err == nil {
+		go run(context.WithoutCancel(ctx))
+	}
+	return err
 }
 
 func (u *blockUpload) isDone() bool {
@@ -154,11 +131,11 @@ func (e *FileEditor) finishUpload(ctx context.Context, block *dirtyBlock) error 
 		return ctx.Err()
 	}
 	if upload.err != nil {
-		e.abandonUpload(block)
+		e.detachUpload(block)
+		e.changeBlock(block, block.cloneExtents) // the Putter owns the buffer even after a failure
 		return upload.err
 	}
-	e.detachUpload(block)
-	return e.setStoredBlock(ctx, block.index, upload.reference)
+	return e.setStoredBlock(ctx, block.index, upload.change)
 }
 
 func (e *FileEditor) detachUpload(block *dirtyBlock) {
@@ -166,22 +143,14 @@ func (e *FileEditor) detachUpload(block *dirtyBlock) {
 	e.uploads = slices.DeleteFunc(e.uploads, func(other *dirtyBlock) bool { return other == block })
 }
 
-// abandonUpload makes block writable again, and ignores the result of its upload, if it has one.
-func (e *FileEditor) abandonUpload(block *dirtyBlock) {
-	if block.upload != nil {
-		e.detachUpload(block)
-		block.data = cloneBlock(block.data)
-	}
-}
-
 // storeDirtyBlocks stores every dirty block. The last one is stored on the calling goroutine, so that saving a file
 // of one block wakes no other core.
 func (e *FileEditor) storeDirtyBlocks(ctx context.Context) error {
 	indexes := slices.DeleteFunc(slices.Sorted(maps.Keys(e.dirty)), func(index int64) bool { return e.dirty[index].upload != nil })
-	for i, index := range indexes {
+	for position, index := range indexes {
 		store := e.startUpload
-		if i == len(indexes)-1 {
-			store = e.storeBlock
+		if position == len(indexes)-1 {
+			store = e.runUpload
 		}
 		if err := store(ctx, e.dirty[index]); err != nil {
 			return err
@@ -195,11 +164,11 @@ func (e *FileEditor) storeDirtyBlocks(ctx context.Context) error {
 	return nil
 }
 
-func (e *FileEditor) storeBlock(ctx context.Context, block *dirtyBlock) error {
-	reference, err := putDataBlock(ctx, e.putter, block.data)
+func (e *FileEditor) runUpload(ctx context.Context, block *dirtyBlock) error {
+	run, err := e.prepareUpload(ctx, block)
 	if err != nil {
-		block.data = cloneBlock(block.data) // the Putter owns the buffer even after a failure
 		return err
 	}
-	return e.setStoredBlock(ctx, block.index, reference)
+	run(ctx)
+	return e.finishUpload(ctx, block)
 }

@@ -37,35 +37,11 @@ func (s *Store) ReadSlices(ctx context.Context, content Content, offset int64, l
 	if err != nil || end == offset {
 		return nil, err
 	}
-	if content.file == nil {
-		return [][]byte{content.inline[offset:end]}, nil
-	}
-	references, err := s.getReferences(ctx, content.file, content.file.getBlockRange(offset, end))
+	extents, err := s.locateRange(ctx, content, offset, end)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := s.getDataBlocks(ctx, content.file, references)
-	if err != nil {
-		return nil, err
-	}
-	return content.file.sliceBlocks(blocks, offset, end), nil
-}
-
-// sliceBlocks cuts the bytes from offset to end out of the blocks that contain them, and pads short blocks with zeros.
-func (t *fileTree) sliceBlocks(blocks [][]byte, offset, end int64) [][]byte {
-	slices := make([][]byte, 0, len(blocks))
-	for _, block := range blocks {
-		from := offset & (t.getBlockSize() - 1)
-		to := from + min(t.getBlockSize()-from, end-offset)
-		offset += to - from
-		if storedEnd := min(to, int64(len(block))); from < storedEnd {
-			slices, from = append(slices, block[from:storedEnd]), storedEnd
-		}
-		if from < to {
-			slices = append(slices, zeroBlock[:to-from])
-		}
-	}
-	return slices
+	return s.readExtents(ctx, extents)
 }
 
 // ReadAt fills buffer with the bytes of a file from offset. The count is short only at the end of the file, and
@@ -96,8 +72,12 @@ func (s *Store) PrefetchRange(ctx context.Context, content Content, offset, leng
 		return err
 	}
 	var hashes []id.Hash
-	err = s.visitDataBlocks(ctx, content.file.top, 0, content.file.getBlockRange(offset, end), func(_ int64, block fileReference) error {
-		if hashes = append(hashes, block.hash); len(hashes) == fanout {
+	err = s.visitStoredBlocks(ctx, content.file, content.file.getBlockRange(offset, end), func(_ int64, block storedBlock) error {
+		sources, _ := listSources(block.listExtents())
+		for _, source := range sources {
+			hashes = append(hashes, source.hash)
+		}
+		if len(hashes) >= fanout {
 			s.getter.Prefetch(hashes)
 			hashes = nil
 		}
@@ -128,7 +108,7 @@ func (s *Store) Seek(ctx context.Context, content Content, offset int64, findHol
 	}
 	blocks := content.file.getBlockRange(offset, end)
 	foundIndex := blocks.first
-	err = s.visitDataBlocks(ctx, content.file.top, 0, blocks, func(index int64, _ fileReference) error {
+	err = s.visitStoredBlocks(ctx, content.file, blocks, func(index int64, _ storedBlock) error {
 		if !findHole {
 			foundIndex = index
 		} else if index == foundIndex {

@@ -11,29 +11,21 @@ type blockUpdate struct {
 	reference fileReference
 }
 
-// rewriteFileTree returns t for a file of size bytes, with updates (in index order) applied and then the cleared
-// blocks made holes. No block past size may remain. It stores only the nodes that change, and never modifies t.
-func (s *Store) rewriteFileTree(ctx context.Context, putter Putter, t *fileTree, size int64, updates []blockUpdate, cleared blockRange) (*fileTree, error) {
-	top, level := t.top, getTopLevel(size, t.blockShift)
-	for top.level < level {
-		reference, err := s.putFileNode(ctx, putter, top)
+// raiseFileNode returns a node of at least level that has the blocks of n.
+func (s *Store) raiseFileNode(ctx context.Context, putter Putter, n *fileNode, level uint8) (*fileNode, error) {
+	for n.level < level {
+		reference, err := s.putFileNode(ctx, putter, n)
 		if err != nil {
 			return nil, err
 		}
-		top = &fileNode{level: top.level + 1, children: trimHoles([]fileReference{reference})}
+		n = &fileNode{level: n.level + 1, children: trimHoles([]fileReference{reference})}
 	}
-	top, err := s.rewriteFileNode(ctx, putter, top, 0, updates, cleared)
-	for err == nil && top.level > level {
-		top, err = s.loadFileChild(ctx, top, 0)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &fileTree{blockShift: t.blockShift, top: top}, nil
+	return n, nil
 }
 
 // rewriteFileNode returns a changed copy of n, whose first block index is base, and stores its changed descendants.
-// It ignores updates past the last slot.
+// It applies updates, which are in index order, and then makes the cleared blocks holes. It ignores updates past the
+// last slot.
 func (s *Store) rewriteFileNode(ctx context.Context, putter Putter, n *fileNode, base int64, updates []blockUpdate, cleared blockRange) (*fileNode, error) {
 	span := n.getChildSpan()
 	slotCount := int64(len(n.children))

@@ -71,13 +71,13 @@ func newEditorWithBlockShift(store *Store, putter Putter, blockShift uint8) *Fil
 
 func (m *fileMachine) drawLength(t *rapid.T) int64 {
 	remainder := rapid.OneOf(rapid.Just[int64](0), rapid.Int64Range(-2000, 2000)).Draw(t, "remainder")
-	return max(rapid.Int64Range(0, 5).Draw(t, "blockCount")<<m.editor.tree.blockShift+remainder, 0)
+	return max(rapid.Int64Range(0, 5).Draw(t, "blockCount")<<minBlockShift+remainder, 0)
 }
 
 // drawOffset favors the boundaries of blocks and of each tree level.
 func (m *fileMachine) drawOffset(t *rapid.T) int64 {
 	index := rapid.SampledFrom([]int64{0, 0, 3, fanout - 2, fanout*fanout - 2, 1 << 40}).Draw(t, "blockIndex")
-	return index<<m.editor.tree.blockShift + m.drawLength(t)
+	return index<<minBlockShift + m.drawLength(t)
 }
 
 // retryFailedPuts repeats call while it fails because of memoryBlocks.failPuts.
@@ -154,8 +154,8 @@ func (m *fileMachine) FlushEditor(t *rapid.T) {
 	m.checkComparisons(t, previous, previousModel)
 	store, blocks, content := copyVersion(t, m.store, m.blocks, KindFile, m.source)
 
-	// Equal bytes give equal trees, so a file that is written once from the model shows that no other data remains.
-	rebuilt := newEditorWithBlockShift(store, blocks, m.editor.tree.blockShift)
+	// Without patches, equal bytes give equal trees, so a file that is written once from the model shows that no other data remains.
+	rebuilt := newEditorWithBlockShift(store, blocks, minBlockShift)
 	for _, extent := range m.model.extents {
 		m.model.checkRead(t, max(extent.offset-10, 0), int64(len(extent.data))+20, func(buffer []byte, offset int64) (int, error) {
 			return store.ReadAt(ctx, content, buffer, offset)
@@ -167,10 +167,18 @@ func (m *fileMachine) FlushEditor(t *rapid.T) {
 	require.NoError(t, rebuilt.Truncate(ctx, m.model.size))
 	expected, err := rebuilt.Flush(ctx)
 	require.NoError(t, err)
-	require.True(t, expected.Equal(content))
+	require.True(t, content.hasPatches() || expected.Equal(content))
+	isEqual, err := store.IsContentEqual(ctx, expected, content)
+	require.NoError(t, err)
+	require.True(t, isEqual)
+	require.True(t, m.store.hasPatchesEnabled.Load() || !content.hasPatches())
 
 	if rapid.Bool().Draw(t, "shouldReopen") {
+		m.editor.Close()
 		m.editor = m.store.NewFileEditor(m.source, m.blocks)
+		if m.source.file == nil {
+			m.editor.tree.blockShift = minBlockShift
+		}
 	}
 }
 
@@ -185,9 +193,15 @@ func TestFileMatchesModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		store, blocks := newTestStore()
+		if rapid.IntRange(0, 3).Draw(t, "patchMode") > 0 {
+			store.EnablePatches()
+		}
+		store.writeMemory.limit = rapid.SampledFrom([]int64{maxWriteMemory, 8 << 10}).Draw(t, "memoryLimit")
 		machine := &fileMachine{store: store, blocks: blocks, editor: newEditorWithBlockShift(store, blocks, minBlockShift)}
 		t.Repeat(rapid.StateMachineActions(machine))
 		machine.FlushEditor(t)
+		machine.editor.Close()
+		requireNoWriteMemory(t, store)
 	})
 }
 
@@ -226,11 +240,11 @@ func TestFileOperationsTouchOnlyAffectedBlocks(t *testing.T) {
 func TestEditorMemoryIsBounded(t *testing.T) {
 	store, blocks := newTestStore()
 	editor := newEditorWithBlockShift(store, blocks, minBlockShift)
-	const blockCount = maxStoredBlocks + 1000
+	const blockCount = maxStoredBytes/dirtyBlockOverhead + 2000
 	for index := range int64(blockCount) {
 		require.NoError(t, editor.WriteAt(t.Context(), []byte{byte(index) | 1}, index<<minBlockShift+1))
-		require.LessOrEqual(t, len(editor.dirty), maxDirtyBytes/BlockSize)
-		require.Less(t, len(editor.stored), maxStoredBlocks)
+		require.LessOrEqual(t, len(editor.dirty), maxDirtyBlocks)
+		require.Less(t, len(editor.stored), maxStoredBytes/dirtyBlockOverhead)
 	}
 	content, err := editor.Flush(t.Context())
 	require.NoError(t, err)

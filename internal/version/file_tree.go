@@ -27,9 +27,13 @@ const (
 // fileTree is a radix tree over block indexes, with the least height that covers the file's size. A data block is
 // stored without its trailing zero bytes, and a block or subtree of zeros is a hole, so equal bytes give equal trees
 // and extending a file stores no data.
+//
+// Patches override ranges of those blocks. With them, top may have one more level, which moves the former top node out
+// of the root, and the tree depends on the history of the writes.
 type fileTree struct {
 	blockShift uint8
 	top        *fileNode
+	patches    *patchNode // the top node; nil without patches
 }
 
 // fileNode is immutable. Its children are data blocks at level 0, and nodes of the next lower level otherwise.
@@ -48,6 +52,12 @@ func (r fileReference) isHole() bool { return r.dataBytes == 0 }
 
 // blockRange is the block indexes from first up to, but not including, end.
 type blockRange struct{ first, end int64 }
+
+func (r blockRange) contains(index int64) bool { return r.first <= index && index < r.end }
+
+func (r blockRange) overlaps(other blockRange) bool {
+	return max(r.first, other.first) < min(r.end, other.end)
+}
 
 func (t *fileTree) getBlockSize() int64 { return 1 << t.blockShift }
 
@@ -124,20 +134,21 @@ func (d *decoder) readFileNode() *fileNode {
 	return n
 }
 
-func (d *decoder) readFileTree(size int64) *fileTree {
-	t := &fileTree{blockShift: uint8(d.readUvarint("block shift", maxBlockShift)), top: d.readFileNode()}
-	if t.blockShift < minBlockShift {
-		d.fail("block shift is %d, below the minimum %d", t.blockShift, minBlockShift)
-	} else if t.top.level != getTopLevel(size, t.blockShift) ||
-		int64(len(t.top.children)-1)*t.top.getChildSpan() > (size-1)>>t.blockShift {
+func (d *decoder) readFileTree(size int64, hasPatches bool) *fileTree {
+	t := &fileTree{blockShift: uint8(d.readInteger("block shift", minBlockShift, maxBlockShift)), top: d.readFileNode()}
+	lastIndex, level := (size-1)>>t.blockShift, getTopLevel(size, t.blockShift)
+	if (t.top.level != level && (!hasPatches || t.top.level != level+1)) || int64(len(t.top.children)-1)*t.top.getChildSpan() > lastIndex {
 		d.fail("top node of level %d with %d slots does not match size %d", t.top.level, len(t.top.children), size)
+	}
+	if hasPatches {
+		t.patches = d.readPatchNode(lastIndex + 1)
 	}
 	return t
 }
 
 // decodeFileNode decodes a node below the top: "PMLF" | format version (1) | node.
 func decodeFileNode(block []byte) (*fileNode, error) {
-	d := newDecoder(block, fileNodeMagic, "file node")
+	d := newDecoder(block, fileNodeMagic, "file node", formatVersion)
 	n := d.readFileNode()
 	if len(n.children) == 0 {
 		d.fail("node has no children")
@@ -189,42 +200,4 @@ func (s *Store) visitDataBlocks(ctx context.Context, n *fileNode, base int64, bl
 		}
 	}
 	return nil
-}
-
-// getReferences returns the reference of each block in blocks, holes included.
-func (s *Store) getReferences(ctx context.Context, t *fileTree, blocks blockRange) ([]fileReference, error) {
-	references := make([]fileReference, blocks.end-blocks.first)
-	return references, s.visitDataBlocks(ctx, t.top, 0, blocks, func(index int64, block fileReference) error {
-		references[index-blocks.first] = block
-		return nil
-	})
-}
-
-// getDataBlocks fetches data blocks in parallel. A hole gives nil.
-func (s *Store) getDataBlocks(ctx context.Context, t *fileTree, references []fileReference) ([][]byte, error) {
-	hashes := make([]id.Hash, 0, len(references))
-	for _, reference := range references {
-		if !reference.isHole() {
-			hashes = append(hashes, reference.hash)
-		}
-	}
-	fetched, err := s.getBlocks(ctx, hashes)
-	if err != nil {
-		return nil, classifyChildError(err)
-	}
-	blocks := make([][]byte, len(references))
-	for index, reference := range references {
-		if reference.isHole() {
-			continue
-		}
-		blocks[index], fetched = fetched[0], fetched[1:]
-		if hasMagic(blocks[index], escapedDataMagic) {
-			blocks[index] = blocks[index][headerSize:]
-		}
-		if length := int64(len(blocks[index])); length != reference.dataBytes || length > t.getBlockSize() {
-			return nil, errkind.Corrupt.Errorf("data block %s has %d bytes, expected %d in a file with block size %d",
-				reference.hash, length, reference.dataBytes, t.getBlockSize())
-		}
-	}
-	return blocks, nil
 }

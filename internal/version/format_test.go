@@ -14,12 +14,16 @@ import (
 
 // The golden blocks are transcribed from docs/formats/version.md. A change to them needs a new format version.
 var (
-	goldenRootPrefix = "504d4c52 01" + padHex("a1", 16) + padHex("a2", 32) + padHex("a3", 32) + padHex("a4", 16) + "ac02 02"
+	goldenRootPrefix = padHex("a1", 16) + padHex("a2", 32) + padHex("a3", 32) + padHex("a4", 16) + "ac02 02"
 	goldenAttributes = "a403 e807 64 01 00" + "0000000000000001 00000002 ffffffffffffffff 00000000 0000000100000000 3b9ac9ff" +
 		"03616e61 03777331" + "01 06757365722e61 0176"
 	goldenFileNode  = "00 02 00 808010" + padHex("b1", 32) + "02 05" + padHex("b2", 32)
 	goldenLeafNode  = "00 02 0161" + padHex("c1", 16) + "01 01ff" + padHex("c2", 16) + "02"
 	goldenInnerNode = "01 02 0161" + padHex("d1", 32) + "c801 016d" + padHex("d2", 32) + "64"
+	// Block 2 has bytes 5-6 and 9 from one source, and 7-8 from another. Block 3 has byte 0.
+	goldenPatchLeaf = "00 02 02 03" + "05 02 00 04" + padHex("e1", 32) + "00" + "00 02 01 02" + padHex("e2", 32) + "00" + "00 01 00 03" +
+		"00 01" + "00 01 00 01" + padHex("e3", 32) + "00"
+	goldenInnerPatchNode = "01 02 00 01 06" + padHex("f1", 32) + "01 02 ac02" + padHex("f2", 32)
 )
 
 func padHex(prefix string, byteCount int) string {
@@ -41,11 +45,23 @@ func getGoldenBlocks(t require.TestingT) (pairs [][2][]byte) {
 			Sequence: 300, ContentSequence: 2, Kind: kind, Mode: 0o644, UID: 1000, GID: 100, LinkCount: 1,
 			AccessTime: time.Unix(1, 2), ModifyTime: time.Unix(-1, 0), ChangeTime: time.Unix(1<<32, 999_999_999),
 			Author: "ana", Host: "ws1", Xattrs: []Xattr{{"user.a", []byte("v")}}, Content: content}
-		addBlock(goldenRootPrefix+goldenKind+goldenAttributes+goldenContent, root.Encode())
+		goldenHeader := map[bool]string{false: "504d4c52 01", true: "504d4c52 02"}[content.hasPatches()]
+		addBlock(goldenHeader+goldenRootPrefix+goldenKind+goldenAttributes+goldenContent, root.Encode())
 	}
 	addRoot("01", "02 00 6869", KindFile, NewInlineContent([]byte("hi")))
 	addRoot("03", "01 00 2e", KindSymlink, NewInlineContent([]byte(".")))
-	addRoot("01", "858020 01 12"+goldenFileNode, KindFile, Content{Size: 2*BlockSize + 5, file: &fileTree{defaultBlockShift, file}})
+	addRoot("01", "858020 01 12"+goldenFileNode, KindFile, Content{Size: 2*BlockSize + 5, file: &fileTree{defaultBlockShift, file, nil}})
+	source := fileReference{id.Hash{0xe1}, 4}
+	patchLeaf := &patchNode{patches: []blockPatch{
+		{2, []extent{{5, 2, source, 0, nil}, {7, 2, fileReference{id.Hash{0xe2}, 2}, 0, nil}, {9, 1, source, 3, nil}}},
+		{3, []extent{{0, 1, fileReference{id.Hash{0xe3}, 1}, 0, nil}}}}}
+	innerPatchNode := &patchNode{level: 1, children: []patchReference{{blockRange{0, 1}, 6, id.Hash{0xf1}}, {blockRange{2, 4}, 300, id.Hash{0xf2}}}}
+	raisedFile := &fileNode{level: 1, children: []fileReference{{id.Hash{0xb3}, 5}}}
+	addRoot("01", "818030 03 12"+goldenFileNode+goldenPatchLeaf, KindFile, Content{Size: 3*BlockSize + 1, file: &fileTree{defaultBlockShift, file, patchLeaf}})
+	addRoot("01", "818030 03 12 01 01 00 05"+padHex("b3", 32)+goldenInnerPatchNode, KindFile,
+		Content{Size: 3*BlockSize + 1, file: &fileTree{defaultBlockShift, raisedFile, innerPatchNode}})
+	addBlock("504d4c50 02"+goldenPatchLeaf, patchLeaf.encode())
+	addBlock("504d4c50 02"+goldenInnerPatchNode, innerPatchNode.encode())
 	addRoot("02", "00 00", KindDirectory, Content{})
 	addRoot("02", "ac02 02"+goldenInnerNode, KindDirectory, Content{Size: 300, directory: inner})
 	addBlock("504d4c46 01"+goldenFileNode, file.appendTo(appendHeader(nil, fileNodeMagic)))
@@ -59,6 +75,9 @@ func reencodeBlock(block []byte) ([]byte, error) {
 	case hasMagic(block, fileNodeMagic):
 		n, err := decodeFileNode(block)
 		return n.appendTo(appendHeader(nil, fileNodeMagic)), err
+	case hasMagic(block, patchNodeMagic):
+		n, err := decodePatchNode(block)
+		return n.encode(), err
 	case hasMagic(block, directoryNodeMagic):
 		n, err := decodeDirectoryNode(block)
 		return n.appendTo(appendHeader(nil, directoryNodeMagic)), err
@@ -89,7 +108,10 @@ func TestDecodersRefuseMalformedBlocks(t *testing.T) {
 		}
 		_, err := reencodeBlock(append(block, 0))
 		require.ErrorIs(t, err, errkind.Corrupt)
-		block[headerSize-1]++
+		block[headerSize-1] ^= formatVersion ^ patchFormatVersion
+		_, err = reencodeBlock(block)
+		require.Error(t, err, "the other known format version")
+		block[headerSize-1] = patchFormatVersion + 1
 		_, err = reencodeBlock(block)
 		require.ErrorIs(t, err, errkind.Unsupported)
 	}

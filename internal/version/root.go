@@ -47,11 +47,6 @@ type Root struct {
 	Content         Content
 }
 
-// HasSameContent reports whether r and other have the same kind, Content and device number.
-func (r *Root) HasSameContent(other *Root) bool {
-	return r.Kind == other.Kind && r.Device == other.Device && r.Content.Equal(other.Content)
-}
-
 // HasSameAttributes reports whether r and other have the same owner, group, mode and extended attributes.
 func (r *Root) HasSameAttributes(other *Root) bool {
 	return r.UID == other.UID && r.GID == other.GID && r.Mode == other.Mode &&
@@ -68,7 +63,7 @@ func (r *Root) HasSameAttributes(other *Root) bool {
 //
 // It does not validate r; Store.PutRoot does.
 func (r *Root) Encode() []byte {
-	buffer := appendHeader(make([]byte, 0, 256+r.Content.getSizeEstimate()), rootMagic)
+	buffer := append(append(make([]byte, 0, 256+r.Content.getSizeEstimate()), rootMagic...), r.Content.getFormatVersion())
 	buffer = append(buffer, r.Identity[:]...)
 	buffer = append(buffer, r.Parent[:]...)
 	buffer = append(buffer, r.Replaced[:]...)
@@ -88,7 +83,7 @@ func (r *Root) Encode() []byte {
 
 // DecodeRoot decodes a root block. The result does not alias block.
 func DecodeRoot(block []byte) (*Root, error) {
-	d := newDecoder(block, rootMagic, "version root")
+	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion)
 	r := new(Root)
 	d.readInto(r.Identity[:])
 	d.readInto(r.Parent[:])
@@ -105,6 +100,9 @@ func DecodeRoot(block []byte) (*Root, error) {
 	r.Host = string(d.readBytes("host length", len(block)))
 	r.Xattrs = d.readXattrs()
 	r.Content = d.readContent(r.Kind)
+	if d.err == nil && block[len(rootMagic)] != r.Content.getFormatVersion() {
+		d.fail("format version is %d, and the content has version %d", block[len(rootMagic)], r.Content.getFormatVersion())
+	}
 	if err := d.finish(); err != nil {
 		return nil, err
 	}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"weak"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -30,11 +33,15 @@ type Putter interface {
 type Store struct {
 	getter Getter
 	cache  *otter.Cache[id.Hash, cachedBlock]
+
+	hasPatchesEnabled atomic.Bool
+	writeMemory       writeMemory
+	merges            *semaphore.Weighted
 }
 
 // cachedBlock is a decoded block. It never aliases the encoded bytes, which may be part of a larger buffer.
 type cachedBlock struct {
-	value  any // *Root, *fileNode or *directoryNode
+	value  any // *Root, *fileNode, *patchNode or *directoryNode
 	weight uint32
 }
 
@@ -43,13 +50,19 @@ const cacheEntryOverhead = 512
 
 // NewStore returns a Store that caches up to about cacheBytes of decoded roots and tree nodes.
 func NewStore(getter Getter, cacheBytes int64) *Store {
-	return &Store{getter: getter, cache: otter.Must(&otter.Options[id.Hash, cachedBlock]{
+	cache := otter.Must(&otter.Options[id.Hash, cachedBlock]{
 		MaximumWeight: uint64(max(cacheBytes, 1)),
 		Weigher:       func(_ id.Hash, block cachedBlock) uint32 { return block.weight },
 		// Eviction runs on the calling goroutine: waking another core costs more than the eviction.
 		Executor: func(maintain func()) { maintain() },
-	})}
+	})
+	return &Store{getter: getter, cache: cache, merges: semaphore.NewWeighted(maxConcurrentMerges),
+		writeMemory: writeMemory{limit: maxWriteMemory, failed: map[weak.Pointer[FileEditor]]int64{}}}
 }
+
+// EnablePatches lets editors store small writes as patches, in format version 2, instead of as whole blocks. Call it
+// once every node of the cluster can read that version; see journal/small-writes.md.
+func (s *Store) EnablePatches() { s.hasPatchesEnabled.Store(true) }
 
 // decodedBlock is a pointer to a decoded root or tree node.
 type decodedBlock interface {

@@ -32,7 +32,10 @@ type Visitor struct {
 func (s *Store) WalkContent(ctx context.Context, content Content, visitor Visitor) error {
 	switch {
 	case content.file != nil:
-		return s.walkFileNode(ctx, content.file.top, visitor)
+		if err := s.walkFileNode(ctx, content.file.top, visitor); err != nil || content.file.patches == nil {
+			return err
+		}
+		return s.walkPatchNode(ctx, content.file.patches, visitor)
 	case content.directory != nil:
 		return s.walkDirectoryNode(ctx, content.directory, visitor)
 	}
@@ -47,6 +50,30 @@ func (s *Store) walkFileNode(ctx context.Context, n *fileNode, visitor Visitor) 
 		child, err := s.loadFileChild(ctx, n, slot)
 		if err == nil {
 			err = s.walkFileNode(ctx, child, visitor)
+		} else {
+			err = visitor.HandleError(reference.hash, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) walkPatchNode(ctx context.Context, n *patchNode, visitor Visitor) error {
+	for _, patch := range n.patches {
+		sources, _ := listSources(patch.extents)
+		for _, source := range sources {
+			visitor.VisitBlock(source.hash, true)
+		}
+	}
+	for _, reference := range n.children {
+		if !visitor.VisitBlock(reference.hash, false) {
+			continue
+		}
+		children, err := s.loadPatchNodes(ctx, n.level, reference)
+		if err == nil {
+			err = s.walkPatchNode(ctx, children[0], visitor)
 		} else {
 			err = visitor.HandleError(reference.hash, err)
 		}
