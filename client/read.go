@@ -71,7 +71,7 @@ func (c *Client) Open(ctx context.Context, path string, options ...ReadOption) (
 }
 
 // OpenVersion opens a version by its ID, which needs no ring. The caller needs read permission in that version's
-// own mode. ctx governs every read of the file.
+// own mode, and in the file's newest known one. ctx governs every read of the file.
 func (c *Client) OpenVersion(ctx context.Context, versionID VersionID) (*File, error) {
 	file, err := c.openTarget(ctx, &localapipb.Target{Version: versionID[:]})
 	return file, addPath(err, versionID.String())
@@ -189,6 +189,9 @@ func (f *File) streamRange(offset, length int64, consume func([]byte) error) err
 func (f *File) readChunk(ctx context.Context, offset, end int64, turn <-chan struct{}, consume func([]byte) error) error {
 	var response localapipb.ReadResponse
 	request := &localapipb.ReadRequest{Version: f.info.VersionID[:], Offset: offset, Length: uint32(end - offset)}
+	if f.pin != nil {
+		request.Handle = f.pin.number
+	}
 	if err := f.client.callRead(ctx, localapipb.ReadMethod, request, &response); err != nil {
 		return err
 	}

@@ -24,6 +24,17 @@ type Pair struct {
 	From, To tree.Node
 	// IsUnreadable is set if the caller may not list a directory on either side. Its entries are then not visited.
 	IsUnreadable bool
+
+	// entries belong to From and To, and grants is the access to them that today's permissions leave the caller.
+	entries [2]*namespace.PastEntry
+	grants  [2]namespace.Access
+}
+
+func (p *Pair) getNodes() [2]tree.Node { return [...]tree.Node{p.From, p.To} }
+
+// CanReadTo reports whether the permissions of To, and those of today, let credentials read it.
+func (p *Pair) CanReadTo(credentials *namespace.Credentials) bool {
+	return p.grants[1]&namespace.AccessRead != 0 && credentials.CheckAccess(p.To.Root, namespace.AccessRead) == nil
 }
 
 // IsDirectory reports whether the sides that exist are directories.
@@ -59,16 +70,22 @@ func (h *History) resolvePair(ctx context.Context, request Request, from, to id.
 	if err != nil {
 		return Pair{}, err
 	}
-	earlier, err := later.resolveAt(ctx, request.Credentials, h.tree.At(min(from, to)))
+	earlier, err := h.resolveTrackedPath(ctx, request.Credentials, h.tree.At(min(from, to)), later)
+	pair := Pair{From: earlier, To: later.node}
 	if from > to {
-		return Pair{From: later.node, To: earlier}, err
+		pair.From, pair.To = pair.To, pair.From
 	}
-	return Pair{From: earlier, To: later.node}, err
+	for side, node := range pair.getNodes() {
+		pair.entries[side] = namespace.NewPastEntry(later.entry.Parent, later.entry.Name, node)
+	}
+	return pair, err
 }
 
-// Walk visits node, the version of the request's path at index, and everything below it, as the To side of each pair.
-func (h *History) Walk(ctx context.Context, request Request, index id.CommitIndex, node tree.Node, visitor Visitor) error {
-	return (&comparison{History: h, Request: request, Visitor: visitor, indexes: [2]id.CommitIndex{0, index}}).run(ctx, Pair{To: node})
+// Walk visits top, the result of ResolvePast for the request's path at index, and everything below it, as the To side
+// of each pair.
+func (h *History) Walk(ctx context.Context, request Request, index id.CommitIndex, top namespace.Location, visitor Visitor) error {
+	pair := Pair{To: top.Node, entries: [2]*namespace.PastEntry{1: top.Past}}
+	return (&comparison{History: h, Request: request, Visitor: visitor, indexes: [2]id.CommitIndex{0, index}}).run(ctx, pair)
 }
 
 // comparison walks two trees together. It enters equal directories too, because a save leaves its directory unchanged.
@@ -84,22 +101,55 @@ func (c *comparison) run(ctx context.Context, top Pair) error {
 	defer c.prefetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return c.visitPairs(ctx, c.appendPair(nil, top))
+	pairs := appendPair(nil, top)
+	if err := c.runStep(ctx, func(ctx context.Context) error { return c.applyPermissions(ctx, pairs) }); err != nil {
+		return err
+	}
+	return c.visitPairs(ctx, pairs)
 }
 
 // appendPair appends pair, as a removal and an addition if only one side is a directory.
-func (c *comparison) appendPair(pairs []Pair, pair Pair) []Pair {
+func appendPair(pairs []Pair, pair Pair) []Pair {
 	if pair.From.Exists() && pair.To.Exists() && pair.From.IsDirectory() != pair.To.IsDirectory() {
 		removal, addition := pair, pair
 		removal.To, addition.From = tree.Node{}, tree.Node{}
-		return c.appendPair(c.appendPair(pairs, removal), addition)
-	}
-	for _, node := range [...]tree.Node{pair.From, pair.To} {
-		if node.IsDirectory() && node.Root.Content.Size > 0 && c.Credentials.CheckAccess(node.Root, namespace.AccessRead|namespace.AccessExecute) != nil {
-			pair.IsUnreadable = true
-		}
+		return append(pairs, removal, addition)
 	}
 	return append(pairs, pair)
+}
+
+// applyPermissions sets the grants and IsUnreadable of pairs.
+func (c *comparison) applyPermissions(ctx context.Context, pairs []Pair) error {
+	const listAccess = namespace.AccessRead | namespace.AccessExecute
+	var entries []*namespace.PastEntry
+	var grants []*namespace.Access
+	for side := range 2 {
+		for index := range pairs {
+			pair := &pairs[index]
+			if pair.grants[side] = listAccess; pair.getNodes()[side].Exists() && !c.Credentials.IsRoot() {
+				entries, grants = append(entries, pair.entries[side]), append(grants, &pair.grants[side])
+			}
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	accesses, err := c.namespace.GetPastAccess(ctx, c.Credentials, entries...)
+	if err != nil {
+		return err
+	}
+	for index, access := range accesses {
+		*grants[index] = access.Granted
+	}
+	for index := range pairs {
+		pair := &pairs[index]
+		for side, node := range pair.getNodes() {
+			if node.IsDirectory() && node.Root.Content.Size > 0 && (pair.grants[side]&listAccess != listAccess || c.Credentials.CheckAccess(node.Root, listAccess) != nil) {
+				pair.IsUnreadable = true
+			}
+		}
+	}
+	return nil
 }
 
 func (c *comparison) visitPairs(ctx context.Context, pairs []Pair) error {
@@ -161,13 +211,19 @@ func (c *comparison) startListing(ctx context.Context, directory Pair, after str
 	c.prefetches.Go(func() {
 		var page pairPage
 		page.err = c.runStep(ctx, func(ctx context.Context) error {
-			rows, lastName, err := c.listRows(ctx, [2]tree.Node{directory.From, directory.To}, after)
+			rows, lastName, err := c.listRows(ctx, directory.getNodes(), after)
+			if err != nil {
+				return err
+			}
 			for _, row := range rows {
-				page.pairs = c.appendPair(page.pairs, Pair{Name: row.name, Path: path.Join(directory.Path, row.name),
-					Depth: directory.Depth + 1, From: row.nodes[0], To: row.nodes[1]})
+				pair := Pair{Name: row.name, Path: path.Join(directory.Path, row.name), Depth: directory.Depth + 1, From: row.nodes[0], To: row.nodes[1]}
+				for side, node := range row.nodes {
+					pair.entries[side] = namespace.NewPastEntry(directory.entries[side], row.name, node)
+				}
+				page.pairs = appendPair(page.pairs, pair)
 			}
 			page.lastName = lastName
-			return err
+			return c.applyPermissions(ctx, page.pairs)
 		})
 		result <- page
 	})

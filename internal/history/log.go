@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,7 +84,7 @@ type logWalker struct {
 	hasDiverged bool
 }
 
-// resolveBinding is trackedPath.resolveAt for an index that need not be retained as a whole.
+// resolveBinding is resolveTrackedPath for an index that need not be retained as a whole.
 func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (binding, error) {
 	var current binding
 	err := w.enterDirectory(ctx, &current, w.path.start, index)
@@ -142,12 +143,20 @@ func (w *logWalker) findBinding(ctx context.Context, cursor *nameCursor, directo
 	if err != nil || len(nodes) == 0 {
 		return binding{}, err
 	}
+	// The path may have led through a directory that has since been moved or deleted.
+	var todayErr error
+	if position := slices.IndexFunc(nodes, tree.Node.Exists); position >= 0 {
+		todayErr = w.checkSearchableToday(ctx, w.Credentials, nodes[position])
+	}
+	if todayErr != nil && !errors.Is(todayErr, errkind.AccessDenied) {
+		return binding{}, todayErr
+	}
 	bindings := make([]binding, len(nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
 	for position, node := range nodes {
 		bindings[position] = binding{parent: directory, since: node.Pointer}
-		if w.Credentials.CheckDirectory(node, namespace.AccessExecute) == nil {
+		if todayErr == nil && w.Credentials.CheckDirectory(node, namespace.AccessExecute) == nil {
 			group.Go(func() error {
 				entry, _, err := w.tree.Versions.LookupEntry(ctx, node.Root.Content, name)
 				bindings[position].identity = entry.Identity

@@ -19,7 +19,8 @@ type trackedPath struct {
 	text       string
 	start      id.Identity // the root, or where the last symlink or ".." leads
 	components []pathComponent
-	node       tree.Node // in the original snapshot
+	node       tree.Node            // in the original snapshot
+	entry      *namespace.PastEntry // of node
 }
 
 type pathComponent struct {
@@ -33,11 +34,11 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 	if err != nil {
 		return trackedPath{}, err
 	}
-	tracked, prefix := trackedPath{text: path, start: id.RootIdentity, node: root}, ""
+	tracked, prefix := trackedPath{text: path, start: id.RootIdentity, node: root, entry: namespace.NewPastEntry(nil, "", root)}, ""
 	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	for index, name := range names {
 		prefix += "/" + name
-		location, err := h.namespace.ResolveAt(ctx, snapshot, credentials, prefix, index < len(names)-1)
+		location, err := h.namespace.ResolvePast(ctx, snapshot, credentials, prefix, index < len(names)-1, 0)
 		if err != nil && !errors.Is(err, errkind.NotFound) && !errors.Is(err, errkind.NotDirectory) {
 			return trackedPath{}, err
 		}
@@ -49,18 +50,33 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 		default:
 			tracked.components = append(tracked.components, pathComponent{name, location.Node.Identity})
 		}
-		tracked.node = location.Node
+		if tracked.node = location.Node; location.Past == nil {
+			location.Past = namespace.NewPastEntry(tracked.entry, name, tree.Node{})
+		}
+		tracked.entry = location.Past
+	}
+	// Directories that did not exist in snapshot may have been created since.
+	if err := h.namespace.CheckPastAccess(ctx, credentials, tracked.entry, 0); err != nil {
+		return trackedPath{}, fmt.Errorf("%q: %w", path, err)
 	}
 	return tracked, nil
 }
 
-// resolveAt returns the node of p in snapshot, which may not exist.
-func (p trackedPath) resolveAt(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot) (tree.Node, error) {
+// checkSearchableToday applies today's permissions to a past directory, under whichever name it now has.
+func (h *History) checkSearchableToday(ctx context.Context, credentials *namespace.Credentials, directory tree.Node) error {
+	return h.namespace.CheckPastAccess(ctx, credentials, namespace.NewPastEntry(nil, "", directory), namespace.AccessExecute)
+}
+
+// resolveTrackedPath returns the node of p in snapshot, which may not exist.
+func (h *History) resolveTrackedPath(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, p trackedPath) (tree.Node, error) {
 	node, err := loadReachableDirectory(ctx, credentials, snapshot, p.start)
 	for _, component := range p.components {
 		directory := node
 		if node = (tree.Node{}); err == nil && directory.IsDirectory() {
-			if err = credentials.CheckAccess(directory.Root, namespace.AccessExecute); err != nil {
+			if err = credentials.CheckAccess(directory.Root, namespace.AccessExecute); err == nil {
+				err = h.checkSearchableToday(ctx, credentials, directory)
+			}
+			if err != nil {
 				return node, fmt.Errorf("%q at @%d: %w", p.text, snapshot.GetIndex(), err)
 			}
 			node, err = snapshot.Lookup(ctx, directory, component.name)

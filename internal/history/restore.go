@@ -69,7 +69,7 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 		return fs.SkipDir
 	}
 	source := pair.To.Root
-	if pair.IsUnreadable || (source != nil && !r.canCopyVersion(source)) {
+	if pair.IsUnreadable || (source != nil && !r.canCopyVersion(pair)) {
 		return errkind.AccessDenied.Errorf("%q: permission denied: a restore must be able to read it", path.Join(r.Path, pair.Path))
 	}
 	if len(r.batch.Entries) >= restoreBatchSize {
@@ -99,12 +99,13 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	return nil
 }
 
-// canCopyVersion reports whether the caller, who may own the copy, can read the content and extended attributes of source.
-func (r *restoration) canCopyVersion(source *version.Root) bool {
+// canCopyVersion reports whether the caller, who may own the copy, can read the content and extended attributes of the source.
+func (r *restoration) canCopyVersion(pair *Pair) bool {
+	source := pair.To.Root
 	if source.Kind == version.KindFile {
-		return r.Credentials.CheckAccess(source, namespace.AccessRead) == nil
+		return pair.CanReadTo(r.Credentials)
 	}
-	return len(namespace.ListXattrs(r.Credentials, source)) == 0 || r.Credentials.CanObtainReadAccess(source)
+	return len(namespace.ListXattrs(r.Credentials, source)) == 0 || (pair.grants[1]&namespace.AccessRead != 0 && r.Credentials.CanObtainReadAccess(source))
 }
 
 func (r *restoration) leaveDirectory(pair *Pair) error {

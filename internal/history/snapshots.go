@@ -62,7 +62,7 @@ func checkSnapshotName(name string) error {
 	switch {
 	case !hasSnapshotNameSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %q must start with a letter or digit, and have at most 63 letters, digits and . _ + : -", name)
-	case name == whenNow || name == whenLastKnown || isTimeSyntax(name):
+	case getKeyword(name) != "" || isTimeSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %[1]q would be read as a time; add a prefix, as in review-%[1]s", name)
 	}
 	return nil
@@ -95,8 +95,8 @@ func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Cre
 
 // DeleteSnapshot deletes a snapshot, which only its creator and root may do.
 func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Credentials, name string) error {
-	if err := checkSnapshotName(name); err != nil {
-		return err
+	if !hasSnapshotNameSyntax(name) {
+		return checkSnapshotName(name)
 	}
 	records, err := h.tree.Ring.ReadRecords(ctx, []string{snapshotKeyPrefix + name})
 	if err != nil {
@@ -136,6 +136,15 @@ func hashRecordKey(key string) id.Identity {
 func (h *History) ListSnapshots(ctx context.Context, prefix string) ([]Snapshot, error) {
 	snapshots, _, err := h.readSnapshots(ctx, prefix)
 	return snapshots, err
+}
+
+// ListSnapshotNames returns the names of all snapshots in byte order.
+func (h *History) ListSnapshotNames(ctx context.Context) (names []string, err error) {
+	snapshots, err := h.ListSnapshots(ctx, "")
+	for _, snapshot := range snapshots {
+		names = append(names, snapshot.Name)
+	}
+	return names, err
 }
 
 func (h *History) readSnapshots(ctx context.Context, prefix string) (snapshots []Snapshot, hasMajority bool, err error) {

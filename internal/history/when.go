@@ -31,8 +31,10 @@ func (h *History) ResolveWhen(ctx context.Context, when string) (index id.Commit
 	case when == whenLastKnown:
 		commit, err := h.tree.Ring.GetLastKnown(ctx)
 		return commit.Index, err
+	case getKeyword(when) != "":
+		return h.resolveKeywordSpelling(ctx, when)
 	case strings.HasPrefix(when, "@"):
-		index, err = h.resolveIndex(ctx, when[1:])
+		index, err = h.resolveIndex(ctx, strings.TrimSpace(when[1:]))
 	case isTimeSyntax(when):
 		index, err = h.resolveTime(ctx, when)
 	default:
@@ -40,6 +42,37 @@ func (h *History) ResolveWhen(ctx context.Context, when string) (index id.Commit
 	}
 	if err != nil && when != whenNow {
 		err = fmt.Errorf("WHEN %q: %w", when, err)
+	}
+	return index, err
+}
+
+// IsRelativeTime reports whether the commit index that when names depends on the present time.
+func IsRelativeTime(when string) bool {
+	if _, isAge := parseAge(when); isAge || getKeyword(when) != "" {
+		return true
+	}
+	// The dates are a year apart, on different weekdays, so that only a complete date gives the same time.
+	first, err := parseTime(when, time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC))
+	second, _ := parseTime(when, time.Date(2028, 1, 8, 0, 0, 0, 0, time.UTC))
+	return err == nil && !first.Equal(second)
+}
+
+// getKeyword returns whenNow or whenLastKnown if when is a spelling of it, and otherwise the empty string.
+func getKeyword(when string) string {
+	switch normalizeText(when) {
+	case whenNow:
+		return whenNow
+	case whenLastKnown, "last known":
+		return whenLastKnown
+	}
+	return ""
+}
+
+// resolveKeywordSpelling resolves a WHEN such as "NOW". Earlier releases accepted those as names of snapshots.
+func (h *History) resolveKeywordSpelling(ctx context.Context, when string) (id.CommitIndex, error) {
+	index, err := h.resolveSnapshot(ctx, when)
+	if kind := errkind.Of(err); kind == errkind.NotFound || kind == errkind.Unavailable {
+		return h.ResolveWhen(ctx, getKeyword(when))
 	}
 	return index, err
 }

@@ -29,7 +29,7 @@ type blockPage struct {
 }
 
 func (s *Server) listBlocks(ctx context.Context, caller *rpc.Caller, request *localapipb.BlockPageRequest, pageSize int) (blockPage, error) {
-	location, err := s.resolveTarget(ctx, caller, request.Target)
+	location, err := s.resolveTarget(ctx, caller, request.Target, namespace.AccessRead)
 	if err != nil {
 		return blockPage{}, err
 	}

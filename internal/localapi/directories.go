@@ -67,9 +67,6 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.Namespace.SaveOpenFiles(ctx, source.Node.Identity); err != nil {
-		return nil, err
-	}
 	mode := namespace.RenameReplace
 	if request.NoReplace {
 		mode = namespace.RenameNoReplace

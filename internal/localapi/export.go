@@ -24,7 +24,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 	if err != nil {
 		return nil, err
 	}
-	location, err := s.Namespace.ResolveAt(ctx, s.Namespace.Tree.At(index), request.Credentials, request.Path, true)
+	location, err := s.Namespace.ResolvePast(ctx, s.Namespace.Tree.At(index), request.Credentials, request.Path, true, namespace.AccessRead|namespace.AccessExecute)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 		// The client reads content after the last event, so the pin lasts until the handle is released.
 		context.AfterFunc(ctx, s.Namespace.PinIndex(index))
 		encoder := exportEncoder{Request: request, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
-		return s.getHistory().Walk(ctx, request, index, location.Node, history.Visitor{Enter: func(pair *history.Pair) error {
+		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
 			event, err := encoder.encodePair(ctx, pair)
 			if err != nil {
 				return err
@@ -54,7 +54,7 @@ type exportEncoder struct {
 func (e *exportEncoder) encodePair(ctx context.Context, pair *history.Pair) (event *localapipb.StreamEvent, err error) {
 	root, versionID := pair.To.Root, pair.To.Pointer.Version
 	event = &localapipb.StreamEvent{Path: []byte(pair.Path)}
-	if pair.IsUnreadable || (root.Kind == version.KindFile && e.Credentials.CheckAccess(root, namespace.AccessRead) != nil) {
+	if pair.IsUnreadable || (root.Kind == version.KindFile && !pair.CanReadTo(e.Credentials)) {
 		event.IsUnreadable = true
 		return event, nil
 	}

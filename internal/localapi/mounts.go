@@ -15,7 +15,7 @@ func init() {
 
 func (s *Server) handleMountPinned(ctx context.Context, caller *rpc.Caller, request *localapipb.MountPinnedRequest) (*localapipb.MountPinnedResponse, error) {
 	// Reading the root refuses an index that is in the future or past retention.
-	snapshot, _, err := s.pinTarget(ctx, caller, &localapipb.Target{Path: []byte("/"), When: request.When})
+	snapshot, _, err := s.pinTarget(ctx, caller, &localapipb.Target{Path: []byte("/"), When: request.When}, 0)
 	if err != nil {
 		return nil, err
 	}

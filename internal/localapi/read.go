@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -24,7 +25,7 @@ func init() {
 
 func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *localapipb.Target) (*localapipb.FileInfo, error) {
 	s.recordActivity(activity.Lookup, target.GetPath(), 0)
-	location, err := s.resolveTarget(ctx, caller, target)
+	location, err := s.resolveTarget(ctx, caller, target, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +38,7 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 	if err != nil {
 		return nil, err
 	}
-	snapshot, location, err := s.pinTarget(ctx, caller, target)
+	snapshot, location, err := s.pinTarget(ctx, caller, target, namespace.AccessRead|namespace.AccessExecute)
 	if err != nil {
 		return nil, err
 	}
@@ -62,12 +63,15 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 
 // pinnedFile keeps an open version from garbage collection. Reads name the version rather than this handle, so
 // that they continue after the peer restarts.
-type pinnedFile struct{ *namespace.File }
+type pinnedFile struct {
+	*namespace.File
+	versionID id.Version
+}
 
 func (f pinnedFile) release() { f.Close() }
 
 func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
-	location, err := s.resolveTarget(ctx, caller, request.Target)
+	location, err := s.resolveTarget(ctx, caller, request.Target, namespace.AccessRead)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +81,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	}
 	response := &localapipb.OpenResponse{Info: encodeFileInfo(location.Name, node)}
 	if size := node.Root.Content.Size; size > int64(min(request.MaxInlineSize, localapipb.MaxChunkSize)) {
-		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.OpenImmutableFile(node)})
+		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.OpenImmutableFile(node), node.Pointer.Version})
 	} else {
 		s.recordActivity(activity.Read, request.Target.GetPath(), size)
 		response.Data = make([]byte, size)
@@ -96,6 +100,10 @@ func (s *Server) handleRead(ctx context.Context, caller *rpc.Caller, request *lo
 	node, err := s.loadVersion(ctx, credentials, request.Version)
 	if err == nil {
 		err = checkRegularFile(credentials, node, namespace.AccessRead)
+	}
+	// As with a descriptor, a later chmod does not affect a file that is open.
+	if opened, handleErr := getResource[pinnedFile](&s.handles, caller, request.Handle); err == nil && (handleErr != nil || opened.versionID != node.Pointer.Version) {
+		err = s.checkVersionAccess(ctx, credentials, node)
 	}
 	if err != nil {
 		return nil, tree.ClassifyBlockError(err)

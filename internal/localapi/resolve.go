@@ -40,8 +40,8 @@ func expandControlPath(target *localapipb.Target) (*localapipb.Target, error) {
 }
 
 // resolveTarget returns the existing node that target names. It checks search permission on a path, and read
-// permission on a version ID, which bypasses every directory.
-func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *localapipb.Target) (namespace.Location, error) {
+// permission on a version ID, which bypasses every directory. A past node also needs today's permission for access.
+func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *localapipb.Target, access namespace.Access) (namespace.Location, error) {
 	target, err := expandControlPath(target)
 	if err != nil {
 		return namespace.Location{}, err
@@ -50,16 +50,19 @@ func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *
 	switch {
 	case len(target.GetVersion()) > 0:
 		node, err := s.loadVersion(ctx, credentials, target.Version)
+		if err == nil {
+			err = s.checkVersionAccess(ctx, credentials, node)
+		}
 		return namespace.Location{Node: node}, err
 	case len(target.GetWhen()) > 0:
-		_, location, err := s.pinTarget(ctx, caller, target)
+		_, location, err := s.pinTarget(ctx, caller, target, access)
 		return location, err
 	}
 	return requireExisting(s.Namespace.Resolve(ctx, credentials, string(target.GetPath()), !target.GetNoFollow()))
 }
 
 // pinTarget is resolveTarget for reads of many nodes, which must all come from the returned snapshot.
-func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *localapipb.Target) (*tree.Snapshot, namespace.Location, error) {
+func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *localapipb.Target, access namespace.Access) (*tree.Snapshot, namespace.Location, error) {
 	target, err := expandControlPath(target)
 	var snapshot *tree.Snapshot
 	switch {
@@ -74,7 +77,7 @@ func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *loca
 	if err != nil {
 		return nil, namespace.Location{}, err
 	}
-	location, err := requireExisting(s.Namespace.ResolveAt(ctx, snapshot, s.getCredentials(caller), string(target.GetPath()), !target.GetNoFollow()))
+	location, err := requireExisting(s.Namespace.ResolvePast(ctx, snapshot, s.getCredentials(caller), string(target.GetPath()), !target.GetNoFollow(), access))
 	return snapshot, location, err
 }
 
@@ -100,6 +103,11 @@ func (s *Server) loadVersion(ctx context.Context, credentials *namespace.Credent
 		err = errkind.NotFound.Errorf("no reachable peer has this version: it is mistyped or past retention, or all of its holders are offline")
 	}
 	return tree.Node{}, err
+}
+
+// checkVersionAccess applies today's permissions of its identity to a version that was found by its ID.
+func (s *Server) checkVersionAccess(ctx context.Context, credentials *namespace.Credentials, node tree.Node) error {
+	return s.Namespace.CheckPastAccess(ctx, credentials, namespace.NewPastEntry(nil, "", node), namespace.AccessRead)
 }
 
 // resolveWritable returns the location of path in the current tree, whose last component may be missing.

@@ -73,7 +73,7 @@ func (r *request) isRootWithoutRing(err error) bool {
 func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "getattr", func(r *request) error {
 		if r.inode.isSynthetic() {
-			out.Attr = newSyntheticAttributes(uint64(r.inode.kind))
+			out.Attr = r.inode.getSyntheticAttributes()
 			return nil
 		}
 		state, err := r.readState()
@@ -99,6 +99,7 @@ func (r *request) replyWithAttributes(state namespace.FileState, out *fuse.AttrO
 		inodeNumber = r.fs.getPastInodeNumber(state.Node, r.inode.view)
 	}
 	out.Attr = newAttributes(state, inodeNumber)
+	r.inode.past.adjustAttributes(&out.Attr)
 	if r.inode.kind != currentDirectory {
 		out.SetTimeout(unlimitedTimeout)
 	}
@@ -117,6 +118,9 @@ func (fs *fileSystem) Access(interrupt <-chan struct{}, input *fuse.AccessIn) fu
 		if r.inode.isSynthetic() {
 			return nil
 		}
+		if err := r.checkPastAccess(r.inode, access); err != nil {
+			return err
+		}
 		state, err := r.readState()
 		if err == nil {
 			return r.getCredentials().CheckAccess(state.Node.Root, access)
@@ -131,6 +135,9 @@ func (fs *fileSystem) Access(interrupt <-chan struct{}, input *fuse.AccessIn) fu
 // Readlink implements fuse.RawFileSystem.
 func (fs *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
 	status = fs.serve(interrupt, header, "readlink", func(r *request) error {
+		if target = []byte(r.inode.getLinkTarget()); len(target) > 0 {
+			return nil
+		}
 		state, err := r.getFileState(r.inode)
 		if err == nil {
 			target, _ = state.Node.Root.Content.GetInline()

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"syscall"
 	"time"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -94,6 +95,8 @@ func (r *request) replyWithSyntheticEntry(name string, kind inodeKind, out *fuse
 	out.SetAttrTimeout(unlimitedTimeout)
 }
 
+// lookupPastTree looks up a name in .pumalo/at. One that moves with the clock is a symlink to the commit index that it
+// names now, so that a program can resolve it once and stay in one tree.
 func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	snapshot, err := r.fs.tree.OpenResolved(r.fs.ResolveWhen(r, when))
 	if errkind.Of(err) == errkind.Invalid {
@@ -106,27 +109,47 @@ func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	if err != nil {
 		return err
 	}
-	// Other names move with the clock, or with the snapshots.
-	_, parseErr := time.Parse(time.RFC3339, when)
-	isFixed := parseErr == nil || strings.HasPrefix(when, "@")
 	view := pastView{index: snapshot.GetIndex(), inodeSalt: foldHash(id.HashBlock([]byte(when))), isLagging: snapshot.IsLagging()}
-	r.replyWithPastEntry(when, root, view, isFixed, out)
+	var timeout time.Duration
+	if _, err := time.Parse(time.RFC3339, when); err == nil || strings.HasPrefix(when, "@") {
+		timeout = unlimitedTimeout
+	} else if r.fs.IsRelativeTime(when) && !view.isLagging && view.index != 0 { // No @INDEX names a lagging or empty tree.
+		out.NodeId, _ = r.fs.inodes.attachDirectory(dentry{r.inode, when}, timeLink, id.Identity{}, view, false)
+		out.Attr = newTimeLinkAttributes(view)
+		return nil
+	}
+	r.replyWithPastEntry(when, pastChild{Node: root, pastName: pastName{entry: namespace.NewPastEntry(nil, "", root)}}, view, timeout, out)
 	return nil
 }
 
-func (r *request) lookupVersion(name string, out *fuse.EntryOut) error {
-	version, err := id.ParseVersion(name)
-	if err != nil {
-		return errkind.NotFound
+func (v pastView) formatIndex() string { return fmt.Sprint("@", v.index) }
+
+func newTimeLinkAttributes(view pastView) fuse.Attr {
+	return fuse.Attr{Ino: view.inodeSalt, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: uint64(len(view.formatIndex()))}
+}
+
+func (i *inode) getSyntheticAttributes() fuse.Attr {
+	if i.kind == timeLink {
+		return newTimeLinkAttributes(i.view)
 	}
-	root, err := r.fs.tree.Versions.LoadRoot(r, version)
-	if err != nil {
-		return err
+	return newSyntheticAttributes(uint64(i.kind))
+}
+
+// getLinkTarget returns the target of a symlink that no version stores, and otherwise the empty string.
+func (i *inode) getLinkTarget() string {
+	if i.kind == timeLink {
+		return i.view.formatIndex()
 	}
-	node := tree.Node{Identity: root.Identity, Pointer: pointer.Pointer{Version: version}, Root: root}
-	if node.IsDirectory() {
-		return errkind.IsDirectory
+	return i.past.linkTarget
+}
+
+// listSnapshots returns the entries of .pumalo/at that follow the name after.
+func (r *request) listSnapshots(after string) (page []listedEntry, err error) {
+	names, err := r.fs.ListSnapshotNames(r)
+	for _, name := range names {
+		if name > after && len(name) <= namespace.MaxNameLength {
+			page = append(page, newDirectoryEntry(name, id.RootIdentity.InodeNumber()^foldHash(id.HashBlock([]byte(name)))))
+		}
 	}
-	r.replyWithPastEntry(name, node, pastView{}, false, out)
-	return nil
+	return page, err
 }

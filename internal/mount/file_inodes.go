@@ -95,20 +95,6 @@ func (t *inodeTable) findCurrentFileLocked(node tree.Node) *inode {
 	}
 }
 
-// attachPastFile returns the inode of a version, which all views of history share.
-func (t *inodeTable) attachPastFile(entry dentry, node tree.Node, view pastView) *inode {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	attached := t.pastFiles[node.Pointer.Version]
-	if attached == nil {
-		attached = t.addLocked(&inode{kind: pastFile, identity: node.Identity, content: contentState{pointer: node.Pointer}})
-		t.pastFiles[node.Pointer.Version] = attached
-	}
-	attached.content.sourceIndex = max(attached.content.sourceIndex, view.index)
-	t.attachLocked(entry, attached)
-	return attached
-}
-
 // getFileState returns what the inode of a file shows. It does not ask the ring: the inode keeps its version.
 func (r *request) getFileState(file *inode) (namespace.FileState, error) {
 	content := r.fs.inodes.getContent(file)

@@ -25,6 +25,7 @@ const (
 	controlDirectory   // .pumalo
 	pastTreesDirectory // .pumalo/at
 	versionsDirectory  // .pumalo/versions
+	timeLink           // .pumalo/at/90m
 )
 
 // dentry is a name under which the kernel may have cached an inode.
@@ -39,7 +40,8 @@ type inode struct {
 	nodeID   uint64
 	kind     inodeKind
 	identity id.Identity
-	view     pastView // of a pastDirectory
+	view     pastView // of a pastDirectory or timeLink
+	past     pastName // of a pastDirectory or pastFile
 
 	// These are guarded by inodeTable.mu.
 	lookupCount uint64
@@ -68,7 +70,7 @@ type inodeTable struct {
 	byNodeID   map[uint64]*inode
 	// currentFiles has, for each identity, the inode with the newest content.
 	currentFiles map[id.Identity]*inode
-	pastFiles    map[id.Version]*inode
+	pastFiles    map[pastFileKey]*inode
 	// truncations has the identity that a thread is about to truncate, for which its lookups get a new inode.
 	truncations map[uint32]id.Identity
 	// staleCreations has the directory whose wrong hint a thread used on its way to create a name.
@@ -78,7 +80,7 @@ type inodeTable struct {
 func (t *inodeTable) initialize(root *inode) {
 	t.byNodeID = make(map[uint64]*inode)
 	t.currentFiles = make(map[id.Identity]*inode)
-	t.pastFiles = make(map[id.Version]*inode)
+	t.pastFiles = make(map[pastFileKey]*inode)
 	t.truncations = make(map[uint32]id.Identity)
 	t.staleCreations = make(map[uint32]*inode)
 	t.addLocked(root).lookupCount = 1
@@ -168,7 +170,7 @@ func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 		delete(t.currentFiles, forgotten.identity)
 	}
 	if forgotten.kind == pastFile {
-		delete(t.pastFiles, forgotten.content.pointer.Version)
+		delete(t.pastFiles, pastFileKey{forgotten.content.pointer.Version, forgotten.past.path})
 	}
 }
 

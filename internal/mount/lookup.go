@@ -36,8 +36,7 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		case err != nil:
 			return err
 		case r.inode.kind == pastDirectory:
-			r.replyWithPastEntry(name, child, r.inode.view, isCacheable, out)
-			return nil
+			return r.lookupPast(name, child, isCacheable, out)
 		case !child.Exists():
 			return errkind.NotFound
 		case child.Root.Kind == version.KindFifo, child.Root.Kind == version.KindSocket:
@@ -142,21 +141,4 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, isCacheable
 	out.NodeId, out.Attr = attached.nodeID, newAttributes(state, node.Identity.InodeNumber())
 	out.SetAttrTimeout(unlimitedTimeout)
 	return attached, nil
-}
-
-// replyWithPastEntry gives the kernel an inode for node, or a negative entry if node does not exist.
-func (r *request) replyWithPastEntry(name string, node tree.Node, view pastView, isCacheable bool, out *fuse.EntryOut) {
-	if isCacheable && !view.isLagging { // A lagging view must refuse an entry once the peer has seen it change.
-		out.SetEntryTimeout(unlimitedTimeout)
-	}
-	if !node.Exists() {
-		return
-	}
-	if entry := (dentry{r.inode, name}); node.IsDirectory() {
-		out.NodeId, _ = r.fs.inodes.attachDirectory(entry, pastDirectory, node.Identity, view, false)
-	} else {
-		out.NodeId = r.fs.inodes.attachPastFile(entry, node, view).nodeID
-	}
-	out.Attr = newAttributes(newFileState(node), r.fs.getPastInodeNumber(node, view))
-	out.SetAttrTimeout(unlimitedTimeout)
 }

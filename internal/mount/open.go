@@ -87,7 +87,11 @@ func (fs *fileSystem) Open(interrupt <-chan struct{}, input *fuse.OpenIn, out *f
 	}
 	return fs.serve(interrupt, &input.InHeader, "open", func(r *request) error {
 		r.recordActivity(activity.Open, 0)
-		return r.open(r.inode, tree.Node{}, decodeOpenFlags(input.Flags), out)
+		intent := decodeOpenFlags(input.Flags)
+		if err := r.checkPastAccess(r.inode, intent.getAccess()&^namespace.AccessWrite); err != nil {
+			return err
+		}
+		return r.open(r.inode, tree.Node{}, intent, out)
 	})
 }
 

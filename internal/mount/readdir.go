@@ -26,7 +26,7 @@ type directoryHandle struct {
 
 type listedEntry struct {
 	fuse.DirEntry
-	node tree.Node // only in history
+	past *pastChild // only on a pinned mount, if the kernel may keep the entry
 }
 
 // OpenDir implements fuse.RawFileSystem.
@@ -42,6 +42,9 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 			}
 		}
 		if r.inode.kind == pastDirectory {
+			if err := r.checkPastAccess(r.inode, namespace.AccessRead); err != nil {
+				return err
+			}
 			out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
 		}
 		out.Fh = fs.directories.add(new(directoryHandle))
@@ -64,8 +67,8 @@ func (fs *fileSystem) ReadDirPlus(interrupt <-chan struct{}, input *fuse.ReadIn,
 	return fs.serve(interrupt, &input.InHeader, "readdir", func(r *request) error {
 		return r.list(input, func(entry listedEntry) bool {
 			reply := out.AddDirLookupEntry(entry.DirEntry)
-			if reply != nil && entry.node.Exists() {
-				r.replyWithPastEntry(entry.Name, entry.node, r.inode.view, true, reply)
+			if reply != nil && entry.past != nil {
+				r.replyWithPastEntry(entry.Name, *entry.past, r.inode.view, r.getPastEntryTimeout(*entry.past), reply)
 			}
 			return reply != nil
 		})
@@ -137,7 +140,7 @@ func (h *directoryHandle) rewind(r *request) {
 }
 
 // loadNextPage replaces the page by the following one, which is empty at the end of the directory.
-func (r *request) loadNextPage(handle *directoryHandle) error {
+func (r *request) loadNextPage(handle *directoryHandle) (err error) {
 	var page []listedEntry
 	switch r.inode.kind {
 	case currentDirectory:
@@ -150,15 +153,12 @@ func (r *request) loadNextPage(handle *directoryHandle) error {
 			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: entry.Kind.GetTypeBits(), Ino: entry.Identity.InodeNumber()}
 		}
 	case pastDirectory:
-		children, err := r.inode.view.getSnapshot(r.fs.tree).List(r, handle.directory, handle.lastName, listingPageSize)
-		if err != nil {
-			return err
-		}
-		page = make([]listedEntry, len(children))
-		for index, child := range children {
-			inodeNumber := r.fs.getPastInodeNumber(child.Node, r.inode.view)
-			page[index] = listedEntry{fuse.DirEntry{Name: child.Name, Mode: child.Root.Kind.GetTypeBits(), Ino: inodeNumber}, child.Node}
-		}
+		page, err = r.listPastPage(handle.directory, handle.lastName)
+	case pastTreesDirectory:
+		page, err = r.listSnapshots(handle.lastName)
+	}
+	if err != nil {
+		return err
 	}
 	handle.pageOffset += uint64(len(handle.page))
 	if handle.page = page; len(page) > 0 {

@@ -3,7 +3,7 @@
 // The kernel cannot hold a lease, so in the current tree it caches only what the daemon can check or what never
 // changes. Entries of files and missing names have no timeout, so each path-based call reaches the daemon. Entries
 // of directories are hints, which that request verifies (hints.go). Each content version has its own kernel inode,
-// so its pages never need invalidation (file_inodes.go). History is immutable, and cached without limit.
+// so its pages never need invalidation (file_inodes.go). History is immutable, and cached unless its permissions have changed (past.go).
 package mount
 
 import (
@@ -42,6 +42,10 @@ type Config struct {
 
 	// ResolveWhen returns the commit index that a name under .pumalo/at stands for.
 	ResolveWhen func(ctx context.Context, when string) (id.CommitIndex, error)
+	// IsRelativeTime reports whether such a name moves with the clock.
+	IsRelativeTime func(when string) bool
+	// ListSnapshotNames returns the entries of .pumalo/at in byte order.
+	ListSnapshotNames func(ctx context.Context) ([]string, error)
 	// HoldName returns how long the kernel may keep the entry of a directory.
 	HoldName func(directory id.Identity) time.Duration
 	// GetCapacity returns the cluster's space for file data.

@@ -15,6 +15,9 @@ func (fs *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader,
 		if !namespace.IsStoredXattr(name) || r.inode.isSynthetic() {
 			return nil, errkind.NoAttribute
 		}
+		if err := r.checkPastAccess(r.inode, namespace.AccessRead); err != nil {
+			return nil, err
+		}
 		state, err := r.readState()
 		if err != nil {
 			return nil, err

@@ -28,7 +28,9 @@ type Config struct {
 	Overlay   *overlay.Node
 	// GetRetention returns the ring's retention period.
 	GetRetention func(context.Context) (time.Duration, error)
-	Logger       *slog.Logger
+	// MountDirectory is where the workstation shows the tree, and empty if it does not.
+	MountDirectory string
+	Logger         *slog.Logger
 }
 
 // Namespace is one peer's POSIX view of the tree. It is safe for concurrent use.
@@ -46,6 +48,7 @@ type Namespace struct {
 	batches   batchTable
 	openFiles openFileTable
 	rules     ruleCache
+	outage    ringOutage
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]

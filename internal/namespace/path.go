@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -28,6 +29,8 @@ type Location struct {
 	Name   string
 	// Node does not exist if Parent has no entry with that name.
 	Node tree.Node
+	// Past is set by ResolvePast.
+	Past *PastEntry
 }
 
 // CheckName fails unless name can be an entry of directory.
@@ -53,32 +56,70 @@ func (n *Namespace) Resolve(ctx context.Context, credentials *Credentials, path 
 }
 
 // ResolveAt walks path from the root of snapshot, checking search permission. Only the final component may be
-// missing. Relative symlinks are followed, the final one only with followSymlink; an absolute one cannot be,
-// because its meaning depends on the workstation.
+// missing. Symlinks are followed, the final one only with followSymlink. An absolute one must lead into this peer's
+// mount, and continues at the root of snapshot.
 func (n *Namespace) ResolveAt(ctx context.Context, snapshot *tree.Snapshot, credentials *Credentials, path string, followSymlink bool) (Location, error) {
+	return (&pathWalk{Namespace: n, snapshot: snapshot, credentials: credentials}).resolvePath(ctx, path, followSymlink)
+}
+
+// ResolvePast is ResolveAt for a past tree. It also needs today's search permission on each directory that it searches,
+// and today's permission for access to the result.
+func (n *Namespace) ResolvePast(ctx context.Context, snapshot *tree.Snapshot, credentials *Credentials, path string, followSymlink bool, access Access) (Location, error) {
+	walk := &pathWalk{Namespace: n, snapshot: snapshot, credentials: credentials, isPast: true}
+	location, walkErr := walk.resolvePath(ctx, path, followSymlink)
+	if credentials.IsRoot() {
+		return location, walkErr
+	}
+	// A denial takes precedence over walkErr, which would disclose what a directory contained.
+	accesses, err := n.GetPastAccess(ctx, credentials, append(walk.searched, location.Past)...)
+	for index := 0; err == nil && index < len(walk.searched); index++ {
+		err = accesses[index].Check(AccessExecute)
+	}
+	if err == nil && location.Node.Exists() {
+		err = accesses[len(walk.searched)].Check(access)
+	}
+	if err != nil {
+		return Location{}, fmt.Errorf("%q: %w", path, err)
+	}
+	return location, walkErr
+}
+
+type pathWalk struct {
+	*Namespace
+	snapshot    *tree.Snapshot
+	credentials *Credentials
+	// isPast sets Location.Past, and lists the searched directories.
+	isPast   bool
+	searched []*PastEntry
+}
+
+func (w *pathWalk) resolvePath(ctx context.Context, path string, followSymlink bool) (Location, error) {
 	if len(path) > MaxPathLength {
 		return Location{}, errkind.NameTooLong.Errorf("path has %d bytes; the limit is %d", len(path), MaxPathLength)
 	}
-	location, err := n.walkPath(ctx, snapshot, credentials, path, followSymlink)
+	location, err := w.walkPath(ctx, path, followSymlink)
 	if err != nil {
 		return Location{}, fmt.Errorf("%q: %w", path, err)
 	}
 	return location, nil
 }
 
-func (n *Namespace) walkPath(ctx context.Context, snapshot *tree.Snapshot, credentials *Credentials, path string, followSymlink bool) (Location, error) {
-	root, err := snapshot.Load(ctx, id.RootIdentity)
+func (w *pathWalk) walkPath(ctx context.Context, path string, followSymlink bool) (Location, error) {
+	rootNode, err := w.snapshot.Load(ctx, id.RootIdentity)
 	if err != nil {
 		return Location{}, err
 	}
-	location := Location{Node: root}
-	for symlinkCount := 0; ; {
+	root := Location{Node: rootNode}
+	if w.isPast {
+		root.Past = NewPastEntry(nil, "", rootNode)
+	}
+	for location, symlinkCount := root, 0; ; {
 		if path = strings.TrimLeft(path, "/"); path == "" {
 			return location, nil
 		}
 		name, rest, hasSeparator := strings.Cut(path, "/")
-		directory := location.Node
-		if location, err = walkName(ctx, snapshot, credentials, directory, name); err != nil {
+		directory := Location{Node: location.Node, Past: location.Past}
+		if location, err = w.enterName(ctx, directory, name); err != nil {
 			return Location{}, err
 		}
 		path = rest
@@ -96,13 +137,36 @@ func (n *Namespace) walkPath(ctx context.Context, snapshot *tree.Snapshot, crede
 		}
 		target := GetSymlinkTarget(location.Node.Root)
 		if strings.HasPrefix(target, "/") {
-			return Location{}, errkind.Invalid.Errorf("%q is a symlink to the absolute path %q, which only a mount can follow", name, target)
+			treePath, isInTree := w.FindTreePath(target)
+			if !isInTree {
+				return Location{}, errkind.Invalid.Errorf("%q is a symlink to %q, which is not in the tree at this peer's mount point", name, target)
+			}
+			target, directory = treePath, root
 		}
 		if hasSeparator {
 			target += "/" + rest
 		}
-		path, location = target, Location{Node: directory}
+		path, location = target, directory
 	}
+}
+
+func (w *pathWalk) enterName(ctx context.Context, directory Location, name string) (Location, error) {
+	location, err := walkName(ctx, w.snapshot, w.credentials, directory.Node, name)
+	if !w.isPast {
+		return location, err
+	}
+	if directory.Node.IsDirectory() {
+		w.searched = append(w.searched, directory.Past)
+	}
+	switch name {
+	case ".":
+		location.Past = directory.Past
+	case "..":
+		location.Past = cmp.Or(directory.Past.Parent, directory.Past)
+	default:
+		location.Past = NewPastEntry(directory.Past, name, location.Node)
+	}
+	return location, err
 }
 
 func walkName(ctx context.Context, snapshot *tree.Snapshot, credentials *Credentials, directory tree.Node, name string) (Location, error) {

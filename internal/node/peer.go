@@ -51,8 +51,9 @@ func (p *peer) start(ctx context.Context) error {
 		return err
 	}
 	p.namespace = namespace.New(namespace.Config{
-		Tree:      tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
-		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
+		MountDirectory: p.config.Peer.Mount,
+		Tree:           tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
+		Transport:      p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
@@ -113,6 +114,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.getCapacity,
+		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName: p.ring.HoldName, Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
 		return err

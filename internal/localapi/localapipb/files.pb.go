@@ -401,6 +401,7 @@ type OpenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	MaxInlineSize uint32                 `protobuf:"varint,2,opt,name=max_inline_size,json=maxInlineSize,proto3" json:"max_inline_size,omitempty"` // a file of at most this size comes back whole
+	NeedsExtents  bool                   `protobuf:"varint,3,opt,name=needs_extents,json=needsExtents,proto3" json:"needs_extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,11 +450,20 @@ func (x *OpenRequest) GetMaxInlineSize() uint32 {
 	return 0
 }
 
+func (x *OpenRequest) GetNeedsExtents() bool {
+	if x != nil {
+		return x.NeedsExtents
+	}
+	return false
+}
+
 type OpenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Info          *FileInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"` // pins the version; zero if data is the whole file
+	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`  // pins the version; zero if data is the whole file
+	Base          *FetchBase             `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`       // absent for a version that was found by its ID
+	Extents       []*Extent              `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges that may have data, if needs_extents was set and data is not the whole file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,18 +519,215 @@ func (x *OpenResponse) GetHandle() uint64 {
 	return 0
 }
 
+func (x *OpenResponse) GetBase() *FetchBase {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *OpenResponse) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+type Extent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Extent) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Extent) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// FetchBase states that local files were fetched from one directory of the tree, as of a commit index.
+type FetchBase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`               // its inode number
+	PathHash      uint64                 `protobuf:"fixed64,2,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"` // of its path
+	NameHash      uint64                 `protobuf:"fixed64,3,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"` // of one file's name; zero: every name that has no FetchBase of its own
+	CommitIndex   uint64                 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchBase) Reset() {
+	*x = FetchBase{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchBase) ProtoMessage() {}
+
+func (x *FetchBase) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchBase.ProtoReflect.Descriptor instead.
+func (*FetchBase) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FetchBase) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *FetchBase) GetPathHash() uint64 {
+	if x != nil {
+		return x.PathHash
+	}
+	return 0
+}
+
+func (x *FetchBase) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *FetchBase) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+// FetchRecord is stored with a local directory; see docs/formats/fetch-record.md.
+type FetchRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Bases         []*FetchBase           `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`                                     // oldest first
+	OwnCommits    []uint64               `protobuf:"varint,3,rep,packed,name=own_commits,json=ownCommits,proto3" json:"own_commits,omitempty"` // the commits that saved files of this directory, oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchRecord) Reset() {
+	*x = FetchRecord{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchRecord) ProtoMessage() {}
+
+func (x *FetchRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchRecord.ProtoReflect.Descriptor instead.
+func (*FetchRecord) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchRecord) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *FetchRecord) GetBases() []*FetchBase {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetOwnCommits() []uint64 {
+	if x != nil {
+		return x.OwnCommits
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Handle        uint64                 `protobuf:"varint,4,opt,name=handle,proto3" json:"handle,omitempty"` // from the open, if any; without it the permissions are checked again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +739,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +752,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{7}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetVersion() []byte {
@@ -569,6 +776,13 @@ func (x *ReadRequest) GetLength() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slices        [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"` // consecutive; short only at the end of the file
@@ -578,7 +792,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +804,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +817,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{8}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetSlices() [][]byte {
@@ -622,7 +836,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +848,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +861,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{9}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -669,7 +883,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +895,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +908,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{10}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Destination) GetPath() []byte {
@@ -727,7 +941,7 @@ type OpenUploadResponse struct {
 
 func (x *OpenUploadResponse) Reset() {
 	*x = OpenUploadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +953,7 @@ func (x *OpenUploadResponse) String() string {
 func (*OpenUploadResponse) ProtoMessage() {}
 
 func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +966,7 @@ func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadResponse.ProtoReflect.Descriptor instead.
 func (*OpenUploadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenUploadResponse) GetHandle() uint64 {
@@ -773,7 +987,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +999,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1012,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteRequest) GetHandle() uint64 {
@@ -833,7 +1047,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1059,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1072,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutRequest) GetDestination() *Destination {
@@ -893,7 +1107,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1119,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1132,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MkdirRequest) GetPath() []byte {
@@ -953,7 +1167,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1179,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1192,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenameRequest) GetOldPath() []byte {
@@ -1012,7 +1226,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1238,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1251,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1064,7 +1278,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1290,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1303,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -1117,7 +1331,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1343,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1356,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -1169,7 +1383,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1395,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1408,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -1222,7 +1436,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1448,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1461,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -1281,7 +1495,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1507,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1520,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -1358,18 +1572,35 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"u\n" +
 	"\fListResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.pumalo.localapi.FileInfoR\aentries\x120\n" +
-	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"f\n" +
+	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"\x8b\x01\n" +
 	"\vOpenRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12&\n" +
-	"\x0fmax_inline_size\x18\x02 \x01(\rR\rmaxInlineSize\"i\n" +
+	"\x0fmax_inline_size\x18\x02 \x01(\rR\rmaxInlineSize\x12#\n" +
+	"\rneeds_extents\x18\x03 \x01(\bR\fneedsExtents\"\xcc\x01\n" +
 	"\fOpenResponse\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.pumalo.localapi.FileInfoR\x04info\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
-	"\x06handle\x18\x03 \x01(\x04R\x06handle\"W\n" +
+	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12.\n" +
+	"\x04base\x18\x04 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x121\n" +
+	"\aextents\x18\x05 \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\"2\n" +
+	"\x06Extent\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\x86\x01\n" +
+	"\tFetchBase\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
+	"\tpath_hash\x18\x02 \x01(\x06R\bpathHash\x12\x1b\n" +
+	"\tname_hash\x18\x03 \x01(\x06R\bnameHash\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x87\x01\n" +
+	"\vFetchRecord\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
+	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
+	"\vown_commits\x18\x03 \x03(\x04R\n" +
+	"ownCommits\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"&\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12\x16\n" +
+	"\x06handle\x18\x04 \x01(\x04R\x06handle\"&\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06slices\x18\x01 \x03(\fR\x06slices\"&\n" +
 	"\fCloseRequest\x12\x16\n" +
@@ -1432,7 +1663,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*FileInfo)(nil),           // 1: pumalo.localapi.FileInfo
@@ -1441,21 +1672,24 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*ListResponse)(nil),       // 4: pumalo.localapi.ListResponse
 	(*OpenRequest)(nil),        // 5: pumalo.localapi.OpenRequest
 	(*OpenResponse)(nil),       // 6: pumalo.localapi.OpenResponse
-	(*ReadRequest)(nil),        // 7: pumalo.localapi.ReadRequest
-	(*ReadResponse)(nil),       // 8: pumalo.localapi.ReadResponse
-	(*CloseRequest)(nil),       // 9: pumalo.localapi.CloseRequest
-	(*Destination)(nil),        // 10: pumalo.localapi.Destination
-	(*OpenUploadResponse)(nil), // 11: pumalo.localapi.OpenUploadResponse
-	(*WriteRequest)(nil),       // 12: pumalo.localapi.WriteRequest
-	(*PutRequest)(nil),         // 13: pumalo.localapi.PutRequest
-	(*MkdirRequest)(nil),       // 14: pumalo.localapi.MkdirRequest
-	(*RenameRequest)(nil),      // 15: pumalo.localapi.RenameRequest
-	(*RemoveRequest)(nil),      // 16: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 17: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 18: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 19: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 20: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 21: pumalo.localapi.WarmResponse
+	(*Extent)(nil),             // 7: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 8: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 9: pumalo.localapi.FetchRecord
+	(*ReadRequest)(nil),        // 10: pumalo.localapi.ReadRequest
+	(*ReadResponse)(nil),       // 11: pumalo.localapi.ReadResponse
+	(*CloseRequest)(nil),       // 12: pumalo.localapi.CloseRequest
+	(*Destination)(nil),        // 13: pumalo.localapi.Destination
+	(*OpenUploadResponse)(nil), // 14: pumalo.localapi.OpenUploadResponse
+	(*WriteRequest)(nil),       // 15: pumalo.localapi.WriteRequest
+	(*PutRequest)(nil),         // 16: pumalo.localapi.PutRequest
+	(*MkdirRequest)(nil),       // 17: pumalo.localapi.MkdirRequest
+	(*RenameRequest)(nil),      // 18: pumalo.localapi.RenameRequest
+	(*RemoveRequest)(nil),      // 19: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 20: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 21: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 22: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 23: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 24: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
@@ -1463,14 +1697,17 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	3,  // 2: pumalo.localapi.ListResponse.next:type_name -> pumalo.localapi.ListRequest
 	2,  // 3: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
 	1,  // 4: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
-	10, // 5: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	2,  // 6: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	19, // 7: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 5: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
+	7,  // 6: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
+	8,  // 7: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
+	13, // 8: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	2,  // 9: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	22, // 10: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -1484,7 +1721,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -381,6 +381,7 @@ type StreamEvent struct {
 	Data           []byte                 `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`                                              // the whole content, unless version is set
 	Version        []byte                 `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
 	Extents        []*Extent              `protobuf:"bytes,11,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges of version that may have data
+	Base           *FetchBase             `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`       // of a directory
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -492,56 +493,11 @@ func (x *StreamEvent) GetExtents() []*Extent {
 	return nil
 }
 
-type Extent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Extent) Reset() {
-	*x = Extent{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Extent) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Extent) ProtoMessage() {}
-
-func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
+func (x *StreamEvent) GetBase() *FetchBase {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Base
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
-func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Extent) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Extent) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
+	return nil
 }
 
 // TransferEntry is one name of a tree, in depth-first order.
@@ -563,13 +519,14 @@ type TransferEntry struct {
 	HasLinks          bool                   `protobuf:"varint,14,opt,name=has_links,json=hasLinks,proto3" json:"has_links,omitempty"`
 	LinkPath          []byte                 `protobuf:"bytes,15,opt,name=link_path,json=linkPath,proto3" json:"link_path,omitempty"`              // the earlier entry to which this is a hard link
 	IsIncomplete      bool                   `protobuf:"varint,16,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // a directory that continues in the next batch
+	FetchRecord       *FetchRecord           `protobuf:"bytes,17,opt,name=fetch_record,json=fetchRecord,proto3" json:"fetch_record,omitempty"`     // of a local directory
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TransferEntry) Reset() {
 	*x = TransferEntry{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +538,7 @@ func (x *TransferEntry) String() string {
 func (*TransferEntry) ProtoMessage() {}
 
 func (x *TransferEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +551,7 @@ func (x *TransferEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEntry.ProtoReflect.Descriptor instead.
 func (*TransferEntry) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferEntry) GetDepth() uint32 {
@@ -709,6 +666,13 @@ func (x *TransferEntry) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *TransferEntry) GetFetchRecord() *FetchRecord {
+	if x != nil {
+		return x.FetchRecord
+	}
+	return nil
+}
+
 type Xattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -719,7 +683,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +695,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +708,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -774,7 +738,7 @@ type OpenBatchRequest struct {
 
 func (x *OpenBatchRequest) Reset() {
 	*x = OpenBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +750,7 @@ func (x *OpenBatchRequest) String() string {
 func (*OpenBatchRequest) ProtoMessage() {}
 
 func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +763,7 @@ func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchRequest.ProtoReflect.Descriptor instead.
 func (*OpenBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenBatchRequest) GetPath() []byte {
@@ -848,7 +812,7 @@ type OpenBatchResponse struct {
 
 func (x *OpenBatchResponse) Reset() {
 	*x = OpenBatchResponse{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +824,7 @@ func (x *OpenBatchResponse) String() string {
 func (*OpenBatchResponse) ProtoMessage() {}
 
 func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +837,7 @@ func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchResponse.ProtoReflect.Descriptor instead.
 func (*OpenBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenBatchResponse) GetHandle() uint64 {
@@ -907,7 +871,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +883,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +896,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteBatchRequest) GetHandle() uint64 {
@@ -962,7 +926,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +938,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +951,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileChunk) GetEntryIndex() uint32 {
@@ -1034,7 +998,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1010,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1023,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitBatchRequest) GetHandle() uint64 {
@@ -1082,7 +1046,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1058,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1071,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchResult) GetCommitIndex() uint64 {
@@ -1156,7 +1120,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1132,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1145,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetEntryIndex() uint32 {
@@ -1234,7 +1198,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"StreamPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.pumalo.localapi.StreamEventR\x06events\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xc9\x03\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xf9\x03\n" +
 	"\vStreamEvent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12#\n" +
 	"\ris_unreadable\x18\x02 \x01(\bR\fisUnreadable\x12-\n" +
@@ -1247,10 +1211,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x04data\x18\t \x01(\fR\x04data\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\fR\aversion\x121\n" +
-	"\aextents\x18\v \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\"2\n" +
-	"\x06Extent\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xff\x03\n" +
+	"\aextents\x18\v \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\x12.\n" +
+	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"\xc0\x04\n" +
 	"\rTransferEntry\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1268,7 +1230,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\r \x01(\fR\rsymlinkTarget\x12\x1b\n" +
 	"\thas_links\x18\x0e \x01(\bR\bhasLinks\x12\x1b\n" +
 	"\tlink_path\x18\x0f \x01(\fR\blinkPath\x12#\n" +
-	"\ris_incomplete\x18\x10 \x01(\bR\fisIncomplete\"1\n" +
+	"\ris_incomplete\x18\x10 \x01(\bR\fisIncomplete\x12?\n" +
+	"\ffetch_record\x18\x11 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\vfetchRecord\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\x01\n" +
@@ -1321,7 +1284,7 @@ func file_internal_localapi_localapipb_history_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_history_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*SnapshotRequest)(nil),    // 0: pumalo.localapi.SnapshotRequest
 	(*SnapshotInfo)(nil),       // 1: pumalo.localapi.SnapshotInfo
@@ -1330,38 +1293,42 @@ var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*Stream)(nil),             // 4: pumalo.localapi.Stream
 	(*StreamPage)(nil),         // 5: pumalo.localapi.StreamPage
 	(*StreamEvent)(nil),        // 6: pumalo.localapi.StreamEvent
-	(*Extent)(nil),             // 7: pumalo.localapi.Extent
-	(*TransferEntry)(nil),      // 8: pumalo.localapi.TransferEntry
-	(*Xattr)(nil),              // 9: pumalo.localapi.Xattr
-	(*OpenBatchRequest)(nil),   // 10: pumalo.localapi.OpenBatchRequest
-	(*OpenBatchResponse)(nil),  // 11: pumalo.localapi.OpenBatchResponse
-	(*WriteBatchRequest)(nil),  // 12: pumalo.localapi.WriteBatchRequest
-	(*FileChunk)(nil),          // 13: pumalo.localapi.FileChunk
-	(*CommitBatchRequest)(nil), // 14: pumalo.localapi.CommitBatchRequest
-	(*BatchResult)(nil),        // 15: pumalo.localapi.BatchResult
-	(*Refusal)(nil),            // 16: pumalo.localapi.Refusal
-	(*Target)(nil),             // 17: pumalo.localapi.Target
-	(*FileInfo)(nil),           // 18: pumalo.localapi.FileInfo
+	(*TransferEntry)(nil),      // 7: pumalo.localapi.TransferEntry
+	(*Xattr)(nil),              // 8: pumalo.localapi.Xattr
+	(*OpenBatchRequest)(nil),   // 9: pumalo.localapi.OpenBatchRequest
+	(*OpenBatchResponse)(nil),  // 10: pumalo.localapi.OpenBatchResponse
+	(*WriteBatchRequest)(nil),  // 11: pumalo.localapi.WriteBatchRequest
+	(*FileChunk)(nil),          // 12: pumalo.localapi.FileChunk
+	(*CommitBatchRequest)(nil), // 13: pumalo.localapi.CommitBatchRequest
+	(*BatchResult)(nil),        // 14: pumalo.localapi.BatchResult
+	(*Refusal)(nil),            // 15: pumalo.localapi.Refusal
+	(*Target)(nil),             // 16: pumalo.localapi.Target
+	(*FileInfo)(nil),           // 17: pumalo.localapi.FileInfo
+	(*Extent)(nil),             // 18: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 19: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 20: pumalo.localapi.FetchRecord
 }
 var file_internal_localapi_localapipb_history_proto_depIdxs = []int32{
 	1,  // 0: pumalo.localapi.SnapshotList.snapshots:type_name -> pumalo.localapi.SnapshotInfo
-	17, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
+	16, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
 	6,  // 2: pumalo.localapi.StreamPage.events:type_name -> pumalo.localapi.StreamEvent
-	18, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
-	18, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
-	15, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
-	8,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
-	7,  // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
-	9,  // 8: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
-	8,  // 9: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
-	15, // 10: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
-	13, // 11: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
-	16, // 12: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
+	17, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
+	14, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
+	7,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
+	18, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
+	19, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
+	8,  // 9: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
+	20, // 10: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
+	7,  // 11: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
+	14, // 12: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
+	12, // 13: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
+	15, // 14: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_history_proto_init() }
@@ -1376,7 +1343,7 @@ func file_internal_localapi_localapipb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_history_proto_rawDesc), len(file_internal_localapi_localapipb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,272 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Reading the past needs the permissions of today as well as those of the past. For each name on a past path they are:
+//
+//   - those of the current file or directory at that path, if it has the same type
+//   - those of the current version of the same identity, wherever it is now, or of its last version if it was deleted
+//   - search permission on the current ancestors of a directory that has moved
+//
+// See journal/past-permissions.md.
+
+const (
+	allAccess = AccessRead | AccessWrite | AccessExecute
+	// historyReadConcurrency bounds the requests for the last versions of deleted identities.
+	historyReadConcurrency = 16
+)
+
+// PastEntry is a name in a past tree, with the names that lead to it. It is immutable, and holds no content.
+type PastEntry struct {
+	// Parent is nil for the root directory, and for a version that was found by its ID.
+	Parent *PastEntry
+	Name   string
+
+	identity       id.Identity // zero if the name was unused
+	kind           version.Kind
+	mode, uid, gid uint32
+}
+
+// NewPastEntry returns the entry for node, which may not exist, under name in parent.
+func NewPastEntry(parent *PastEntry, name string, node tree.Node) *PastEntry {
+	entry := &PastEntry{Parent: parent, Name: name}
+	if root := node.Root; root != nil {
+		entry.identity, entry.kind, entry.mode, entry.uid, entry.gid = node.Identity, root.Kind, root.Mode, root.UID, root.GID
+	}
+	return entry
+}
+
+// PastAccess is what today's permissions leave of the access to a PastEntry.
+type PastAccess struct {
+	// Granted is the caller's access. IsReachable is false, and Granted empty, if the caller may not search an ancestor.
+	Granted     Access
+	IsReachable bool
+	// Revoked is the access that some user had in the past and may have lost.
+	Revoked Access
+
+	atPath tree.Node // in the current tree
+}
+
+// Check fails with errkind.AccessDenied unless the entry is reachable and every bit of access is granted.
+func (a PastAccess) Check(access Access) error {
+	if !a.IsReachable || access&^a.Granted != 0 {
+		return errkind.AccessDenied.Errorf("permission denied by the current permissions, which also apply to earlier versions")
+	}
+	return nil
+}
+
+// CheckPastAccess fails unless today's permissions let credentials reach entry and have access to it.
+func (n *Namespace) CheckPastAccess(ctx context.Context, credentials *Credentials, entry *PastEntry, access Access) error {
+	if credentials.IsRoot() {
+		return nil
+	}
+	accesses, err := n.GetPastAccess(ctx, credentials, entry)
+	if err != nil {
+		return err
+	}
+	return accesses[0].Check(access)
+}
+
+// GetPastAccess evaluates entries together. Without a ring majority it uses the newest permissions that are known.
+func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials, entries ...*PastEntry) (accesses []PastAccess, err error) {
+	err = n.readNewestTree(ctx, func(ctx context.Context, load nodeLoader, hasMember bool) error {
+		evaluation := pastEvaluation{Namespace: n, credentials: credentials, load: load, hasMember: hasMember,
+			accesses: map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}}}
+		if err := evaluation.evaluateEntries(ctx, entries); err != nil {
+			return err
+		}
+		accesses = make([]PastAccess, len(entries))
+		for index, entry := range entries {
+			accesses[index] = evaluation.accesses[entry]
+		}
+		return nil
+	})
+	return accesses, tree.ClassifyBlockError(err)
+}
+
+type pastEvaluation struct {
+	*Namespace
+	credentials *Credentials
+	load        nodeLoader
+	hasMember   bool
+	accesses    map[*PastEntry]PastAccess
+}
+
+// evaluateEntries adds entries and their ancestors to accesses.
+func (e *pastEvaluation) evaluateEntries(ctx context.Context, entries []*PastEntry) error {
+	var pending, parents []*PastEntry
+	for _, entry := range entries {
+		if _, isKnown := e.accesses[entry]; !isKnown {
+			if pending = append(pending, entry); len(parents) == 0 || parents[len(parents)-1] != entry.Parent {
+				parents = append(parents, entry.Parent)
+			}
+		}
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	if err := e.evaluateEntries(ctx, parents); err != nil {
+		return err
+	}
+	atPath, sameIdentity, err := e.loadSuccessors(ctx, pending)
+	for index := 0; err == nil && index < len(pending); index++ {
+		e.accesses[pending[index]], err = e.evaluateEntry(ctx, pending[index], atPath[index], sameIdentity[index])
+	}
+	return err
+}
+
+// loadSuccessors returns the current node at the path of each entry, and the current or last one of its identity.
+func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntry) (atPath, sameIdentity []tree.Node, err error) {
+	identities := make([]id.Identity, 2*len(entries))
+	for index, entry := range entries {
+		identities[len(entries)+index] = entry.identity
+		if directory := e.accesses[entry.Parent].atPath; directory.IsDirectory() {
+			found, _, err := e.Tree.Versions.LookupEntry(ctx, directory.Root.Content, entry.Name)
+			if err != nil {
+				return nil, nil, err
+			}
+			if found.Kind == entry.kind || entry.identity.IsZero() {
+				identities[index] = found.Identity
+			}
+		} else if entry.identity == id.RootIdentity {
+			identities[index] = id.RootIdentity
+		}
+	}
+	nodes, err := e.loadNodes(ctx, identities)
+	if err != nil {
+		return nil, nil, err
+	}
+	atPath, sameIdentity = nodes[:len(entries)], nodes[len(entries):]
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(historyReadConcurrency)
+	for index, entry := range entries {
+		// A save by rename deletes the old identity. The new one at the path then stands for it.
+		if node := &sameIdentity[index]; !node.Exists() && (entry.kind == version.KindDirectory || !atPath[index].Exists()) {
+			group.Go(func() error { return e.loadLastVersion(ctx, node) })
+		}
+	}
+	return atPath, sameIdentity, group.Wait()
+}
+
+// loadNodes loads each identity once. A zero identity gives a node that does not exist.
+func (e *pastEvaluation) loadNodes(ctx context.Context, identities []id.Identity) ([]tree.Node, error) {
+	var distinct []id.Identity
+	positions := make(map[id.Identity]int, len(identities))
+	for _, identity := range identities {
+		if _, isListed := positions[identity]; !isListed && !identity.IsZero() {
+			positions[identity], distinct = len(distinct), append(distinct, identity)
+		}
+	}
+	loaded, err := e.load(ctx, distinct)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]tree.Node, len(identities))
+	for index, identity := range identities {
+		if !identity.IsZero() {
+			nodes[index] = loaded[positions[identity]]
+		}
+	}
+	return nodes, nil
+}
+
+// loadLastVersion gives a deleted node the root of its last retained version.
+func (e *pastEvaluation) loadLastVersion(ctx context.Context, node *tree.Node) error {
+	if node.Exists() || node.Pointer.Index == 0 || !e.hasMember {
+		return nil
+	}
+	index := node.Pointer.Index
+	if e.outage.isActive.Load() { // The reachable members may lack the deletion.
+		index = min(index, id.CommitIndex(e.outage.lastKnownIndex.Load()))
+	}
+	pointers, err := e.Tree.Ring.ReadHistory(ctx, node.Identity, index, 2)
+	if err != nil && !errors.Is(err, errkind.Expired) {
+		return err
+	}
+	for _, committed := range pointers {
+		if !committed.Version.IsZero() {
+			node.Root, err = e.Tree.Versions.LoadRoot(ctx, committed.Version)
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, atPath, sameIdentity tree.Node) (PastAccess, error) {
+	parent := e.accesses[entry.Parent]
+	access := PastAccess{Granted: allAccess, IsReachable: parent.Granted&AccessExecute != 0, atPath: atPath}
+	if parent.Revoked&AccessExecute != 0 {
+		access.Revoked = allAccess
+	}
+	for _, current := range [...]tree.Node{atPath, sameIdentity} {
+		if current.Exists() && (!entry.identity.IsZero() || current.IsDirectory()) {
+			access.Granted &= e.getGrantedAccess(current.Root)
+			access.Revoked |= entry.getRevokedAccess(current.Root)
+		}
+	}
+	if sameIdentity.IsDirectory() && (entry.Parent == nil || sameIdentity.Root.ParentDirectory != entry.Parent.identity) {
+		if err := e.applyAncestors(ctx, sameIdentity, &access); err != nil {
+			return access, err
+		}
+	}
+	if !access.IsReachable {
+		access.Granted = 0
+	}
+	return access, nil
+}
+
+// applyAncestors restricts access by the search permission on the current ancestors of directory.
+func (e *pastEvaluation) applyAncestors(ctx context.Context, directory tree.Node, access *PastAccess) error {
+	for depth := 0; depth < maxDirectoryDepth && directory.Identity != id.RootIdentity; depth++ {
+		nodes, err := e.load(ctx, []id.Identity{directory.Root.ParentDirectory})
+		if err != nil {
+			return err
+		}
+		directory = nodes[0]
+		if err := e.loadLastVersion(ctx, &directory); err != nil || !directory.Exists() {
+			return err
+		}
+		access.IsReachable = access.IsReachable && e.getGrantedAccess(directory.Root)&AccessExecute != 0
+		if directory.Root.Mode&modeAnyExecute != modeAnyExecute {
+			access.Revoked = allAccess
+		}
+	}
+	return nil
+}
+
+// getGrantedAccess gives the owner everything, since the owner may change the mode. Whoever may read a file may
+// execute its earlier versions.
+func (e *pastEvaluation) getGrantedAccess(current *version.Root) (granted Access) {
+	if e.credentials.IsOwnerOrRoot(current) {
+		return allAccess
+	}
+	for _, access := range [...]Access{AccessRead, AccessExecute} {
+		if e.credentials.CheckAccess(current, access) == nil {
+			granted |= access
+		}
+	}
+	if current.Kind != version.KindDirectory && granted&AccessRead != 0 {
+		granted |= AccessExecute
+	}
+	return granted
+}
+
+// getRevokedAccess returns the access that the entry gave some user, and that current may not.
+func (e *PastEntry) getRevokedAccess(current *version.Root) Access {
+	pastBits := e.mode
+	if current.UID != e.uid || current.GID != e.gid { // Any user may now be in the group, or among the others.
+		pastBits = ((e.mode>>6 | e.mode>>3 | e.mode) & 0o7) * 0o11
+	}
+	lostBits := pastBits &^ current.Mode
+	return Access(lostBits>>3|lostBits) & allAccess
+}

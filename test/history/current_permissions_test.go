@@ -1,0 +1,95 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+// createShow saves the readable file show/shot/script, prints its version ID, and creates the snapshot $CASE.
+const createShow = `mkdir -p "$A/$CASE/show/shot"; cd "$A/$CASE"; echo secret >show/shot/script; chmod 777 . show/shot
+	pumalo stat --json show/shot/script | sed -n 's/.*"version_id": *"\([0-9a-f]*\)".*/\1/p'; pumalo snapshot create "$CASE" >/dev/null`
+
+func TestHistoryFollowsCurrentPermissions(t *testing.T) {
+	_, shell := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	for name, example := range map[string]struct {
+		change string
+		// isFileProtected states that the file's own mode changes, which also protects its version IDs.
+		isFileProtected bool
+	}{
+		"directory-mode":         {change: `chmod 700 show`},
+		"directory-group":        {change: `chgrp ` + fmt.Sprint(testshell.OrdinaryUID) + ` show; chmod 705 show`},
+		"file-deleted":           {change: `chmod 700 show; rm show/shot/script`},
+		"directory-deleted":      {change: `chmod 700 show; rm -r show`},
+		"directory-replaced":     {change: `mv show old; mkdir -m 700 show`},
+		"directory-renamed":      {change: `mv show renamed; chmod 700 renamed`},
+		"directory-moved":        {change: `mkdir -m 700 private; mv show private; mkdir show`},
+		"file-replaced":          {change: `(umask 077; echo new >new); mv new show/shot/script`},
+		"file-mode":              {change: `chmod 600 show/shot/script`, isFileProtected: true},
+		"file-renamed":           {change: `mv show/shot/script moved; chmod 600 moved`, isFileProtected: true},
+		"protected-file-deleted": {change: `chmod 600 show/shot/script; rm show/shot/script`, isFileProtected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			root := shell.WithTest(t).WithVariable("CASE", name)
+			root = root.WithVariable("VERSION", root.MustRun(createShow)).WithVariable("SCRIPT", "/"+name+"/show/shot/script").WithVariable("PINS", root.Directory)
+			root = root.WithVariable("WHEN", root.MustRun(`pumalo mount --at $CASE --json warm | sed -n 's/.*"commit_index": *\([0-9]*\).*/@\1/p'`))
+			defer root.MustRun(`pumalo unmount warm`)
+			user := root.WithUser(testshell.OrdinaryUID)
+			reads := []string{`cat $B/.pumalo/at/$WHEN$SCRIPT`, `cat $B/.pumalo/at/$CASE$SCRIPT`, `pumalo get --at $WHEN $SCRIPT`, `pumalo get /.pumalo/at/$WHEN$SCRIPT`,
+				`rm -rf out; pumalo export --at $WHEN /$CASE out >/dev/null; cat out/show/shot/script`}
+			if example.isFileProtected {
+				reads = append(reads, `cat $B/.pumalo/versions/$VERSION`, `pumalo get --version $VERSION`)
+			}
+			for _, read := range append(reads, `cat $PINS/warm$SCRIPT`) { // This also fills the kernel's caches.
+				user.AssertOutput(read, "secret")
+			}
+
+			root.MustRun(`cd "$A/$CASE"; ` + example.change + `; cd; pumalo mount --at $WHEN cold`)
+			defer root.MustRun(`pumalo unmount cold`)
+			root.AssertOutput(`ls -lR cold/$CASE >/dev/null; cat $B/.pumalo/at/$WHEN$SCRIPT cold$SCRIPT`, "secret\nsecret")
+			for _, read := range append(reads, `cat $PINS/cold$SCRIPT`, `pumalo locate --at $WHEN $SCRIPT`, `pumalo restore --at $WHEN $SCRIPT`) {
+				result := user.RunScript(read)
+				assert.NotZero(t, result.ExitCode, read)
+				assert.NotContains(t, result.Stdout, "secret", read)
+				assert.Regexp(t, `(?i)(permission|access) denied`, result.Stderr, read)
+			}
+			if name[:4] == "file" && name != "file-deleted" || example.isFileProtected {
+				return
+			}
+			for _, listing := range []string{`ls $B/.pumalo/at/$WHEN/$CASE/show/shot`, `ls $PINS/cold/$CASE/show/shot`, `pumalo ls --at $WHEN /$CASE/show/shot`,
+				`pumalo log $SCRIPT`, `pumalo log --at $WHEN $SCRIPT`, `pumalo stat --at $WHEN $SCRIPT`, `pumalo diff /$CASE --from $WHEN | grep /$CASE/show.*script`,
+				`pumalo diff $SCRIPT --from $WHEN`, `pumalo diff /$CASE/show/shot --from @1 --to $WHEN | grep script`} {
+				assert.Empty(t, user.RunScript(listing).Stdout, listing)
+			}
+			user.AssertFailure(`sleep 1.2; cat $PINS/warm$SCRIPT`, 1, "Permission denied")
+		})
+	}
+}
+
+func TestHistoryStaysReadableForPermittedUsers(t *testing.T) {
+	cluster, root := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	root = root.WithVariable("CASE", "review").WithVariable("SCRIPT", "/review/show/shot/script")
+	root = root.WithVariable("VERSION", root.MustRun(createShow))
+	member, outsider := root.WithUser(testshell.OrdinaryUID, 5000), root.WithUser(testshell.OrdinaryUID+1)
+	root.MustRun(`cd $A/review; echo public >deleted; pumalo snapshot create later; rm deleted; chgrp -R 5000 show; chmod 750 show; chmod 640 show/shot/script`)
+	// With ring1 down, a commit proves that ring3 has every earlier one.
+	cluster.Kill("ring1")
+	root.MustRun(`pumalo mkdir /marker1 /marker2`)
+	checkVersion := func() {
+		member.AssertOutput(`cat $A/.pumalo/versions/$VERSION; pumalo get --version $VERSION`, "secret\nsecret")
+		outsider.AssertFailure(`cat $A/.pumalo/versions/$VERSION`, 1, "Permission denied")
+	}
+
+	cluster.Kill("ring2")
+	member.AssertOutput(`cat $B/.pumalo/at/review$SCRIPT; pumalo get --at review $SCRIPT`, "secret\nsecret")
+	outsider.AssertFailure(`cat $B/.pumalo/at/review$SCRIPT`, 1, "Permission denied")
+	outsider.AssertOutput(`cat $B/.pumalo/at/later/review/deleted`, "public")
+	checkVersion()
+	cluster.Kill("ring3")
+	checkVersion()
+}
