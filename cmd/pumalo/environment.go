@@ -28,7 +28,7 @@ type environment struct {
 // connect returns a client for a command that has no PATH argument. The working directory selects the mount.
 // The client is closed when the command returns.
 func (e *environment) connect(ctx context.Context) (*client.Client, error) {
-	peer, _, err := e.connectToPath(ctx, ".")
+	peer, _, err := e.connectToPaths(ctx, nil)
 	return peer, err
 }
 

@@ -50,5 +50,5 @@ func isInsideLocalDirectory(treePath, localDirectory string) bool {
 		return false
 	}
 	mount, rest, isInMount := table.findMount(absolutePath)
-	return isInMount && strings.HasPrefix(path.Clean(treePath), strings.TrimSuffix(path.Join("/", mount.treePath, rest), "/")+"/")
+	return isInMount && mount.socketPath != "" && strings.HasPrefix(path.Clean(treePath), strings.TrimSuffix(path.Join("/", mount.treePath, rest), "/")+"/")
 }

@@ -32,7 +32,7 @@ A name with a non-printing character or invalid UTF-8 is shown in the shell's $'
 	command.Flags().BoolVarP(&isLong, "long", "l", false, "show mode, author, size and modification time")
 	env.addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		peer, treePath, err := env.connectToPath(command.Context(), append(arguments, ".")[0])
+		peer, treePath, err := env.connectToPath(command.Context(), append(arguments, getDefaultPath())[0])
 		if err != nil {
 			return err
 		}

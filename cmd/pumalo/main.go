@@ -67,8 +67,9 @@ func newRootCommand(env *environment) *cobra.Command {
 A command talks to a peer's Unix socket: --socket, else PUMALO_SOCKET, else the socket of the mount that
 contains PATH, else ` + client.DefaultSocketPath + `.
 
-PATH is a path inside a mount, or a path from the tree's root. WHEN is an RFC 3339 or local time, a duration
-ago (90m), yesterday, a commit index (@1234), a snapshot name, or last-known, which needs no ring majority.
+A relative PATH starts at the working directory, and must lead into a mount. An absolute PATH is inside a mount,
+or starts at the tree's root. WHEN is an RFC 3339 or local time, a duration ago (90m), yesterday, a commit index
+(@1234), a snapshot name, or last-known, which needs no ring majority.
 
 ` + exitCodeHelp,
 		Example:       "  pumalo demo\n  pumalo put scene.blend /shots/010/scene.blend",

@@ -41,7 +41,7 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		"get a b --version " + versionID: "takes the place of PATH",
 		"ls --timeout 0":                 "--timeout is 0s",
 		"ls --recursive":                 "unknown flag",
-		"stat ../outside":                "neither inside a mount nor below the tree's root",
+		"stat ../outside":                "not inside a mount",
 		"mv -T a b c":                    "-T takes one SOURCE",
 		"top --interval 1h":              "--interval is 1h",
 		"save-rules":                     "expected a subcommand",
@@ -109,14 +109,17 @@ func TestTranslatePaths(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink("studio/shots", base+"/link"))
 	table := mountTable{
-		base + "/studio": newMountEntry("/a.sock", "/"),
-		base + "/bound":  newMountEntry("/a.sock", "/shots/010"),
-		base + "/pinned": newMountEntry("/b.sock@42", "/"),
+		base + "/studio":         newMountEntry("/a.sock", "/"),
+		base + "/studio/job":     newMountEntry("/a.sock@7", "/"),
+		base + "/studio/scratch": {},
+		base + "/bound":          newMountEntry("/a.sock", "/shots/010"),
+		base + "/pinned":         newMountEntry("/b.sock@42", "/"),
 	}
 	for _, example := range []struct{ workingDirectory, argument, treePath, socketPath string }{
 		{base, "/shots//010/.", "/shots/010", ""},
 		{base, "studio/shots", "/shots", "/a.sock"},
-		{base, "studio2/f", "/studio2/f", ""},
+		{base + "/studio", "job/f", "/.pumalo/at/@7/f", "/a.sock"},
+		{"", "/shots", "/shots", ""},
 		{base, "link/010", "/shots/010", "/a.sock"},
 		{base, "bound/f", "/shots/010/f", "/a.sock"},
 		{base + "/studio/shots", "../f", "/shots/../f", "/a.sock"},
@@ -130,8 +133,18 @@ func TestTranslatePaths(t *testing.T) {
 	}
 	_, _, err = table.translatePaths(base, []string{"studio/f", "pinned/f"})
 	assert.ErrorContains(t, err, "two peers")
-	_, _, err = table.translatePaths(base+"/studio", []string{"../f"})
-	assert.ErrorContains(t, err, "neither inside a mount")
+	for _, example := range []struct{ workingDirectory, argument, expectedCause string }{
+		{base + "/studio", "../f", "not inside a mount"},
+		{base, "studio2/f", "not inside a mount"},
+		{base, ".", "not inside a mount"},
+		{"/", "shots", "not inside a mount"},
+		{"", "shots", "was removed"},
+		{base + "/studio/scratch", "f", "another file system"},
+		{base, base + "/studio/scratch/f", "another file system"},
+	} {
+		_, _, err = table.translatePaths(example.workingDirectory, []string{example.argument})
+		assert.ErrorContains(t, err, example.expectedCause, example)
+	}
 }
 
 func TestGetParameterName(t *testing.T) {

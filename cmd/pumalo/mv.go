@@ -59,6 +59,13 @@ func runMove(ctx context.Context, env *environment, arguments []string, options 
 			return errkind.NotDirectory.Errorf("DESTINATION %q is not a directory", destination)
 		}
 	}
+	sourcesByName := map[string]string{}
+	for _, source := range sources {
+		if other, isUsed := sourcesByName[path.Base(source)]; isUsed {
+			return newUsageError("SOURCE %q would replace SOURCE %q in DESTINATION, because they have the same name", source, other)
+		}
+		sourcesByName[path.Base(source)] = source
+	}
 	for _, source := range sources {
 		newPath, rename := destination, peer.Rename
 		if isIntoDirectory {

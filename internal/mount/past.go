@@ -110,11 +110,11 @@ func (r *request) findRelativeTarget(node tree.Node) string {
 	}
 	// The common prefix is left out, so that a copy of a directory keeps the links within it.
 	directory := r.inode.past.path + "/"
-	var ascent string
-	for ; !strings.HasPrefix(treePath, directory); ascent += "../" {
+	levelCount := 0
+	for ; !strings.HasPrefix(treePath, directory); levelCount++ {
 		directory, _ = path.Split(strings.TrimSuffix(directory, "/"))
 	}
-	if target := ascent + strings.TrimLeft(treePath[len(directory):], "/"); target != "" {
+	if target := strings.Repeat("../", levelCount) + strings.TrimLeft(treePath[len(directory):], "/"); target != "" {
 		return target
 	}
 	return "."

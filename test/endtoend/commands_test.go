@@ -25,7 +25,7 @@ func TestFileCommands(t *testing.T) {
 	second := testshell.DecodeOutput[versionJSON](other, `echo two | pumalo put - /shots/010/scene --json --replaces `+first.VersionID)
 	assert.Equal(t, first.Identity, second.Identity)
 	assert.Greater(t, second.CommitIndex, first.CommitIndex)
-	assert.Contains(t, sh.MustRun(`pumalo stat shots/010/scene`), second.VersionID)
+	assert.Contains(t, sh.MustRun(`pumalo stat /shots/010/scene`), second.VersionID)
 	sh.AssertOutput(`pumalo get /shots/010/scene`, "two")
 	sh.AssertOutput(`pumalo get --version `+first.VersionID, "one")
 	sh.AssertOutput(fmt.Sprint(`pumalo get /shots/010/scene --at @`, first.CommitIndex), "one")
