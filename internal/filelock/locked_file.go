@@ -36,6 +36,8 @@ type lockedFile struct {
 	checkTime time.Time
 	// mustNotify is set from a commit that may have unblocked a waiter until the next read.
 	mustNotify bool
+	// hasSentCommit is set once the ring may have locks or waiters of session on the file.
+	hasSentCommit bool
 	// hasUnknownCommit is set while a commit that timed out may still be applied.
 	hasUnknownCommit bool
 }
@@ -70,7 +72,7 @@ func (f *lockedFile) removeIfUnused(isFlushed bool) (isRemoved, hasWaiter bool) 
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if isFlushed && len(f.requests)+len(f.held) == 0 && (f.session == nil || !f.records.hasSession(f.session.name)) {
+	if len(f.requests)+len(f.held) == 0 && (!f.hasSentCommit || isFlushed && !f.records.hasSession(f.session.name)) {
 		delete(c.files, f.identity)
 		c.lastUseTime = time.Now()
 		return true, false
@@ -116,7 +118,8 @@ func (f *lockedFile) beginUpdate() *update {
 			}
 		}
 		f.dropFinishedLocked()
-		f.session, f.held, f.records, f.checkTime, f.mustNotify, f.hasUnknownCommit = nil, nil, nil, time.Time{}, false, false
+		f.session, f.held, f.records, f.checkTime = nil, nil, nil, time.Time{}
+		f.mustNotify, f.hasSentCommit, f.hasUnknownCommit = false, false, false
 	}
 	select {
 	case <-f.wakeup: // This update serves whatever has arrived.

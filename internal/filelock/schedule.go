@@ -3,6 +3,7 @@ package filelock
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -117,8 +118,8 @@ func (s *schedule) isBehindWaiter(next waiter) bool {
 }
 
 // mayOvertake ends the deadlocks that the queue's order alone causes: a holder of a shared lock may be waiting for r,
-// as in nested calls of flock -s, while a writer waits between them. The delay is at least as long as preceding had
-// waited when r arrived. It therefore grows until the readers drain, and they cannot starve preceding.
+// as in nested calls of flock -s, while a writer waits between them. Requests overtake preceding together, each time
+// that its waiting time has doubled. The gaps grow until the readers drain in one, so they cannot starve it.
 func (r *request) mayOvertake(preceding *filelockpb.Waiter) bool {
 	if !r.isQueued() {
 		return false
@@ -126,7 +127,9 @@ func (r *request) mayOvertake(preceding *filelockpb.Waiter) bool {
 	if r.precedingIndex != preceding.CommitIndex {
 		r.precedingIndex, r.precedingTime = preceding.CommitIndex, time.Now()
 	}
-	return time.Since(r.precedingTime) >= max(minOvertakingDelay, r.queueCommit.Time.Sub(time.Unix(0, preceding.CommitUnixNano)))
+	ageAtArrival := r.queueCommit.Time.Sub(time.Unix(0, preceding.CommitUnixNano))
+	overtakingAge := minOvertakingDelay << bits.Len64(uint64(max(0, ageAtArrival)/minOvertakingDelay))
+	return time.Since(r.precedingTime) >= max(minOvertakingDelay, overtakingAge-ageAtArrival)
 }
 
 func (s *schedule) needsPolling(next waiter, isHolding bool) bool {

@@ -125,7 +125,7 @@ func (u *update) commitSchedule(ctx context.Context, planned *schedule) (pointer
 	previous, _ := f.records.locks.splitBySession(session)
 	isOnlyAddition := len(f.records.queues)+len(queue.Waiters)+len(f.records.expiredSessions) == 0 && held.containsAll(previous)
 	commit, err := f.session.commitWrites(ctx, writes)
-	f.hasUnknownCommit = errkind.Of(err) == errkind.OutcomeUnknown
+	f.hasSentCommit, f.hasUnknownCommit = true, errkind.Of(err) == errkind.OutcomeUnknown
 	if !isOnlyAddition || err != nil {
 		f.records, f.mustNotify = nil, true
 	} else if len(writes) > 0 {

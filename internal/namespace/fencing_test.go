@@ -1,0 +1,129 @@
+package namespace_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+// newLockedCredentials returns root's credentials with the session of a new lock.
+func newLockedCredentials(t *testing.T, peer *namespace.Namespace) *namespace.Credentials {
+	session, err := peer.Locks.TryLock(t.Context(), id.NewIdentity(), filelock.Lock{Type: filelock.Exclusive})
+	require.NoError(t, err)
+	return &namespace.Credentials{User: "root", LockSession: session}
+}
+
+// expireSession removes the session's record without telling its peer.
+func expireSession(t *testing.T, peer *namespace.Namespace, credentials *namespace.Credentials) {
+	name, _ := credentials.LockSession.GetReference()
+	write := pointer.RecordWrite{Action: pointer.DeleteRecord, Key: "lock-session/" + name, ExpectedRevision: pointer.AnyRevision}
+	_, err := peer.Tree.Ring.Commit(t.Context(), &pointer.Transaction{RecordWrites: []pointer.RecordWrite{write}})
+	require.NoError(t, err)
+}
+
+func TestEveryChangeIsConditionalOnTheLockSession(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		ctx, peer := t.Context(), cluster.Namespaces[0]
+		file := createNode(t, peer, "file", newFile)
+		createNode(t, peer, "directory", newDirectory)
+		getError := func(_ any, err error) error { return err }
+		changes := []func(*namespace.Credentials) error{
+			func(c *namespace.Credentials) error {
+				return getError(peer.Save(ctx, c, namespace.SaveRequest{Replaces: file}))
+			},
+			func(c *namespace.Credentials) error {
+				return getError(peer.EditAttributes(ctx, c, file.Identity, namespace.Attributes{Mode: new(uint32(0o600))}.Apply))
+			},
+			func(c *namespace.Credentials) error {
+				return getError(peer.Create(ctx, c, newRootEntry("new"), newFile))
+			},
+			func(c *namespace.Credentials) error {
+				return getError(peer.Link(ctx, c, newRootEntry("link"), file.Identity))
+			},
+			func(c *namespace.Credentials) error {
+				return getError(peer.Rename(ctx, c, newRootEntry("new"), newRootEntry("file"), namespace.RenameReplace))
+			},
+			func(c *namespace.Credentials) error { return getError(peer.Unlink(ctx, c, newRootEntry("link"))) },
+			func(c *namespace.Credentials) error {
+				return getError(peer.RemoveDirectory(ctx, c, newRootEntry("directory")))
+			},
+		}
+		for index, change := range changes {
+			expired := newLockedCredentials(t, peer)
+			expireSession(t, peer, expired)
+			before, _, err := peer.Tree.Ring.Read(ctx, []id.Identity{id.RootIdentity, file.Identity})
+			require.NoError(t, err)
+			require.ErrorIs(t, change(expired), filelock.ErrSessionLost, "change %d", index)
+			require.True(t, expired.LockSession.IsLost())
+			after, _, err := peer.Tree.Ring.Read(ctx, []id.Identity{id.RootIdentity, file.Identity})
+			require.NoError(t, err)
+			require.Equal(t, before, after, "change %d", index)
+			require.NoError(t, change(newLockedCredentials(t, peer)), "change %d", index)
+		}
+	})
+}
+
+// Every peer creates files with and without a lock, through renewals, while the sessions of half of them expire.
+func TestFencedOperationsFailAloneInBatches(t *testing.T) {
+	runOnCluster(t, 6, func(t *testing.T, cluster *namespacetest.Cluster) {
+		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory)
+		batcher, err := cluster.Peers[0].Overlay.FindRoot(t.Context(), overlay.HashID(directory.Identity[:]))
+		require.NoError(t, err)
+		var locked []*namespace.Credentials
+		for _, peer := range cluster.Namespaces {
+			locked = append(locked, newLockedCredentials(t, peer))
+		}
+		time.Sleep(3800 * time.Millisecond) // The first renewals fall within the run.
+		ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
+		defer cancel()
+
+		var writers sync.WaitGroup
+		var isCreated sync.Map
+		for peerIndex, peer := range cluster.Namespaces {
+			isExpiring := peerIndex%2 == 0 || cluster.Peers[peerIndex].Name == batcher.Name
+			for writerIndex, credentials := range []*namespace.Credentials{superuser, locked[peerIndex], locked[peerIndex]} {
+				writers.Go(func() {
+					var err error
+					for index := 0; ctx.Err() == nil && err == nil; index++ {
+						name := fmt.Sprint(peerIndex, ".", writerIndex, ".", index)
+						_, err = peer.Create(t.Context(), credentials, namespace.Entry{Directory: directory.Identity, Name: name}, newFile)
+						isCreated.Store(name, err == nil)
+					}
+					if isExpiring && credentials != superuser {
+						assert.ErrorIs(t, err, filelock.ErrSessionLost)
+						assert.True(t, credentials.LockSession.IsLost())
+					} else {
+						assert.NoError(t, err)
+					}
+				})
+			}
+			if isExpiring {
+				writers.Go(func() {
+					time.Sleep(400 * time.Millisecond)
+					expireSession(t, peer, locked[peerIndex])
+				})
+			}
+		}
+		writers.Wait()
+		for name, expected := range isCreated.Range {
+			require.Equal(t, expected, resolveNode(t, cluster.Namespaces[0], fmt.Sprint("frames/", name)).Exists(), name)
+		}
+		forwardedCount := uint64(0)
+		for _, peer := range cluster.Peers {
+			forwardedCount += peer.Endpoint.GetTrafficByMethod()["namespace.ApplyFencedOperation"].SentMessages
+		}
+		require.NotZero(t, forwardedCount)
+	})
+}
