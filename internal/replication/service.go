@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
@@ -63,6 +64,7 @@ type Service struct {
 	maintainer *repair.Maintainer
 	reporter   *clusterstatus.Reporter
 
+	archive          atomic.Pointer[Archive]
 	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
 }
 
@@ -74,6 +76,7 @@ func New(config Config) (s *Service, err error) {
 	}
 	metrics := promauto.With(prometheus.WrapRegistererWithPrefix("pumalo_replication_", config.Metrics))
 	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits), peers: peers.NewTable(config.Transport, config.Overlay, config.AllowSameMachine)}
+	s.SetArchive(noArchive{})
 	s.locator = locator.New(config.Overlay, s.peers, s.layout, metrics)
 	s.holdings, err = holdings.Open(holdings.Config{
 		Layout: s.layout, Peers: s.peers, Overlay: config.Overlay, Store: config.Store, FS: config.FS, Directory: config.Directory,
@@ -96,6 +99,7 @@ func New(config Config) (s *Service, err error) {
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
 		Store: config.Store, Cache: config.Cache, Logger: config.Logger, Metrics: metrics,
 		GetPendingBlock: pending.GetBlock, GetCompleteness: s.holdings.GetCompleteness,
+		Reconstruct:         func(ctx context.Context, hashes []id.Hash) [][]byte { return s.getArchive().Reconstruct(ctx, hashes) },
 		ServeBytesPerSecond: config.ServeBytesPerSecond, HotBlockPolicy: config.HotBlockPolicy,
 	})
 	s.uploader = upload.New(upload.Config{

@@ -116,6 +116,8 @@ type bucketSummary struct {
 	isMoving, hasContinuousMember bool
 }
 
+func (s *bucketSummary) isUnreachable() bool { return len(s.completeMembers) == 0 && !s.isMoving }
+
 func (c *replySummary) addReply(reply overlay.Reply) error {
 	var message replicationpb.StatusReply
 	if err := message.UnmarshalVT(reply.Payload); err != nil {
@@ -156,7 +158,7 @@ func (c *replySummary) buildStatus() ClusterStatus {
 	copysets := map[peers.SetKey]struct{}{}
 	for _, counted := range c.buckets[:status.BucketCount] {
 		members := counted.completeMembers
-		if len(members) == 0 && !counted.isMoving {
+		if counted.isUnreachable() {
 			status.UnreachableBucketCount++
 			continue
 		}
@@ -175,6 +177,10 @@ func (c *replySummary) buildStatus() ClusterStatus {
 	}
 	status.CopysetCount = len(copysets)
 	return status
+}
+
+func (c *replySummary) listUnreachableBuckets() []bucket.Number {
+	return sliceutil.Filter(c.listLostBuckets(), func(b bucket.Number) bool { return c.buckets[b].isUnreachable() })
 }
 
 // listLostBuckets returns the unreachable and the recreated buckets.

@@ -36,6 +36,8 @@ type Config struct {
 	GetPendingBlock func(hash id.Hash) (data []byte, isPending bool)
 	// GetCompleteness tells what it proves that this peer lacks a block of a bucket.
 	GetCompleteness func(b bucket.Number) (isComplete, isRecreated bool)
+	// Reconstruct returns verified blocks from the archive, and nil for each that it cannot decode.
+	Reconstruct func(ctx context.Context, hashes []id.Hash) [][]byte
 
 	ServeBytesPerSecond int64
 	HotBlockPolicy      HotBlockPolicy
@@ -53,6 +55,7 @@ type Client struct {
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
 	upstreams      upstreamSet
+	recentFailures failureSet
 }
 
 // New returns a Client, and answers the reads of other peers on config.Transport.

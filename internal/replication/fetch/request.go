@@ -18,6 +18,13 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 	if usesUpstreams || c.HotBlockPolicy == RelayByReaders {
 		request.Reader = c.Peers.Self.Encoded
 	}
+	startTime := c.Peers.GetUptime()
+	for _, f := range fetches {
+		if !target.mode.IsForReader() {
+			f.beginRequest(startTime)
+			defer f.endRequest(startTime)
+		}
+	}
 	results, err := c.CallFetch(ctx, target.source, request)
 	if usesUpstreams {
 		c.updateUpstreams(target, results)
@@ -52,15 +59,20 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	case !c.VerifyBlock(target.source, f.hash, result.Data):
 		c.recordFetchFailure(ctx, target, f)
 	default:
-		if !f.isScan {
-			c.metrics.peerReadBytes.Add(float64(len(result.Data)))
-			c.Cache.Put(f.hash, result.Data)
-		}
 		if target.mode == replicationpb.ModeUpstream {
 			c.metrics.upstreamHits.Inc()
 		}
-		c.fetches.finishFetch(f, result.Data, nil)
+		c.finishWithRemoteBlock(f, result.Data)
 	}
+}
+
+// finishWithRemoteBlock finishes f with verified data from other peers.
+func (c *Client) finishWithRemoteBlock(f *fetch, data []byte) {
+	if !f.isScan {
+		c.metrics.peerReadBytes.Add(float64(len(data)))
+		c.Cache.Put(f.hash, data)
+	}
+	c.fetches.finishFetch(f, data, nil)
 }
 
 func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -18,17 +20,26 @@ const (
 	searchesPerSecond = 10
 	searchTimeout     = 5 * time.Second
 
-	// unavailableTimeout is how long a read is retried while the holders of its block do not answer.
-	unavailableTimeout = 10 * time.Second
-	fetchRetryDelay    = 100 * time.Millisecond
+	// scanTimeout is how long a scan is retried while the holders of its block do not answer.
+	scanTimeout     = 10 * time.Second
+	fetchRetryDelay = 100 * time.Millisecond
 )
 
-// fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks every peer.
+// fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks the archive and every
+// peer.
 func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
-	startTime := c.Peers.GetUptime()
+	if len(fetches) == 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The caller may reuse its slice while the monitor still runs.
+	group := &fetchGroup{client: c, fetches: slices.Clone(fetches), startTime: c.Peers.GetUptime(), cancel: cancel, reconstructLock: semaphore.NewWeighted(1)}
+	defer time.AfterFunc(stallDelay, func() { group.monitorStall(ctx) }).Stop()
 	c.fetchFromHolders(ctx, fetches)
-	for fetches = selectUnfinished(fetches); len(fetches) > 0 && ctx.Err() == nil && c.Lifetime.Err() == nil; {
-		for batch := range slices.Chunk(fetches, replicationpb.MaxHashesPerRequest) {
+	for len(selectUnfinished(fetches)) > 0 && c.Lifetime.Err() == nil && group.reconstructLock.Acquire(ctx, 1) == nil {
+		group.reconstructBlocks(ctx)
+		for batch := range slices.Chunk(selectUnfinished(fetches), replicationpb.MaxHashesPerRequest) {
 			c.fetchByMulticast(ctx, batch)
 		}
 		// A block that was handed over during the multicast may have evaded it, and is now at the members.
@@ -36,16 +47,15 @@ func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 		if ctx.Err() != nil {
 			break
 		}
-		elapsed := c.Peers.GetUptime() - startTime
+		elapsed := c.Peers.GetUptime() - group.startTime
 		for _, f := range selectUnfinished(fetches) {
-			if f.isAbsent(elapsed) {
-				c.fetches.finishFetch(f, nil, f.newAbsenceError())
-			} else if elapsed >= unavailableTimeout {
-				c.fetches.finishFetch(f, nil, errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer",
-					f.hash, c.Layout.GetBucket(f.hash)))
+			if err := f.endRound(); err != nil {
+				c.fetches.finishFetch(f, nil, err)
+			} else if f.isScan && elapsed >= scanTimeout {
+				c.failAtTimeout(f)
 			}
 		}
-		if fetches = selectUnfinished(fetches); len(fetches) > 0 {
+		if len(selectUnfinished(fetches)) > 0 {
 			goroutine.Sleep(ctx, goroutine.AddJitter(fetchRetryDelay+elapsed/4))
 		}
 	}
@@ -54,20 +64,36 @@ func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 	}
 }
 
-// isAbsent reports whether the last round would have found a block with three copies. If some holder did not
-// answer, the last copy may be on a peer that the overlay has yet to find again after a partition, so that takes
-// unavailableTimeout.
-func (p *fetchProgress) isAbsent(elapsed time.Duration) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.isLocatedAtRoots && p.isDeniedByMember && (p.failureCount == 0 || p.failureCount < bucket.CopyCount && elapsed >= unavailableTimeout)
-}
-
-// newAbsenceError describes an absent block. In a recreated bucket, that is no proof that it does not exist, but a scan
-// must continue past it.
-func (f *fetch) newAbsenceError() error {
+// endRound returns the result of f if the round has shown that its block is absent. If some holder did not answer, the
+// last copy may be on a peer that the overlay has yet to find again after a partition, so that result waits for the
+// timeout.
+func (f *fetch) endRound() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.absenceError = nil; f.isLocatedAtRoots && f.isDeniedByMember && f.failureCount < bucket.CopyCount {
+		f.absenceError = f.newAbsenceErrorLocked()
+	}
+	if f.failureCount > 0 {
+		return nil
+	}
+	return f.absenceError
+}
+
+// failAtTimeout finishes f with the result of its last complete round.
+func (c *Client) failAtTimeout(f *fetch) {
+	f.mu.Lock()
+	err := f.absenceError
+	f.mu.Unlock()
+	if err == nil {
+		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.hash, c.Layout.GetBucket(f.hash))
+		c.recentFailures.addFailure(f.hash, c.Peers.GetUptime())
+	}
+	c.fetches.finishFetch(f, nil, err)
+}
+
+// newAbsenceErrorLocked describes an absent block. In a recreated bucket, that is no proof that it does not exist, but a scan
+// must continue past it.
+func (f *fetch) newAbsenceErrorLocked() error {
 	if f.isDeniedByContinuousMember || f.isScan {
 		return errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash)
 	}

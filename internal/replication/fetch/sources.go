@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/locator"
@@ -36,6 +37,9 @@ type fetchProgress struct {
 	isDeniedByMember bool        // a complete member lacks the block
 
 	isDeniedByContinuousMember bool
+
+	requestStartTimes []time.Duration // of the requests in flight, in any round
+	absenceError      error           // not nil if the last complete round found the block absent
 }
 
 // startRound forgets earlier attempts.
@@ -44,6 +48,25 @@ func (p *fetchProgress) startRound(locations []locator.Location, isLocatedAtRoot
 	defer p.mu.Unlock()
 	p.locations, p.isLocatedAtRoots, p.tried, p.failureCount = locations, isLocatedAtRoots, nil, 0
 	p.isDeniedByMember, p.isDeniedByContinuousMember = false, false
+}
+
+func (p *fetchProgress) beginRequest(startTime time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.requestStartTimes = append(p.requestStartTimes, startTime)
+}
+
+func (p *fetchProgress) endRequest(startTime time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	index := slices.Index(p.requestStartTimes, startTime)
+	p.requestStartTimes = slices.Delete(p.requestStartTimes, index, index+1)
+}
+
+func (p *fetchProgress) hasLiveRequest(now time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.requestStartTimes) > 0 && now-p.requestStartTimes[0] > liveRequestAge
 }
 
 func (p *fetchProgress) allowRetry(source *peers.Peer) {

@@ -28,7 +28,7 @@ type Holding struct {
 	MemberSince  int64
 	IsContinuous bool          // see continuity.go
 	Partners     []*peers.Peer // other peers that are or may be members; the slice is immutable
-	IsSettled    bool          // the last survey found exactly CopyCount members, all complete and staying
+	SurveyResult
 
 	BlockCount  int
 	ByteCount   int64
@@ -37,6 +37,12 @@ type Holding struct {
 	isReleasing bool // see reconcile.Copier.HandOverBucket
 
 	publication
+}
+
+// SurveyResult is what the last survey found of a bucket.
+type SurveyResult struct {
+	CompleteMembers []*peers.Peer // the slice is immutable
+	IsSettled       bool          // there are exactly CopyCount members, all complete and staying
 }
 
 // Config holds the dependencies of a Table.
@@ -171,12 +177,12 @@ func (t *Table) AddPartner(buckets []bucket.Number, partner *peers.Peer) {
 	}
 }
 
-// RecordSurvey sets Holding.IsSettled of b, and removes formerPartners.
-func (t *Table) RecordSurvey(b bucket.Number, isSettled bool, formerPartners []*peers.Peer) {
+// RecordSurvey sets the SurveyResult of b, and removes formerPartners.
+func (t *Table) RecordSurvey(b bucket.Number, result SurveyResult, formerPartners []*peers.Peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	held := &t.buckets[b]
-	if held.IsSettled = isSettled; len(formerPartners) > 0 {
+	if held.SurveyResult = result; len(formerPartners) > 0 {
 		held.Partners = sliceutil.Filter(held.Partners, func(partner *peers.Peer) bool { return !slices.Contains(formerPartners, partner) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"weak"
 
@@ -29,6 +30,8 @@ type Peer struct {
 	overlay.Contact
 	Encoded                   *replicationpb.Contact
 	ReadBackoff, WriteBackoff Backoff
+	// IsAlwaysOn is what the peer last said of itself.
+	IsAlwaysOn atomic.Bool
 }
 
 // Table has the Peer of each contact that is in use. It is safe for concurrent use.

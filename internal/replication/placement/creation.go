@@ -27,8 +27,8 @@ const overlayQuietPeriod = 2 * time.Second
 // densitySampleSize is the number of nearest node IDs from which the cluster's size is estimated.
 const densitySampleSize = 12
 
-// RouteCreation passes buckets along the overlay to their roots, which recruit members for those that have none.
-func (p *Placer) RouteCreation(ctx context.Context, buckets []bucket.Number, onlyInNewCluster bool) error {
+// routeCreation passes buckets along the overlay to their roots, which recruit members for those that have none.
+func (p *Placer) routeCreation(ctx context.Context, buckets []bucket.Number, onlyInNewCluster bool) error {
 	byHop := map[*peers.Peer][]bucket.Number{}
 	for _, b := range buckets {
 		next, _ := p.Overlay.GetNextHop(b.GetKey())
@@ -53,7 +53,7 @@ func (p *Placer) handleCreate(ctx context.Context, _ *rpc.Caller, request *repli
 	if err != nil {
 		return nil, err
 	}
-	return &replicationpb.Empty{}, p.RouteCreation(ctx, buckets, request.OnlyInNewCluster)
+	return &replicationpb.Empty{}, p.routeCreation(ctx, buckets, request.OnlyInNewCluster)
 }
 
 // createBuckets recruits members for those of buckets that have none. In a new cluster it does so for every bucket
@@ -75,9 +75,9 @@ func (p *Placer) createBuckets(ctx context.Context, buckets []bucket.Number, onl
 	if len(vacant) == 0 {
 		return err
 	}
-	candidates := p.sampleCandidates(ctx, candidateSampleSize, []*peers.Peer{p.Peers.Self})
-	if count := p.Peers.CountCopies(sliceutil.Map(candidates, func(c *candidate) *peers.Peer { return c.Peer })); count < bucket.CopyCount {
-		return errkind.Unavailable.Errorf("%d peers on distinct machines are reachable, and %d are required", count, bucket.CopyCount)
+	candidates, err := p.sampleFirstMembers(ctx)
+	if err != nil {
+		return err
 	}
 	isInitialized := p.Holdings.IsClusterInitialized() // the candidates may have reported it
 	if !isInitialized {
@@ -91,10 +91,39 @@ func (p *Placer) createBuckets(ctx context.Context, buckets []bucket.Number, onl
 	if len(vacant) == 0 {
 		return err
 	}
+	return p.recruitFirstMembers(ctx, vacant, isInitialized, candidates)
+}
+
+// RecreateBuckets gives new, empty members to buckets of which no holder is reachable, although some may still be
+// published.
+func (p *Placer) RecreateBuckets(ctx context.Context, buckets []bucket.Number) error {
+	// A sample for each few member sets spreads many buckets over more peers than one sample has.
+	for batch := range slices.Chunk(buckets, p.getShare()*candidateSampleSize/bucket.CopyCount) {
+		candidates, err := p.sampleFirstMembers(ctx)
+		if err == nil {
+			err = p.recruitFirstMembers(ctx, batch, true, candidates)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampleFirstMembers returns enough candidates for a bucket without members.
+func (p *Placer) sampleFirstMembers(ctx context.Context) ([]*candidate, error) {
+	candidates := p.sampleCandidates(ctx, candidateSampleSize, []*peers.Peer{p.Peers.Self})
+	if count := p.Peers.CountCopies(sliceutil.Map(candidates, func(c *candidate) *peers.Peer { return c.Peer })); count < bucket.CopyCount {
+		return nil, errkind.Unavailable.Errorf("%d peers on distinct machines are reachable, and %d are required", count, bucket.CopyCount)
+	}
+	return candidates, nil
+}
+
+func (p *Placer) recruitFirstMembers(ctx context.Context, vacant []bucket.Number, isRecreated bool, candidates []*candidate) error {
 	// One member set for each peer's share of the buckets keeps the number of sets near the number of peers.
 	groupCount := (len(vacant)*p.estimatePeerCount()-1)/p.Layout.Count + 1
 	for group := range slices.Chunk(vacant, (len(vacant)-1)/groupCount+1) {
-		if err := p.recruitMembers(ctx, Recruitment{Buckets: group, isNew: true, isRecreated: isInitialized}, candidates); err != nil {
+		if err := p.recruitMembers(ctx, Recruitment{Buckets: group, isNew: true, isRecreated: isRecreated}, candidates); err != nil {
 			return err
 		}
 	}
@@ -111,6 +140,9 @@ func (p *Placer) selectVacant(ctx context.Context, buckets []bucket.Number) (vac
 	}
 	return vacant, err
 }
+
+// getShare returns the number of buckets divided by the number of peers.
+func (p *Placer) getShare() int { return max(1, p.Layout.Count/p.estimatePeerCount()) }
 
 // estimatePeerCount derives the size of the cluster from the density of node IDs around this peer's.
 func (p *Placer) estimatePeerCount() int {
@@ -142,7 +174,7 @@ func (p *Placer) LoadLocations(ctx context.Context) error {
 func (p *Placer) ResolveMembers(ctx context.Context, buckets []bucket.Number, onlyInNewCluster bool) error {
 	buckets = sliceutil.Filter(buckets, func(b bucket.Number) bool { return locator.CountMembers(p.Locator.GetLocations(b)) < bucket.CopyCount })
 	vacant := sliceutil.Filter(buckets, p.Locator.IsVacant)
-	createErr := p.RouteCreation(ctx, vacant, onlyInNewCluster)
+	createErr := p.routeCreation(ctx, vacant, onlyInNewCluster)
 	if _, err := p.Locator.LocateAtRoots(ctx, buckets); err != nil {
 		return err
 	}

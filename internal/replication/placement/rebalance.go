@@ -145,7 +145,7 @@ func (p *Placer) moveBuckets(ctx context.Context, recipient candidate) (hasMoved
 	if !p.isMoveDue(own, recipient.load) {
 		return false
 	}
-	limit, share := getMoveLimit(own, recipient.load), max(1, p.Layout.Count/p.estimatePeerCount())
+	limit, share := getMoveLimit(own, recipient.load), p.getShare()
 	isNearlyFull := own.FreeBytes < own.LiveBytes/8
 	for _, group := range p.groupSettledBuckets() {
 		for len(group.Buckets) > limit && (len(group.Buckets) > share || isNearlyFull) {

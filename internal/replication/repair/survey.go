@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -59,7 +60,9 @@ func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {
 		if m.Peers.CountCopies(view.listMembers()) >= bucket.CopyCount {
 			removed = append(removed, view.unreachable...) // a member that returns introduces itself
 		}
-		m.Holdings.RecordSurvey(view.bucket, len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount, removed)
+		m.Holdings.RecordSurvey(view.bucket, holdings.SurveyResult{
+			CompleteMembers: view.listCompleteMembers(), IsSettled: len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
+		}, removed)
 	}
 	return views
 }

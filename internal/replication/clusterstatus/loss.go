@@ -8,6 +8,17 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
 
+// RecreateUnreachableBuckets gives new, empty members to each bucket without a reachable holder, and returns the number
+// of those buckets. It does nothing in a cluster that is not initialized.
+func (r *Reporter) RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error) {
+	summary, err := r.collectReplies(ctx)
+	if err != nil || !summary.isClusterInitialized {
+		return 0, err
+	}
+	unreachable := summary.listUnreachableBuckets()
+	return len(unreachable), r.Placer.RecreateBuckets(ctx, unreachable)
+}
+
 // AcceptLoss declares that the absent holders will not return: it creates the unreachable buckets again, and makes the
 // members of the recreated ones continuous. It deletes nothing, and the blocks of a holder that does return are merged.
 func (r *Reporter) AcceptLoss(ctx context.Context) error {
@@ -16,7 +27,7 @@ func (r *Reporter) AcceptLoss(ctx context.Context) error {
 		return err
 	}
 	lost := summary.listLostBuckets()
-	if err := r.Placer.RouteCreation(ctx, lost, false); err != nil {
+	if err := r.Placer.RecreateBuckets(ctx, summary.listUnreachableBuckets()); err != nil {
 		return err
 	}
 	payload, _ := (&replicationpb.AcceptLossRequest{Buckets: bucket.EncodeNumbers(lost)}).MarshalVT() // cannot fail
@@ -27,7 +38,7 @@ func (r *Reporter) AcceptLoss(ctx context.Context) error {
 		return err
 	}
 	if count := len(summary.listLostBuckets()); count > 0 {
-		return errkind.Unavailable.Errorf("the absent holders of %d buckets have not been declared dead yet; try again in 15 minutes", count)
+		return errkind.Unavailable.Errorf("%d buckets are still being recreated; try again in a minute", count)
 	}
 	return nil
 }

@@ -1,0 +1,100 @@
+package replication_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+// fakeArchive has the blocks of a map.
+type fakeArchive struct {
+	blocks     map[id.Hash][]byte
+	isShortage atomic.Bool
+}
+
+func (a *fakeArchive) Reconstruct(_ context.Context, hashes []id.Hash) [][]byte {
+	return sliceutil.Map(hashes, func(hash id.Hash) []byte { return a.blocks[hash] })
+}
+
+func (a *fakeArchive) IsActive() bool   { return true }
+func (a *fakeArchive) IsShortage() bool { return a.isShortage.Load() }
+
+func TestReadWithoutHoldersUsesTheArchiveOrFailsInTime(t *testing.T) {
+	for _, fault := range []string{"killed", "silent"} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, options{PeerCount: 12, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+				time.Sleep(5 * time.Minute)
+				hash := uploadBlocks(t, c.Peers[0], 1, 1000)[0]
+				holders, reader := listHolders(c, hash), findNonHolder(c, hash)
+				data, err := holders[0].Store.Get(hash)
+				require.NoError(t, err)
+				for _, peer := range c.Peers {
+					if peer == c.Peers[0] || slices.Contains(holders, peer) {
+						holderFaults[fault](c, peer, true)
+					}
+				}
+				startTime := time.Now()
+				for range 2 { // as the kernel does
+					_, err = reader.Service.Get(t.Context(), hash)
+					require.Equal(t, errkind.Unavailable, errkind.Of(err))
+				}
+				require.Less(t, time.Since(startTime), 10*time.Second)
+
+				time.Sleep(5 * time.Second)
+				reader.Service.SetArchive(&fakeArchive{blocks: map[id.Hash][]byte{hash: data}})
+				startTime = time.Now()
+				blocks, err := reader.Service.FetchUncached(t.Context(), []id.Hash{hash})
+				require.NoError(t, err)
+				require.Equal(t, data, blocks[0])
+				requireReadable(t, reader, []id.Hash{hash})
+				require.Less(t, time.Since(startTime), 3*time.Second)
+			})
+		})
+	}
+}
+
+func TestReadFromSlowHoldersOutlastsTheReadTimeout(t *testing.T) {
+	runCluster(t, options{PeerCount: 6, Configure: func(_ int, config *peerConfig) {
+		config.Replication.ServeBytesPerSecond = 64 << 10
+	}}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 1, 2<<20)
+		startTime := time.Now()
+		requireReadable(t, findNonHolder(c, hashes[0]), hashes)
+		require.Greater(t, time.Since(startTime), 15*time.Second)
+	})
+}
+
+func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		for _, holder := range listHolders(c, uploadBlocks(t, c.Peers[0], 1, 100)[0]) {
+			holder.Kill()
+		}
+		lostCount := getStatus(t, c).UnreachableBucketCount
+		require.Positive(t, lostCount)
+		for _, expectedCount := range []int{lostCount, 0} {
+			count, err := c.ListRunning()[0].Service.RecreateUnreachableBuckets(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, count)
+		}
+		waitUntilSettled(t, c, 5*time.Minute, uploadBlocks(t, c.ListRunning()[0], 1, 100))
+		require.Equal(t, lostCount, getStatus(t, c).RecreatedBucketCount)
+
+		membershipCount := 0
+		for _, peer := range c.ListRunning() {
+			for _, listed := range peer.Service.ListCompleteBuckets() {
+				require.Contains(t, listed.Members, peer.Overlay.Self())
+				membershipCount++
+			}
+		}
+		require.Equal(t, 3*getStatus(t, c).BucketCount, membershipCount)
+	})
+}
