@@ -53,7 +53,7 @@ func (r *request) readState() (state namespace.FileState, err error) {
 	if r.inode.isFile() {
 		return r.getFileState(r.inode)
 	}
-	err = r.readDirectory("", func(_ *tree.Snapshot, directory tree.Node) error {
+	err = r.readDirectory(func(_ *tree.Snapshot, directory tree.Node) error {
 		if !directory.Exists() {
 			return errkind.NotFound
 		}
@@ -63,12 +63,6 @@ func (r *request) readState() (state namespace.FileState, err error) {
 	return state, err
 }
 
-// isRootWithoutRing reports that err keeps the mount's root from being read. The root must still resolve, because
-// .pumalo is reached through it.
-func (r *request) isRootWithoutRing(err error) bool {
-	return r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable
-}
-
 // GetAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "getattr", func(r *request) error {
@@ -76,20 +70,14 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 			out.Attr = r.inode.getSyntheticAttributes()
 			return nil
 		}
-		state, err := r.readState()
-		switch {
-		case err == nil:
-			r.replyWithAttributes(state, out)
-		case r.isRootWithoutRing(err):
-			out.Attr = *fs.rootAttributes.Load()
-		case r.inode.kind == currentDirectory && errkind.Of(err) == errkind.NotFound:
-			// Only a descriptor or working directory still reaches a removed directory.
-			out.Attr = newSyntheticAttributes(r.inode.identity.InodeNumber())
-			out.Nlink = 0
-		default:
-			return err
+		if r.inode.kind == currentDirectory {
+			return r.getDirectoryAttributes(out)
 		}
-		return nil
+		state, err := r.readState()
+		if err == nil {
+			r.replyWithAttributes(state, out)
+		}
+		return err
 	})
 }
 
@@ -106,30 +94,6 @@ func (r *request) replyWithAttributes(state namespace.FileState, out *fuse.AttrO
 	if r.inode.isCurrentRoot() {
 		r.fs.rootAttributes.Store(new(out.Attr))
 	}
-}
-
-// Access implements fuse.RawFileSystem.
-func (fs *fileSystem) Access(interrupt <-chan struct{}, input *fuse.AccessIn) fuse.Status {
-	return fs.serve(interrupt, &input.InHeader, "access", func(r *request) error {
-		access := namespace.Access(input.Mask)
-		if err := r.inode.checkWritable(); err != nil && access&namespace.AccessWrite != 0 {
-			return err
-		}
-		if r.inode.isSynthetic() {
-			return nil
-		}
-		if err := r.checkPastAccess(r.inode, access); err != nil {
-			return err
-		}
-		state, err := r.readState()
-		if err == nil {
-			return r.getCredentials().CheckAccess(state.Node.Root, access)
-		}
-		if r.isRootWithoutRing(err) && access&^namespace.AccessExecute == 0 {
-			return nil
-		}
-		return err
-	})
 }
 
 // Readlink implements fuse.RawFileSystem.

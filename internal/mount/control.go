@@ -89,7 +89,7 @@ func (r *request) lookupSynthetic(name string, out *fuse.EntryOut) error {
 }
 
 func (r *request) replyWithSyntheticEntry(name string, kind inodeKind, out *fuse.EntryOut) {
-	out.NodeId, _ = r.fs.inodes.attachDirectory(dentry{r.inode, name}, kind, id.Identity{}, pastView{}, false)
+	out.NodeId = r.fs.inodes.attachSynthetic(dentry{r.inode, name}, kind, pastView{})
 	out.Attr = newSyntheticAttributes(uint64(kind))
 	out.SetEntryTimeout(unlimitedTimeout)
 	out.SetAttrTimeout(unlimitedTimeout)
@@ -114,7 +114,7 @@ func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	if _, err := time.Parse(time.RFC3339, when); err == nil || strings.HasPrefix(when, "@") {
 		timeout = unlimitedTimeout
 	} else if r.fs.IsRelativeTime(when) && !view.isLagging && view.index != 0 { // No @INDEX names a lagging or empty tree.
-		out.NodeId, _ = r.fs.inodes.attachDirectory(dentry{r.inode, when}, timeLink, id.Identity{}, view, false)
+		out.NodeId = r.fs.inodes.attachSynthetic(dentry{r.inode, when}, timeLink, view)
 		out.Attr = newTimeLinkAttributes(view)
 		return nil
 	}

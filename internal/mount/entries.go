@@ -24,9 +24,8 @@ func (r *request) beginChange() error {
 	return r.inode.checkWritable()
 }
 
-// create needs no verification of hints, because the kernel has just looked up the missing name.
 func (r *request) create(name string, node namespace.NewNode) (tree.Node, error) {
-	if err := cmp.Or(r.beginChange(), r.takeStaleCreation()); err != nil {
+	if err := r.beginChange(); err != nil {
 		return tree.Node{}, err
 	}
 	return r.fs.Namespace.Create(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, node)
@@ -45,7 +44,7 @@ func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHead
 // replyWithNewEntry also drops the caller's base for name, which belonged to an earlier file.
 func (r *request) replyWithNewEntry(name string, node tree.Node, out *fuse.EntryOut) error {
 	r.getThread().getBases().delete(dentry{r.inode, name}.getKey())
-	_, err := r.replyWithCurrentEntry(name, node, false, out)
+	_, err := r.replyWithCurrentEntry(name, node, out)
 	return err
 }
 
@@ -69,7 +68,7 @@ func (fs *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, 
 // Link implements fuse.RawFileSystem.
 func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "link", func(r *request) error {
-		if err := cmp.Or(r.beginChange(), r.takeStaleCreation()); err != nil {
+		if err := r.beginChange(); err != nil {
 			return err
 		}
 		source := fs.inodes.get(input.Oldnodeid)
@@ -116,12 +115,9 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		if err := r.verifyHints(); err != nil {
-			return err
-		}
-		outcome, err := fs.Namespace.RemoveDirectory(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
+		_, err := fs.Namespace.RemoveDirectory(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
 		if err == nil {
-			fs.inodes.dropHint(dentry{r.inode, name}, outcome.Target.Identity)
+			fs.inodes.dropCachedEntry(dentry{r.inode, name})
 		}
 		return err
 	})
@@ -137,12 +133,6 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 		source, target := dentry{r.inode, sourceName}, dentry{fs.inodes.get(input.Newdir), targetName}
 		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
 			return err
-		}
-		// The kernel always looks up the target, but not a source that is a directory.
-		if source.parent != target.parent {
-			if err := r.verifyHints(); err != nil {
-				return err
-			}
 		}
 		err := r.saveOpenFiles(fs.inodes.findIdentity(source))
 		if err == nil && mode == namespace.RenameExchange {
@@ -176,9 +166,8 @@ func (r *request) rename(source, target dentry, mode namespace.RenameMode) error
 		check.recordPlacement(source.getKey(), outcome.Target)
 	} else {
 		check.recordRemoval(source.getKey())
-		r.fs.inodes.dropHint(target, outcome.Target.Identity)
 	}
 	check.recordPlacement(target.getKey(), outcome.Node)
-	r.fs.inodes.move(source, target, isExchange, r.caller.Pid)
+	r.fs.inodes.move(source, target, isExchange)
 	return nil
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,8 +32,6 @@ type fileSystem struct {
 	bases    baseRegistry
 	capacity capacityCache
 
-	verifiedHints verifiedHintsCache
-
 	files       handleTable[fileHandle]
 	directories handleTable[directoryHandle]
 
@@ -56,12 +55,15 @@ func newFileSystem(config Config) *fileSystem {
 		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
 	}
 	fs.inodes.initialize(root)
-	fs.rootAttributes.Store(new(newSyntheticAttributes(root.identity.InodeNumber())))
+	fs.rootAttributes.Store(new(newUnknownDirectoryAttributes(root.identity.InodeNumber())))
 	fs.failures = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "pumalo_mount_failures_total", Help: "Calls on the mount that failed with EIO, ENOSPC or ESTALE.",
 	}, []string{"errno"})
 	return fs
 }
+
+// stop keeps the unsaved writes at an orderly stop. The channel already refuses every request except WRITE.
+func (fs *fileSystem) stop(context.Context) error { return nil }
 
 func (fs *fileSystem) String() string { return "pumalo" }
 

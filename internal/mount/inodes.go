@@ -34,8 +34,8 @@ type dentry struct {
 	name   string
 }
 
-// inode is the daemon's record of a kernel inode. A directory has one for each location at which it was found,
-// because the kernel allows a directory only one name. A file has one for each content version.
+// inode is the daemon's record of a kernel inode. A current directory has one for its identity, and a file has one
+// for each content version.
 type inode struct {
 	nodeID   uint64
 	kind     inodeKind
@@ -47,8 +47,9 @@ type inode struct {
 	lookupCount uint64
 	dentries    []dentry            // the most recently used is last
 	children    map[string][]*inode // the inverse of dentries
-	hint        hintState
-	content     contentState
+	entryCache  entryCache
+	directoryState
+	content contentState
 
 	// openMu orders the opens and releases of a file. It is taken before inodeTable.mu.
 	openMu    sync.Mutex
@@ -63,7 +64,7 @@ type inode struct {
 
 // inodeTable has every inode that the kernel knows.
 type inodeTable struct {
-	clock hintClock
+	clock runningClock
 
 	mu         sync.Mutex
 	lastNodeID uint64
@@ -72,9 +73,10 @@ type inodeTable struct {
 	currentFiles map[id.Identity]*inode
 	pastFiles    map[pastFileKey]*inode
 	// truncations has the identity that a thread is about to truncate, for which its lookups get a new inode.
-	truncations map[uint32]id.Identity
-	// staleCreations has the directory whose wrong hint a thread used on its way to create a name.
-	staleCreations map[uint32]*inode
+	truncations        map[uint32]id.Identity
+	currentDirectories map[id.Identity]*inode
+	// pendingReplies is indexed by thread ID.
+	pendingReplies map[uint32]pendingReply
 }
 
 func (t *inodeTable) initialize(root *inode) {
@@ -82,7 +84,8 @@ func (t *inodeTable) initialize(root *inode) {
 	t.currentFiles = make(map[id.Identity]*inode)
 	t.pastFiles = make(map[pastFileKey]*inode)
 	t.truncations = make(map[uint32]id.Identity)
-	t.staleCreations = make(map[uint32]*inode)
+	t.currentDirectories = make(map[id.Identity]*inode)
+	t.pendingReplies = make(map[uint32]pendingReply)
 	t.addLocked(root).lookupCount = 1
 }
 
@@ -129,27 +132,6 @@ func deleteValue[Value comparable](values []Value, deleted Value) []Value {
 	return slices.DeleteFunc(values, func(value Value) bool { return value == deleted })
 }
 
-// attachDirectory returns the node ID of the directory that entry names. isHint states that the kernel may keep
-// the entry.
-func (t *inodeTable) attachDirectory(entry dentry, kind inodeKind, identity id.Identity, view pastView, isHint bool) (nodeID uint64, mayHint bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var directory *inode
-	for _, known := range entry.parent.children[entry.name] {
-		if known.kind == kind && known.identity == identity && known.view == view {
-			directory = known
-		}
-	}
-	if directory == nil {
-		directory = t.addLocked(&inode{kind: kind, identity: identity, view: view})
-	}
-	t.attachLocked(entry, directory)
-	if mayHint = isHint && !directory.hint.isSuppressed; mayHint {
-		directory.hint = hintState{expiryTick: t.clock.scheduleExpiry()}
-	}
-	return directory.nodeID, mayHint
-}
-
 // Forget implements fuse.RawFileSystem.
 func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	t := &fs.inodes
@@ -169,6 +151,9 @@ func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	if t.currentFiles[forgotten.identity] == forgotten {
 		delete(t.currentFiles, forgotten.identity)
 	}
+	if t.currentDirectories[forgotten.identity] == forgotten {
+		delete(t.currentDirectories, forgotten.identity)
+	}
 	if forgotten.kind == pastFile {
 		delete(t.pastFiles, pastFileKey{forgotten.content.pointer.Version, forgotten.past.path})
 	}
@@ -185,7 +170,7 @@ func (t *inodeTable) findIdentity(entry dentry) id.Identity {
 }
 
 // move records that the kernel renames its entry source to target.
-func (t *inodeTable) move(source, target dentry, isExchange bool, threadID uint32) {
+func (t *inodeTable) move(source, target dentry, isExchange bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	relink := func(moved []*inode, from, to dentry) {
@@ -193,10 +178,9 @@ func (t *inodeTable) move(source, target dentry, isExchange bool, threadID uint3
 			from.unlink(child)
 			to.unlink(child)
 			to.link(child)
-			child.hint.previousEntry, child.hint.renamingThreadID = from, threadID
-			child.hint.renameExpiryTick = t.clock.tick.Load() + renameLifetimeTicks
 		}
 	}
+	moveCachedEntryLocked(source, target, isExchange)
 	displaced := slices.Clone(target.parent.children[target.name])
 	relink(slices.Clone(source.parent.children[source.name]), source, target)
 	if isExchange {

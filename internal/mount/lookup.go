@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,9 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
 // unlimitedTimeout is the kernel cache timeout of what never changes.
@@ -26,66 +26,93 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return errkind.NameTooLong
 		case r.inode.isSynthetic(), r.inode.isCurrentRoot() && name == namespace.ControlDirectoryName:
 			return r.lookupSynthetic(name, out)
-		case r.inode.kind == currentDirectory && fs.Namespace.IsContended(r.inode.identity):
-			if err := r.lookupAtBatcher(name); err != nil {
-				return err
-			}
-		}
-		child, isCacheable, err := r.findChild(name)
-		switch {
-		case err != nil:
-			return err
 		case r.inode.kind == pastDirectory:
-			return r.lookupPast(name, child, isCacheable, out)
-		case !child.Exists():
-			return errkind.NotFound
-		case child.Root.Kind == version.KindFifo, child.Root.Kind == version.KindSocket:
-			if err := r.checkKernelOpen(child); err != nil {
-				return err
+			return r.lookupPast(name, out)
+		}
+		err := r.lookupCurrent(name, out)
+		if kind := errkind.Of(err); kind != errkind.None && kind != errkind.NotFound && !errors.Is(err, syscall.ESTALE) {
+			if out.NodeId = fs.inodes.deferLookupError(dentry{r.inode, name}, r.caller.Pid, err); out.NodeId != 0 {
+				out.Attr = newUnknownDirectoryAttributes(0)
+				return nil
 			}
 		}
-		_, err = r.replyWithCurrentEntry(name, child, isCacheable, out)
 		return err
 	})
 }
 
-// checkKernelOpen checks the access to a FIFO or socket, which the kernel opens with no request after the lookup.
-func (r *request) checkKernelOpen(node tree.Node) error {
-	credentials := r.getCredentials()
-	if credentials.CheckAccess(node.Root, namespace.AccessRead|namespace.AccessWrite) == nil {
-		return nil
+// lookupCurrent checks no permission, because the kernel has.
+func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
+	inodes, entry := &r.fs.inodes, dentry{r.inode, name}
+	changeCount := inodes.beginWalkStep(r.inode, r.caller.Pid)
+	if err := r.verifyPathAfterPause(name); err != nil {
+		return err
 	}
-	if mode, isOpening := process.FindOpenMode(r.caller.Pid); isOpening {
-		return credentials.CheckAccess(node.Root, decodeOpenFlags(mode).getAccess())
-	}
-	return nil
-}
-
-// lookupAtBatcher returns errkind.NotFound if the directory's batcher confirms that name is unused, and nil if the
-// directory must be read.
-func (r *request) lookupAtBatcher(name string) error {
-	if !r.fs.inodes.findIdentity(dentry{r.inode, name}).IsZero() {
-		return nil
-	}
-	err := r.readAfterHints(name, func(*tree.Snapshot) error { return nil })
-	if err == nil && r.fs.Namespace.ConfirmAbsence(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}) {
+	if r.isAbsentAtBatcher(name) {
 		return errkind.NotFound
 	}
+	child, parentVersion, err := r.findChild(name)
+	if err != nil {
+		return err
+	}
+	if !child.Exists() {
+		return errkind.NotFound
+	}
+	if child.IsDirectory() {
+		timeout := r.fs.HoldName(child.Identity) - timeoutMargin
+		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parentVersion, changeCount, r.caller.Pid, timeout) {
+			out.SetEntryTimeout(timeout)
+		}
+	}
+	_, err = r.replyWithCurrentEntry(name, child, out)
 	return err
 }
 
-// findChild returns the node that name has in the request's directory, and whether the kernel may keep the entry.
-func (r *request) findChild(name string) (child tree.Node, isCacheable bool, err error) {
-	err = r.readDirectory(name, func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
-		if err := r.checkDirectory(directory, namespace.AccessExecute); err != nil {
+// isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.
+func (r *request) isAbsentAtBatcher(name string) bool {
+	return r.fs.Namespace.IsContended(r.inode.identity) && r.fs.inodes.findIdentity(dentry{r.inode, name}).IsZero() &&
+		r.fs.Namespace.ConfirmAbsence(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
+}
+
+// findChild returns the node that name has in the request's directory, and the version of that directory.
+func (r *request) findChild(name string) (child tree.Node, parentVersion id.Version, err error) {
+	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
+		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
-		if child, err = snapshot.LookupWithPrefetch(r, directory, name); err == nil && (child.IsDirectory() || r.inode.kind == pastDirectory) {
-			isCacheable, err = r.isSearchImplied(snapshot, directory)
-		}
+		parentVersion = directory.Pointer.Version
+		child, err = snapshot.LookupWithPrefetch(r, directory, name)
 		return err
 	})
-	return child, isCacheable, err
+	return child, parentVersion, err
+}
+
+// readDirectory calls read with the request's directory, which may no longer exist. As in tree.Read, read may run more
+// than once for a current directory.
+func (r *request) readDirectory(read func(snapshot *tree.Snapshot, directory tree.Node) error) error {
+	return r.readTree(func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(r, r.inode.identity)
+		if err != nil {
+			return err
+		}
+		return read(snapshot, directory)
+	})
+}
+
+// readTree runs read on the tree that the request's directory belongs to.
+func (r *request) readTree(read func(*tree.Snapshot) error) error {
+	if r.inode.kind == pastDirectory {
+		return read(r.inode.view.getSnapshot(r.fs.tree))
+	}
+	err := r.fs.tree.Read(r, read)
+	if !r.fs.ServeLastKnown || errkind.Of(err) != errkind.Unavailable {
+		return err
+	}
+	lastKnown, err := r.fs.tree.Ring.GetLastKnown(r)
+	snapshot, err := r.fs.tree.OpenResolved(lastKnown.Index, err)
+	if err != nil {
+		return err
+	}
+	return read(snapshot)
 }
 
 // checkDirectory checks the caller's access to directory. On a pinned mount the kernel has done that.
@@ -96,38 +123,12 @@ func (r *request) checkDirectory(directory tree.Node, access namespace.Access) e
 	return r.getCredentials().CheckDirectory(directory, access)
 }
 
-// isSearchImplied reports whether everyone who can reach directory may also search it. Only then may the kernel
-// keep its entries, because it shares them between users and leaves permission checks to the daemon.
-func (r *request) isSearchImplied(snapshot *tree.Snapshot, directory tree.Node) (bool, error) {
-	const ownerSearch, otherSearch, allSearch = 0o100, 0o001, 0o111
-	own := directory.Root
-	if r.fs.isPinned() || own.Mode&allSearch == allSearch {
-		return true, nil
-	}
-	parentNode, err := snapshot.Load(r, own.ParentDirectory)
-	if err != nil || !parentNode.Exists() || directory.Identity == id.RootIdentity {
-		return false, err
-	}
-	parent := parentNode.Root
-	hasSameUsers := parent.GID == own.GID && (parent.UID == own.UID || parent.UID == 0)
-	required := parent.Mode&allSearch | ownerSearch
-	return hasSameUsers && parent.Mode&otherSearch == 0 && own.Mode&required == required, nil
-}
-
 // replyWithCurrentEntry gives the kernel an inode for node, and returns it if it is a file's.
-func (r *request) replyWithCurrentEntry(name string, node tree.Node, isCacheable bool, out *fuse.EntryOut) (*inode, error) {
+func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.EntryOut) (*inode, error) {
 	entry := dentry{r.inode, name}
 	state := newFileState(node)
 	if node.IsDirectory() {
-		var timeout time.Duration
-		if isCacheable {
-			timeout = r.fs.HoldName(node.Identity) - hintMargin
-		}
-		nodeID, isHint := r.fs.inodes.attachDirectory(entry, currentDirectory, node.Identity, pastView{}, timeout > 0)
-		if isHint {
-			out.SetEntryTimeout(timeout)
-		}
-		out.NodeId, out.Attr = nodeID, newAttributes(state, node.Identity.InodeNumber())
+		out.NodeId, out.Attr = r.fs.inodes.attachCurrentDirectory(entry, node.Identity, r.caller.Pid), newAttributes(state, node.Identity.InodeNumber())
 		return nil, nil
 	}
 	attached, content := r.attachCurrentFile(entry, node)

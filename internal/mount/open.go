@@ -104,7 +104,7 @@ func (fs *fileSystem) Create(interrupt <-chan struct{}, input *fuse.CreateIn, na
 			return err
 		}
 		intent.isNew, intent.truncates = isNew, intent.truncates && !isNew
-		opened, err := r.replyWithCurrentEntry(name, node, false, &out.EntryOut)
+		opened, err := r.replyWithCurrentEntry(name, node, &out.EntryOut)
 		if err != nil {
 			return err
 		}

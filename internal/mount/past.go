@@ -120,8 +120,12 @@ func (r *request) findRelativeTarget(node tree.Node) string {
 	return "."
 }
 
-// lookupPast answers the lookup of name, which the request's past directory maps to node.
-func (r *request) lookupPast(name string, node tree.Node, isSearchImplied bool, out *fuse.EntryOut) error {
+// lookupPast looks up name in the request's past directory. The kernel has checked the permissions of that time.
+func (r *request) lookupPast(name string, out *fuse.EntryOut) error {
+	node, _, err := r.findChild(name)
+	if err != nil {
+		return err
+	}
 	children, err := r.evaluatePastChildren(tree.Child{Name: name, Node: node})
 	if err != nil {
 		return err
@@ -134,11 +138,7 @@ func (r *request) lookupPast(name string, node tree.Node, isSearchImplied bool, 
 	if err := child.access.Check(access); err != nil {
 		return err
 	}
-	var timeout time.Duration
-	if isSearchImplied {
-		timeout = r.getPastEntryTimeout(child)
-	}
-	r.replyWithPastEntry(name, child, r.inode.view, timeout, out)
+	r.replyWithPastEntry(name, child, r.inode.view, r.getPastEntryTimeout(child), out)
 	return nil
 }
 

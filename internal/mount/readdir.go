@@ -34,7 +34,10 @@ func (fs *fileSystem) OpenDir(interrupt <-chan struct{}, input *fuse.OpenIn, out
 	return fs.serve(interrupt, &input.InHeader, "opendir", func(r *request) error {
 		r.recordActivity(activity.Lookup, 0)
 		if !r.inode.isSynthetic() {
-			err := r.readDirectory("", func(_ *tree.Snapshot, directory tree.Node) error {
+			if err := r.verifyPathAfterPause(""); err != nil {
+				return err
+			}
+			err := r.readDirectory(func(_ *tree.Snapshot, directory tree.Node) error {
 				return r.checkDirectory(directory, namespace.AccessRead)
 			})
 			if err != nil {

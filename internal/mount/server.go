@@ -1,9 +1,10 @@
 // Package mount serves a namespace to the kernel through FUSE.
 //
 // The kernel cannot hold a lease, so in the current tree it caches only what the daemon can check or what never
-// changes. Entries of files and missing names have no timeout, so each path-based call reaches the daemon. Entries
-// of directories are hints, which that request verifies (hints.go). Each content version has its own kernel inode,
-// so its pages never need invalidation (file_inodes.go). History is immutable, and cached unless its permissions have changed (past.go).
+// changes. Entries of files and missing names have no timeout, so each call that names one reaches the daemon. The
+// entries and attributes of directories are cached under the peer's leases (cached_entries.go, directory_attributes.go).
+// Each content version has its own kernel inode, so its pages never need invalidation (file_inodes.go). History is
+// immutable, and cached unless its permissions have changed (past.go).
 package mount
 
 import (
@@ -48,6 +49,8 @@ type Config struct {
 	ListSnapshotNames func(ctx context.Context) ([]string, error)
 	// HoldName returns how long the kernel may keep the entry of a directory.
 	HoldName func(directory id.Identity) time.Duration
+	// WatchPointer returns how long the kernel may keep the attributes of a directory, as lease.Cache.WatchPointer does.
+	WatchPointer func(directory id.Identity, version id.Version, watcherID uint64, invalidate func()) time.Duration
 	// GetCapacity returns the cluster's space for file data.
 	GetCapacity func(ctx context.Context) (totalBytes, freeBytes int64, err error)
 
@@ -67,6 +70,7 @@ type Config struct {
 
 // Server is a mounted file system.
 type Server struct {
+	fs        *fileSystem
 	directory string
 	stopped   <-chan struct{}
 }
@@ -95,12 +99,12 @@ func Mount(config Config) (*Server, error) {
 			unpin()
 		}()
 	}
-	return &Server{directory: config.Directory, stopped: channel.Done()}, nil
+	return &Server{fs: fs, directory: config.Directory, stopped: channel.Done()}, nil
 }
 
 func newMountOptions(config Config) fuse.MountOptions {
 	options := fuse.MountOptions{
-		Name: "pumalo", FsName: config.SocketPath, AllowOther: os.Geteuid() == 0,
+		Name: "pumalo", FsName: config.SocketPath, AllowOther: os.Geteuid() == 0, Options: []string{"default_permissions"},
 		MaxBackground:        maxBackgroundRequests,
 		EnableSymlinkCaching: true,
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
@@ -110,7 +114,7 @@ func newMountOptions(config Config) fuse.MountOptions {
 		ExplicitDataCacheControl: config.PinnedIndex != 0,
 	}
 	if config.PinnedIndex != 0 {
-		options.Options, options.FsName = []string{"ro", "default_permissions"}, fmt.Sprintf("%s@%d", config.SocketPath, config.PinnedIndex)
+		options.Options, options.FsName = append(options.Options, "ro"), fmt.Sprintf("%s@%d", config.SocketPath, config.PinnedIndex)
 	} else {
 		// The kernel could not keep the entries of a READDIRPLUS, because files have no entry timeout.
 		options.EnableLocks, options.DisableReadDirPlus = true, true
@@ -124,7 +128,7 @@ func (s *Server) Close() error {
 	case <-s.stopped:
 		return nil
 	default:
-		return Detach(s.directory)
+		return errors.Join(s.fs.stop(context.Background()), Detach(s.directory))
 	}
 }
 

@@ -95,9 +95,6 @@ func (r *request) editAttributes(edit namespace.AttributeEdit) (namespace.FileSt
 	if r.inode.isFile() {
 		return r.useFile(func(handle *fileHandle) error { return handle.file.EditAttributes(r, r.getCredentials(), edit) })
 	}
-	if err := r.verifyHints(); err != nil {
-		return namespace.FileState{}, err
-	}
 	node, err := r.fs.Namespace.EditAttributes(r, r.getCredentials(), r.inode.identity, edit)
 	return namespace.FileState{Node: node}, err
 }

@@ -41,9 +41,6 @@ type Snapshot struct {
 	pointers   []pointer.Pointer
 	positions  map[id.Identity]int // nil while the read set is small
 
-	// mismatchCount is that of the tree when the snapshot began.
-	mismatchCount uint64
-
 	// ringErr is a failure to reach the ring, which no further run can cure.
 	ringErr error
 
@@ -62,7 +59,7 @@ func (s *Snapshot) returnToPool() {
 
 func (t *Tree) newOptimisticSnapshot() *Snapshot {
 	snapshot := idleSnapshots.Get().(*Snapshot)
-	snapshot.tree, snapshot.mismatchCount = t, t.mismatchCount.Load()
+	snapshot.tree = t
 	snapshot.identities = snapshot.inlineIdentities[:0]
 	snapshot.pointers = snapshot.inlinePointers[:0]
 	return snapshot
@@ -251,7 +248,6 @@ func (s *Snapshot) confirm(ctx context.Context) (bool, error) {
 	for position, identity := range s.identities {
 		if current[position].Version != s.pointers[position].Version {
 			isConfirmed = false
-			s.tree.mismatchCount.Add(1)
 			s.pointers[position] = current[position]
 			s.tree.Remember(identity, current[position])
 		}

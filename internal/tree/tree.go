@@ -8,7 +8,6 @@ package tree
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -45,9 +44,6 @@ type Tree struct {
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	seenIndexes   seenIndexTable
-
-	// mismatchCount counts the pointers that a confirmation has found outdated.
-	mismatchCount atomic.Uint64
 
 	rootBudget, contentBudget prefetchBudget
 	// subtreeTimes has the time at which the subtree of each directory was last prefetched.

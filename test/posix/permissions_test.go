@@ -1,7 +1,13 @@
 package posix
 
 import (
+	"fmt"
+	"net"
+	"os"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
@@ -29,6 +35,51 @@ func TestPermissions(t *testing.T) {
 			c.MustRun(`mkfifo -m 644 $A/fifo`)
 			user.AssertOutput(`stat -c %a $B/fifo; dd if=$B/fifo iflag=nonblock status=none`, "644")
 			user.AssertFailure(`true <>$B/fifo || exit 1`, 1, "Permission denied")
+		},
+		"a private FIFO or socket opens by no route": func(t *testing.T, c testshell.Case) {
+			c.MustRun(`mkfifo -m 600 $A/fifo`)
+			listener, err := net.Listen("unix", fmt.Sprintf("/proc/self/fd/%d/socket", openFile(t, c.A, os.O_RDONLY).Fd()))
+			require.NoError(t, err)
+			defer listener.Close()
+			require.NoError(t, os.Chmod(c.A+"/socket", 0o600))
+			c.Shell = c.WithUser(uid)
+			runPython(t, c, `
+import socket
+os.chdir(A)
+for mode in os.O_RDONLY, os.O_WRONLY, os.O_RDWR:
+    for path in "fifo", f"/proc/self/fd/{os.open('fifo', os.O_PATH)}":
+        assert_errno(errno.EACCES, os.open, path, mode | os.O_NONBLOCK)
+for path in "socket", f"/proc/self/fd/{os.open('socket', os.O_PATH)}":
+    assert_errno(errno.EACCES, socket.socket(socket.AF_UNIX).connect, path)`)
+		},
+		"what cannot be read cannot be watched": func(t *testing.T, c testshell.Case) {
+			c.MustRun(`mkdir -m 700 $A/private; mkdir -m 711 $A/searchable; mkdir $A/private/open $A/open; install -m 600 /dev/null $A/file; ls -R $A`)
+			c.Shell = c.WithUser(uid)
+			runPython(t, c, `
+import ctypes
+libc = ctypes.CDLL(None, use_errno=True)
+IN_OPEN = FAN_OPEN = 0x20
+FAN_REPORT_FID, FAN_MARK_ADD, AT_FDCWD = 0x200, 1, -100
+inotify, fanotify = libc.inotify_init(), libc.fanotify_init(FAN_REPORT_FID, 0)
+assert libc.inotify_add_watch(inotify, (A + "/open").encode(), IN_OPEN) > 0
+for name in "private", "searchable", "private/open", "file":
+    path = f"{A}/{name}".encode()
+    assert (libc.inotify_add_watch(inotify, path, IN_OPEN), ctypes.get_errno()) == (-1, errno.EACCES), name
+    if fanotify >= 0:
+        assert (libc.fanotify_mark(fanotify, FAN_MARK_ADD, ctypes.c_uint64(FAN_OPEN), AT_FDCWD, path), ctypes.get_errno()) == (-1, errno.EACCES), name
+for name in "private/open", "private/..": assert_errno(errno.EACCES, os.open, f"{A}/{name}", os.O_PATH)`)
+		},
+		// The result depends on the kernel's fs.protected_* settings.
+		"protected links and sticky directories act as on a local disk": func(t *testing.T, c testshell.Case) {
+			var results []string
+			for _, directory := range []string{c.Directory, c.A} {
+				root := c.WithVariable("D", directory+"/sticky")
+				root.MustRun(`mkdir -m 1777 $D; install -m 600 /dev/null $D/secret`)
+				root.WithUser(uid + 1).MustRun(`cd $D; echo text >file; mkfifo fifo; chmod 666 file fifo; ln -s file link`)
+				results = append(results, root.WithUser(uid).MustRun(`cd $D
+					for command in "ln secret copy" "ln file copy2" "cat link" "readlink link" ": >>file" ": <>fifo"; do (eval "$command") 2>&1 || true; done`))
+			}
+			assert.Equal(t, results[0], results[1])
 		},
 		"files of another user": func(_ *testing.T, c testshell.Case) {
 			user := c.WithUser(uid)

@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -32,6 +33,9 @@ type Channel struct {
 	deviceMutex sync.RWMutex
 	stopped     chan struct{}
 
+	// mountingThreadID is the thread that runs disablePollRequests, or zero.
+	mountingThreadID atomic.Uint32
+
 	readerMutex sync.Mutex // A new reader is added to both counts under it.
 	readerCount int
 	// availableCount is the number of readers that are outside a handler.
@@ -46,7 +50,7 @@ func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
 	c := &Channel{options: options, device: -1, stopped: make(chan struct{})}
 	c.watchdog.wakeUp = make(chan struct{}, 1)
-	c.protocol = fuse.NewProtocolServer(readReplier{fileSystem, c}, &options)
+	c.protocol = fuse.NewProtocolServer(adapter{fileSystem, c}, &options)
 	return c
 }
 
@@ -58,7 +62,7 @@ func (c *Channel) Mount(directory string) (err error) {
 	err = os.NewSyscallError("fcntl", unix.SetNonblock(c.device, true))
 	c.EnsureReader()
 	go c.runWatchdog()
-	if err := cmp.Or(err, disablePollRequests(directory)); err != nil {
+	if err := cmp.Or(err, c.disablePollRequests(directory)); err != nil {
 		return errors.Join(fmt.Errorf("mount %q: %w", directory, err), Detach(directory))
 	}
 	return nil
@@ -78,7 +82,11 @@ func (c *Channel) Done() <-chan struct{} { return c.stopped }
 // disablePollRequests provokes a POLL request, which go-fuse answers with ENOSYS so that the kernel sends no other.
 // Go's runtime would otherwise make the first one while it holds a processor, which can deadlock a process that
 // uses its own mount.
-func disablePollRequests(directory string) error {
+func (c *Channel) disablePollRequests(directory string) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	c.mountingThreadID.Store(uint32(unix.Gettid()))
+	defer c.mountingThreadID.Store(0)
 	descriptor, err := unix.Open(filepath.Join(directory, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)

@@ -33,13 +33,23 @@ func (c *Channel) logReplyError(opcode uint32, err error) {
 	}
 }
 
-// readReplier sends a fuse.ReadResultVector from its own memory, which fuse.ProtocolServer would first copy.
-type readReplier struct {
+// adapter answers the requests that concern the channel.
+type adapter struct {
 	fuse.RawFileSystem
 	channel *Channel
 }
 
-func (r readReplier) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+// GetAttr answers the permission check of disablePollRequests, so that mounting does not wait for the file system.
+func (r adapter) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Pid == 0 || input.Pid != r.channel.mountingThreadID.Load() {
+		return r.RawFileSystem.GetAttr(interrupt, input, out)
+	}
+	out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o111, Nlink: 1}
+	return fuse.OK
+}
+
+// Read sends a fuse.ReadResultVector from its own memory, which fuse.ProtocolServer would first copy.
+func (r adapter) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	result, status := r.RawFileSystem.Read(interrupt, input, buffer)
 	vector, isVector := result.(interface {
 		Slices() ([][]byte, fuse.Status)

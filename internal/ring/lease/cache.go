@@ -55,6 +55,7 @@ type Cache struct {
 type entry struct {
 	pointer             pointer.Pointer
 	lastUse, holdExpiry time.Duration
+	watchers            *watchers
 }
 
 // Read is a request for leases that is in flight.
@@ -191,6 +192,7 @@ func (c *Cache) applyRevocationsLocked(revocations *ringpb.Revocations) (isCurre
 			c.appliedCount = count
 			if leased := c.entries[identity]; leased != nil {
 				c.revokedHoldExpiry = max(c.revokedHoldExpiry, leased.holdExpiry)
+				leased.invalidateWatchers(c.clock)
 			}
 			delete(c.entries, identity)
 			c.cancelGrantsLocked(identity)
@@ -214,6 +216,9 @@ func (c *Cache) abandonLeasesLocked() {
 }
 
 func (c *Cache) startSessionLocked(term uint64, sessionNumber uint32) {
+	for _, leased := range c.entries {
+		leased.invalidateWatchers(c.clock)
+	}
 	if len(c.entries) > 0 {
 		go c.requestAgain(c.entries)
 	}

@@ -30,6 +30,7 @@ func (c *Cache) BeginCommit(ctx context.Context, transaction *pointer.Transactio
 	c.mutex.Lock()
 	for _, swap := range transaction.Swaps {
 		c.commitCounts[swap.Identity]++
+		c.entries[swap.Identity].invalidateWatchers(c.clock)
 	}
 	var holdExpiry time.Duration
 	for _, directory := range transaction.UnlinkedDirectories {

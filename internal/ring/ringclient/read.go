@@ -59,6 +59,11 @@ func (c *Client) HoldName(directory id.Identity) time.Duration {
 	return c.leases.HoldName(directory)
 }
 
+// WatchPointer is lease.Cache.WatchPointer.
+func (c *Client) WatchPointer(identity id.Identity, version id.Version, watcherID uint64, invalidate func()) time.Duration {
+	return c.leases.WatchPointer(identity, version, watcherID, invalidate)
+}
+
 // Read implements pointer.Ring.
 func (c *Client) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
 	count := min(len(identities), ringpb.MaxQueryIdentities)

@@ -40,8 +40,8 @@ func replaceShot(t *testing.T, root, content string) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, staging, unix.AT_FDCWD, root+"/shot", unix.RENAME_EXCHANGE))
 }
 
-// The kernel answers these calls from a directory's cached entry, without a request that could verify it.
-func TestNoHintOutlivesItsDirectory(t *testing.T) {
+// The kernel answers these calls from a directory's cached entry, without a request.
+func TestNoCachedEntryOutlivesItsDirectory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Mounts: 2})
 	writer, reader := cluster.Mounts[0], cluster.Mounts[1]
 	movers := map[string]func(name string){
@@ -63,18 +63,24 @@ func TestNoHintOutlivesItsDirectory(t *testing.T) {
 	}
 }
 
-func TestWrongHintsAreDetected(t *testing.T) {
-	t.Run("with leases", func(t *testing.T) { checkWrongHints(t, false) })
-	// Without leases nothing holds a hint, so the cases depend on verification alone.
-	t.Run("without leases", func(t *testing.T) { checkWrongHints(t, true) })
+func TestOutdatedEntriesAreNotUsed(t *testing.T) {
+	t.Run("with leases", func(t *testing.T) { checkOutdatedEntries(t, false) })
+	// Without leases nothing holds an entry, so the cases depend on the parent's GETATTR alone.
+	t.Run("without leases", func(t *testing.T) { checkOutdatedEntries(t, true) })
 }
 
-func checkWrongHints(t *testing.T, disableReadLeases bool) {
+func checkOutdatedEntries(t *testing.T, disableReadLeases bool) {
 	cluster := testcluster.Start(t, testcluster.Options{Peers: 5, Mounts: 2, Configure: func(name string, config *node.Config) {
 		if name == "peer2" {
 			config.Peer.DisableReadLeases = disableReadLeases
 		}
 	}})
+	readerPID, err := cluster.GetNode("peer2").FindPID()
+	require.NoError(t, err)
+	pauseReader := func(t *testing.T) {
+		require.NoError(t, syscall.Kill(readerPID, syscall.SIGSTOP))
+		require.NoError(t, unix.Waitid(unix.P_PID, readerPID, nil, unix.WSTOPPED|unix.WNOWAIT, nil))
+	}
 	caseCount := 0
 	run := func(name string, test func(t *testing.T, writer, reader string)) {
 		t.Run(name, func(t *testing.T) {
@@ -124,10 +130,8 @@ func checkWrongHints(t *testing.T, disableReadLeases bool) {
 		defer descriptor.Close()
 		replaceShot(t, writer, "new")
 
-		if os.Geteuid() == 0 {
-			_, err = descriptor.Stat()
-			require.NoError(t, err)
-		}
+		_, err = descriptor.Stat()
+		require.NoError(t, err)
 		content, err := directory.ReadFile("b/file")
 		require.NoError(t, err)
 		require.Equal(t, "old", string(content))
@@ -141,12 +145,58 @@ func checkWrongHints(t *testing.T, disableReadLeases bool) {
 		cluster.Pause("peer2")
 		var readers sync.WaitGroup
 		readers.Go(func() { assertContent(t, reader+"/shot/a/b/file", "new") })
-		time.Sleep(4 * time.Second) // longer than any hint
+		time.Sleep(4 * time.Second) // longer than any timeout
 		cluster.Resume("peer2")
 		readers.Wait()
 	})
 
-	run("hints do not bypass search permission", func(t *testing.T, writer, reader string) {
+	run("a lookup that is queued during a pause does not read a directory that was replaced meanwhile", func(t *testing.T, writer, reader string) {
+		for range 20 {
+			assertContent(t, reader+"/shot/a/b/file", "old")
+		}
+		pauseReader(t)
+		var readers sync.WaitGroup
+		readers.Go(func() { assertContent(t, reader+"/shot/a/b/file", "new") })
+		defer readers.Wait()
+		defer cluster.Resume("peer2")
+		time.Sleep(time.Second)
+		replaceShot(t, writer, "new")
+		require.NoError(t, os.RemoveAll(writer+"/staging-new"))
+	})
+
+	run("a paused peer's kernel does not answer with outdated attributes", func(t *testing.T, writer, reader string) {
+		directory, err := os.Open(reader + "/shot")
+		require.NoError(t, err)
+		defer directory.Close()
+		for range 20 {
+			require.DirExists(t, reader+"/shot")
+		}
+		pauseReader(t)
+		require.NoError(t, os.Chmod(writer+"/shot", 0o750))
+		defer time.AfterFunc(time.Second, func() { assert.NoError(t, syscall.Kill(readerPID, syscall.SIGCONT)) }).Stop()
+		defer cluster.Resume("peer2")
+		info, err := directory.Stat()
+		require.NoError(t, err)
+		require.EqualValues(t, 0o750, info.Mode().Perm())
+	})
+
+	run("a change of a directory drops its cached attributes", func(t *testing.T, writer, reader string) {
+		for round := range 10 {
+			for range 5 {
+				require.DirExists(t, reader+"/shot")
+			}
+			if name := fmt.Sprint("/shot/", round); round%2 == 0 {
+				require.NoError(t, os.Mkdir(writer+name, 0o755))
+			} else {
+				require.Zero(t, cluster.Run("peer2", "mkdir", reader+name).ExitCode)
+			}
+			var status unix.Stat_t
+			require.NoError(t, unix.Stat(reader+"/shot", &status))
+			require.EqualValues(t, 4+round, status.Nlink)
+		}
+	})
+
+	run("cached entries do not bypass search permission", func(t *testing.T, writer, reader string) {
 		if os.Geteuid() != 0 {
 			t.Skip("acting as another user requires root")
 		}

@@ -1,0 +1,258 @@
+package mount
+
+import (
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// The kernel caches the entries of directories, so that a path costs one request instead of one for each component.
+// Three things keep an outdated entry from giving a wrong answer (journal/kernel-caching.md):
+//
+//   - The peer holds the lease on the directory's name for as long as the entry's timeout, so a move normally waits.
+//   - The kernel checks search permission on a parent before it uses an entry there, and any change of the parent
+//     drops the cached attributes that this needs. The GETATTR that follows waits until outdated entries have expired.
+//   - Kernel timeouts stop during a suspend. After one, or after a pause, a LOOKUP verifies the entries that led to it.
+
+const (
+	// timeoutMargin is by how much a kernel timeout is shorter than the lease that covers it.
+	timeoutMargin = 30 * time.Millisecond
+	// maxTimeoutRounding is by how much the kernel rounds a timeout up.
+	maxTimeoutRounding = 20 * time.Millisecond
+	expiryPollInterval = 5 * time.Millisecond
+	// maxPendingReplies is the size from which inodeTable.pendingReplies is pruned.
+	maxPendingReplies = 1024
+)
+
+// cachedEntry is the entry of a directory that the kernel may use without a request. inodeTable.mu guards it.
+type cachedEntry struct {
+	identity id.Identity
+	// parentVersion is a version of the parent that has this entry.
+	parentVersion id.Version
+	// expiryTime covers the replies that the kernel has provably received, and expiryTick covers the others too.
+	expiryTime time.Time
+	expiryTick uint64
+	// staleAnswerCounts has the number of ESTALE answers that each thread got for this entry.
+	staleAnswerCounts map[uint32]int
+}
+
+// pendingReply is a reply with a cached entry, whose timeout starts only when the calling thread runs again. That
+// thread's next request proves that it has.
+type pendingReply struct {
+	entry      *cachedEntry
+	timeout    time.Duration
+	expiryTick uint64
+}
+
+// entryCache is the state of the cached entries in one directory. inodeTable.mu guards it.
+type entryCache struct {
+	entries map[string]*cachedEntry
+	// checkedVersion is the version that the last GETATTR found, and changeCount is how often that has changed.
+	checkedVersion id.Version
+	changeCount    uint64
+}
+
+// beginWalkStep notes a thread's request on directory, and returns the changeCount that cacheEntry expects.
+func (t *inodeTable) beginWalkStep(directory *inode, threadID uint32) (changeCount uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if reply, isPending := t.pendingReplies[threadID]; isPending {
+		delete(t.pendingReplies, threadID)
+		if expiryTime := time.Now().Add(reply.timeout + maxTimeoutRounding); expiryTime.After(reply.entry.expiryTime) {
+			reply.entry.expiryTime = expiryTime
+		}
+	}
+	return directory.entryCache.changeCount
+}
+
+// cacheEntry records that the thread's reply lets the kernel keep entry for timeout. It declines if a GETATTR may have
+// checked a version of the parent that is newer than parentVersion, because that check has missed the entry.
+func (t *inodeTable) cacheEntry(entry dentry, identity id.Identity, parentVersion id.Version, changeCount uint64, threadID uint32, timeout time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	cache := &entry.parent.entryCache
+	if cache.changeCount != changeCount || threadID == 0 {
+		return false
+	}
+	cached := cache.entries[entry.name]
+	if cached == nil || cached.identity != identity {
+		cached = &cachedEntry{identity: identity}
+		cache.set(entry.name, cached)
+	}
+	cached.parentVersion, cached.expiryTick, cached.staleAnswerCounts = parentVersion, t.clock.scheduleExpiry(), nil
+	if len(t.pendingReplies) >= maxPendingReplies {
+		t.prunePendingRepliesLocked()
+	}
+	t.pendingReplies[threadID] = pendingReply{cached, timeout, cached.expiryTick}
+	return true
+}
+
+// set removes the entry if cached is nil.
+func (c *entryCache) set(name string, cached *cachedEntry) {
+	switch {
+	case cached == nil:
+		delete(c.entries, name)
+	case c.entries == nil:
+		c.entries = map[string]*cachedEntry{name: cached}
+	default:
+		c.entries[name] = cached
+	}
+}
+
+func (t *inodeTable) prunePendingRepliesLocked() {
+	tick := t.clock.getTick()
+	maps.DeleteFunc(t.pendingReplies, func(_ uint32, reply pendingReply) bool { return reply.expiryTick <= tick })
+}
+
+// dropCachedEntry records that the kernel removes entry.
+func (t *inodeTable) dropCachedEntry(entry dentry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entry.parent.entryCache.set(entry.name, nil)
+}
+
+// moveCachedEntryLocked records a rename by the kernel, whose entries keep their timeouts.
+func moveCachedEntryLocked(source, target dentry, isExchange bool) {
+	moved, displaced := source.parent.entryCache.entries[source.name], target.parent.entryCache.entries[target.name]
+	if !isExchange {
+		displaced = nil
+	}
+	source.parent.entryCache.set(source.name, displaced)
+	target.parent.entryCache.set(target.name, moved)
+}
+
+// listUncheckedEntries returns the cached entries of directory that are not known to be in version.
+func (t *inodeTable) listUncheckedEntries(directory *inode, version id.Version) (unchecked map[string]*cachedEntry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	cache, tick := &directory.entryCache, t.clock.getTick()
+	if cache.checkedVersion != version {
+		cache.checkedVersion = version
+		cache.changeCount++
+	}
+	for name, cached := range cache.entries {
+		if cached.expiryTick <= tick {
+			delete(cache.entries, name)
+		} else if cached.parentVersion != version {
+			if unchecked == nil {
+				unchecked = make(map[string]*cachedEntry)
+			}
+			unchecked[name] = cached
+		}
+	}
+	return unchecked
+}
+
+// isUsable reports whether the kernel may still use cached for entry.
+func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if entry.parent.entryCache.entries[entry.name] != cached {
+		return false
+	}
+	t.prunePendingRepliesLocked()
+	for _, reply := range t.pendingReplies {
+		if reply.entry == cached {
+			return true
+		}
+	}
+	return time.Now().Before(cached.expiryTime)
+}
+
+// waitForOutdatedEntries returns once the kernel has no entry in the request's directory that its version lacks.
+func (r *request) waitForOutdatedEntries(directory tree.Node) error {
+	t := &r.fs.inodes
+	for name, cached := range t.listUncheckedEntries(r.inode, directory.Pointer.Version) {
+		isCurrent, err := r.hasEntry(directory, name, cached.identity)
+		if err != nil {
+			return err
+		}
+		if isCurrent {
+			t.mu.Lock()
+			cached.parentVersion = directory.Pointer.Version
+			t.mu.Unlock()
+			continue
+		}
+		for t.isUsable(dentry{r.inode, name}, cached) {
+			select {
+			case <-r.Done():
+				return r.Err()
+			case <-time.After(expiryPollInterval):
+			}
+		}
+	}
+	return nil
+}
+
+func (r *request) hasEntry(directory tree.Node, name string, identity id.Identity) (bool, error) {
+	if !directory.Exists() {
+		return false, nil
+	}
+	entry, _, err := r.fs.tree.Versions.LookupEntry(r, directory.Root.Content, name)
+	return entry.Identity == identity, tree.ClassifyBlockError(err)
+}
+
+// verifyPathAfterPause fails with ESTALE, upon which the kernel walks the path again without its cache, if an entry
+// that was cached before a pause or suspend can have led to the request's directory and is outdated. A walk that starts
+// below that entry, at a working directory or descriptor, comes back unchanged and is then answered. lookupName is the
+// name of a LOOKUP, else empty.
+func (r *request) verifyPathAfterPause(lookupName string) error {
+	t := &r.fs.inodes
+	if r.inode.kind != currentDirectory || !t.clock.wasPaused() {
+		return nil
+	}
+	for directory, depth := r.inode, 0; depth < maxDepth; depth++ {
+		entry, cached := t.findCachedEntry(directory)
+		if cached == nil {
+			return nil // The walk made a request for this entry, which verified those above it.
+		}
+		var isCurrent bool
+		err := r.readTree(func(snapshot *tree.Snapshot) error {
+			parent, err := snapshot.Load(r, entry.parent.identity)
+			if err == nil {
+				isCurrent, err = r.hasEntry(parent, entry.name, directory.identity)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if !isCurrent && t.countStaleAnswer(cached, r.caller.Pid, dentry{r.inode, lookupName}) {
+			return syscall.ESTALE
+		}
+		directory = entry.parent
+	}
+	return nil
+}
+
+// findCachedEntry returns the entry of directory, and its record if it can still lead to a request.
+func (t *inodeTable) findCachedEntry(directory *inode) (dentry, *cachedEntry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if entry := directory.getDentryLocked(); entry.parent != nil {
+		cached := entry.parent.entryCache.entries[entry.name]
+		if cached != nil && cached.identity == directory.identity && t.clock.getTick() < cached.expiryTick {
+			return entry, cached
+		}
+	}
+	return dentry{}, nil
+}
+
+// countStaleAnswer reports whether the thread has yet to walk again because of cached. It is looking up lookup.
+func (t *inodeTable) countStaleAnswer(cached *cachedEntry, threadID uint32, lookup dentry) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// The kernel absorbs an error from revalidating an entry, and repeats the lookup within the same walk.
+	answersPerWalk := 1
+	if len(lookup.parent.children[lookup.name]) > 0 {
+		answersPerWalk = 2
+	}
+	if cached.staleAnswerCounts == nil {
+		cached.staleAnswerCounts = make(map[uint32]int)
+	}
+	cached.staleAnswerCounts[threadID]++
+	return cached.staleAnswerCounts[threadID] <= answersPerWalk
+}

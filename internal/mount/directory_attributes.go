@@ -1,0 +1,77 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// The kernel checks permissions itself, because it opens FIFOs, adds inotify watches and follows symlinks without a
+// request. For that it needs the attributes of each directory on a path. It keeps them under the peer's read lease: their
+// timeout ends before the lease does, and they are dropped before a revocation is acknowledged.
+//
+// Only a GETATTR gives them a timeout. The kernel ignores a reply that an invalidation has overtaken only if the inode
+// already exists, which a LOOKUP does not prove.
+
+// getDirectoryAttributes answers the GETATTR of a current directory.
+func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
+	fs, inodeNumber := r.fs, r.inode.identity.InodeNumber()
+	fs.inodes.beginWalkStep(r.inode, r.caller.Pid)
+	hasDeferredErrors, err := fs.inodes.finishLookup(r.inode, r.caller.Pid)
+	if err != nil {
+		return err
+	}
+	var directory tree.Node
+	err = r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error {
+		directory = current
+		return nil
+	})
+	if err == nil {
+		err = r.waitForOutdatedEntries(directory)
+	}
+	switch {
+	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable:
+		out.Attr = *fs.rootAttributes.Load() // .pumalo is reached through the root.
+	case err != nil:
+		return err
+	case !directory.Exists():
+		// Only a descriptor or working directory still reaches it. With this mode, a creation fails with ENOENT.
+		out.Attr = fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o777}
+	default:
+		out.Attr = newAttributes(newFileState(directory), inodeNumber)
+		if r.inode.isCurrentRoot() {
+			fs.rootAttributes.Store(new(out.Attr))
+		}
+		if !hasDeferredErrors {
+			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
+		}
+	}
+	return nil
+}
+
+// newUnknownDirectoryAttributes lets users search a directory whose mode is unknown, but not read, watch or change it.
+func newUnknownDirectoryAttributes(inodeNumber uint64) fuse.Attr {
+	return fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o111, Nlink: 1}
+}
+
+// leaseAttributes returns how long the kernel may keep the attributes of node as those of directory.
+func (fs *fileSystem) leaseAttributes(directory *inode, node tree.Node) time.Duration {
+	invalidate := func() { fs.kernel.InodeNotify(directory.nodeID, -1, 0) }
+	duration := fs.WatchPointer(node.Identity, node.Pointer.Version, directory.nodeID, invalidate)
+	if duration <= timeoutMargin {
+		return 0
+	}
+	// The timeout starts late if the daemon or the caller is delayed.
+	fs.inodes.mu.Lock()
+	defer fs.inodes.mu.Unlock()
+	if directory.attributeTimer == nil {
+		directory.attributeTimer = time.AfterFunc(duration, invalidate)
+	} else {
+		directory.attributeTimer.Reset(duration)
+	}
+	return duration - timeoutMargin
+}

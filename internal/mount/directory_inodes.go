@@ -1,0 +1,104 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// directoryState is what only the inode of a current directory has. inodeTable.mu guards it.
+type directoryState struct {
+	// moveAttempts has the number of replies that each thread may still need until the kernel has moved the directory
+	// to another parent. The thread's GETATTR proves that it has.
+	moveAttempts map[uint32]int
+	// deferredErrors has the error of each thread's LOOKUP of the directory, which its GETATTR returns.
+	deferredErrors map[uint32]error
+	// attributeTimer drops the kernel's attributes when their lease ends.
+	attributeTimer *time.Timer
+}
+
+// attachSynthetic returns the node ID of the synthetic directory or link that entry names.
+func (t *inodeTable) attachSynthetic(entry dentry, kind inodeKind, view pastView) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var attached *inode
+	for _, known := range entry.parent.children[entry.name] {
+		if known.kind == kind && known.view == view {
+			attached = known
+		}
+	}
+	if attached == nil {
+		attached = t.addLocked(&inode{kind: kind, view: view})
+	}
+	t.attachLocked(entry, attached)
+	return attached.nodeID
+}
+
+// attachCurrentDirectory returns the node ID of the directory with identity. If the kernel knows it by another name, it
+// moves that entry, along with the working directories below it.
+func (t *inodeTable) attachCurrentDirectory(entry dentry, identity id.Identity, threadID uint32) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	directory := t.currentDirectories[identity]
+	if directory == nil || !directory.tryMoveLocked(entry, threadID) {
+		directory = t.addLocked(&inode{kind: currentDirectory, identity: identity})
+		t.currentDirectories[identity] = directory
+	}
+	directory.deferredErrors = nil
+	if previous := directory.getDentryLocked(); previous.parent != nil && previous != entry {
+		previous.unlink(directory)
+	}
+	t.attachLocked(entry, directory)
+	return directory.nodeID
+}
+
+// tryMoveLocked reports whether the kernel can give the directory the name entry. A move to another parent fails with
+// ELOOP if the kernel believes that parent to be below the directory. It fails with ESTALE if the lookup is part of a
+// rename between directories, which shows when the thread comes back.
+func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
+	if i.getDentryLocked().parent == entry.parent {
+		remainingCount, isMoving := i.moveAttempts[threadID]
+		if isMoving {
+			i.moveAttempts[threadID]--
+		}
+		return !isMoving || remainingCount > 0
+	}
+	for ancestor, depth := entry.parent, 0; ancestor != nil && depth < maxDepth; ancestor, depth = ancestor.getDentryLocked().parent, depth+1 {
+		if ancestor == i {
+			return false
+		}
+	}
+	// If the name had another inode, this reply only makes the kernel drop that entry and ask again.
+	i.moveAttempts = map[uint32]int{threadID: min(len(entry.parent.children[entry.name]), 1)}
+	return true
+}
+
+// deferLookupError returns the node ID of the directory that the kernel knows as entry, or zero. The kernel detaches an
+// entry whose lookup fails, which breaks getcwd and unmounts everything below it. So the lookup succeeds with no
+// timeouts, and the GETATTR that follows returns err.
+func (t *inodeTable) deferLookupError(entry dentry, threadID uint32, err error) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := entry.parent.children[entry.name]
+	if len(known) == 0 || known[len(known)-1].kind != currentDirectory {
+		return 0
+	}
+	directory := known[len(known)-1]
+	if directory.deferredErrors == nil {
+		directory.deferredErrors = make(map[uint32]error)
+	}
+	directory.deferredErrors[threadID] = err
+	t.attachLocked(entry, directory)
+	return directory.nodeID
+}
+
+// finishLookup notes the thread's GETATTR of directory. It returns the deferred error of the thread's lookup, and whether
+// other threads' errors are waiting for a GETATTR.
+func (t *inodeTable) finishLookup(directory *inode, threadID uint32) (hasDeferredErrors bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	err = directory.deferredErrors[threadID]
+	delete(directory.deferredErrors, threadID)
+	directory.moveAttempts = nil
+	return len(directory.deferredErrors) > 0, err
+}
