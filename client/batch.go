@@ -79,6 +79,12 @@ func (b *openBatch) commit(ctx context.Context) error {
 		return err
 	}
 	b.recordResult(&result)
+	for _, entry := range b.entries {
+		if entry.FetchRecord != nil && result.CommitIndex != 0 {
+			// Without the record, a later publish of the same files is refused.
+			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, CommitIndex(result.CommitIndex))
+		}
+	}
 	return nil
 }
 
@@ -125,7 +131,7 @@ func (b *openBatch) sendSmallFiles(ctx context.Context, indexes []uint32) error 
 		data := buffer[byteCount:][:entry.Size]
 		file, err := transfer.OpenSource(b.localDirectory, entry)
 		if err == nil {
-			err = cmp.Or(file.ReadFull(data, 0), file.Close())
+			err = cmp.Or(transfer.ReadFull(file.File, data, 0), file.Close())
 		}
 		if err == nil {
 			chunks, byteCount = append(chunks, &localapipb.FileChunk{EntryIndex: index, Data: data, IsLast: true}), byteCount+len(data)
@@ -144,14 +150,12 @@ func (b *openBatch) sendLargeFile(ctx context.Context, index uint32) error {
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(filePipelineDepth)
-	for offset := file.FindData(0); offset < entry.Size && groupCtx.Err() == nil; offset = file.FindData(offset) {
+	for offset, length := range transfer.IterateData(file.File, entry.Size) {
 		buffer := chunkPool.Get().(*[chunkSize]byte)
-		offset -= offset % chunkSize // whole blocks can be stored in any order
-		chunk := &localapipb.FileChunk{EntryIndex: index, Offset: offset, Data: buffer[:min(chunkSize, entry.Size-offset)]}
-		if readErr = file.ReadFull(chunk.Data, offset); readErr != nil {
+		chunk := &localapipb.FileChunk{EntryIndex: index, Offset: offset, Data: buffer[:length]}
+		if readErr = transfer.ReadFull(file.File, chunk.Data, offset); readErr != nil || groupCtx.Err() != nil {
 			break
 		}
-		offset += int64(len(chunk.Data))
 		group.Go(func() error {
 			defer chunkPool.Put(buffer)
 			return b.sendChunks(groupCtx, len(chunk.Data), chunk)

@@ -8,7 +8,8 @@ import (
 )
 
 // Export copies the directory at path, as of one commit, into localDirectory. It keeps symlinks, hard links, modes,
-// times, extended attributes and holes, and owners if the caller is root. With At it needs no ring majority.
+// times, extended attributes and holes, and owners if the caller is root. With At it needs no ring majority. Each local
+// directory records the commit, so that Publish and Import do not replace what is saved after it.
 //
 // A file appears only once it is complete. One with the same size and modification time is taken to be copied already,
 // so repeating an export resumes it. If entries are left out the rest is still copied, and the error is ErrIncomplete.

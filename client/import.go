@@ -18,8 +18,9 @@ var (
 
 // PublishOptions selects what Publish does.
 type PublishOptions struct {
-	// Base is the WHEN of the tree that the files were derived from; empty means the start of the publish. The publish
-	// fails with ErrStale if a file that it names was saved, created or deleted after that.
+	// Base is the WHEN of the tree that the files were derived from. The publish fails with ErrStale if a file that it
+	// names was saved, created or deleted after that. If Base is empty, it fails if a file that it would change was saved
+	// after the start of the publish, or after Export or File.WriteLocalFile fetched it into the local directory.
 	Base string
 	// OnProgress is as in TransferOptions.
 	OnProgress func(fileCount, byteCount int64)
@@ -50,7 +51,7 @@ func (c *Client) Publish(ctx context.Context, localDirectory, path string, optio
 // A file appears only once it is complete. One with the same size and modification time is taken to be copied already,
 // so repeating an import resumes it. If entries are left out the rest is still copied, and the error is ErrIncomplete.
 func (c *Client) Import(ctx context.Context, localDirectory, path string, options TransferOptions) (TransferResult, error) {
-	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, recorder: &transferRecorder{options: options}}
+	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, baseWhen: options.Base, recorder: &transferRecorder{options: options}}
 	// A failure stops the scan and the sends, but not a commit in flight, whose outcome would be unknown.
 	sendCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

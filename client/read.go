@@ -61,6 +61,7 @@ type File struct {
 	info       *FileInfo
 	inlineData []byte
 	pin        *handle
+	base       *localapipb.FetchBase // nil for a version that was found by its ID
 	isClosed   atomic.Bool
 }
 
@@ -83,7 +84,7 @@ func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*Fi
 	if err != nil {
 		return nil, err
 	}
-	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), inlineData: response.Data, pin: pin}
+	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), inlineData: response.Data, pin: pin, base: response.Base}
 	file.SectionReader = io.NewSectionReader(file, 0, file.info.Size)
 	return file, nil
 }

@@ -15,6 +15,8 @@ var ErrIncomplete = errors.New("the copy is incomplete")
 type TransferOptions struct {
 	// Overwrite replaces a file that differs at the destination. Without it that file is left out.
 	Overwrite bool
+	// Base is as in PublishOptions, except that Import leaves a stale file out. Export ignores it.
+	Base string
 	// OnProgress is called with the files finished and the bytes sent since its last call.
 	OnProgress func(fileCount, byteCount int64)
 	// OnSkip is called for each entry that is left out, with its path below the transferred directory.

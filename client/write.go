@@ -23,6 +23,9 @@ type PutOptions struct {
 
 	// Mode is the permissions of a new file; zero means 0644. No umask applies. A replaced file keeps its mode.
 	Mode fs.FileMode
+
+	// OnProgress, which may be nil, is called with the bytes read since its last call.
+	OnProgress func(byteCount int64)
 }
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
@@ -31,43 +34,55 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 // returns that version. It returns once three peers have synced every block and the ring has committed. The parent
 // directory must exist. Content under 1 MiB takes one round trip to the peer.
 func (c *Client) Put(ctx context.Context, path string, content io.Reader, options PutOptions) (*FileInfo, error) {
-	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, 0o644))}}
-	if !options.Replaces.IsZero() {
-		request.Destination.Replaces = options.Replaces[:]
-	}
+	request := newPutRequest(path, options)
 	chunk, length, err := readChunk(content)
 	if err != nil {
 		return nil, err
 	}
 	defer chunkPool.Put(chunk)
-	var response localapipb.FileInfo
-	if length < chunkSize {
-		request.Data = chunk[:length]
-		err = c.callWrite(ctx, localapipb.PutMethod, request, &response)
-	} else {
-		err = c.putLarge(ctx, request, io.MultiReader(bytes.NewReader(chunk[:]), content), &response)
+	if length == chunkSize {
+		saved, err := c.putUpload(ctx, request, func(upload *handle) error {
+			return writeUpload(ctx, upload, io.MultiReader(bytes.NewReader(chunk[:]), content), options.OnProgress)
+		})
+		return saved, addPath(err, path)
 	}
-	if err != nil {
+	reportProgress(options.OnProgress, length)
+	request.Data = chunk[:length]
+	var response localapipb.FileInfo
+	if err := c.callWrite(ctx, localapipb.PutMethod, request, &response); err != nil {
 		return nil, addPath(err, path)
 	}
 	return decodeFileInfo(&response), nil
 }
 
-func (c *Client) putLarge(ctx context.Context, request *localapipb.PutRequest, content io.Reader, response *localapipb.FileInfo) error {
+func newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
+	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, 0o644))}}
+	if !options.Replaces.IsZero() {
+		request.Destination.Replaces = options.Replaces[:]
+	}
+	return request
+}
+
+// putUpload saves the content that write sends to an upload handle.
+func (c *Client) putUpload(ctx context.Context, request *localapipb.PutRequest, write func(upload *handle) error) (*FileInfo, error) {
 	upload, err := c.openHandle(ctx, localapipb.OpenUploadMethod, request.Destination, &localapipb.OpenUploadResponse{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer upload.close(ctx)
-	if err := writeUpload(ctx, upload, content); err != nil {
-		return err
+	if err := write(upload); err != nil {
+		return nil, err
 	}
 	request.Handle = upload.number
-	return upload.call(ctx, localapipb.PutMethod, request, response, false)
+	var response localapipb.FileInfo
+	if err := upload.call(ctx, localapipb.PutMethod, request, &response, false); err != nil {
+		return nil, err
+	}
+	return decodeFileInfo(&response), nil
 }
 
 // writeUpload sends content to an upload handle, reading ahead while earlier chunks are in flight.
-func writeUpload(ctx context.Context, upload *handle, content io.Reader) error {
+func writeUpload(ctx context.Context, upload *handle, content io.Reader, onProgress func(int64)) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(pipelineDepth)
 	for offset := int64(0); groupCtx.Err() == nil; offset += chunkSize {
@@ -75,16 +90,21 @@ func writeUpload(ctx context.Context, upload *handle, content io.Reader) error {
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		group.Go(func() error {
-			defer chunkPool.Put(chunk)
-			request := &localapipb.WriteRequest{Handle: upload.number, Offset: offset, Data: chunk[:length]}
-			return upload.call(groupCtx, localapipb.WriteMethod, request, &localapipb.Empty{}, true)
-		})
-		if length < chunkSize {
+		reportProgress(onProgress, length)
+		if startWrite(groupCtx, group, upload, chunk, offset, length); length < chunkSize {
 			return group.Wait()
 		}
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// startWrite sends the first length bytes of chunk in group, and then returns chunk to chunkPool.
+func startWrite(ctx context.Context, group *errgroup.Group, upload *handle, chunk *[chunkSize]byte, offset int64, length int) {
+	group.Go(func() error {
+		defer chunkPool.Put(chunk)
+		request := &localapipb.WriteRequest{Handle: upload.number, Offset: offset, Data: chunk[:length]}
+		return upload.call(ctx, localapipb.WriteMethod, request, &localapipb.Empty{}, true)
+	})
 }
 
 // readChunk fills a buffer from chunkPool, and returns a short length only at the end of content. Unlike

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -30,7 +28,8 @@ func newGetCommand(env *environment) *cobra.Command {
 		Use:   "get {PATH | --version VERSION} [LOCAL]",
 		Short: "Copy one version of a file",
 		Long: `Get copies one version of a file to LOCAL, or to standard output without LOCAL. LOCAL appears only once it is
-complete: a failed or interrupted get leaves it as it was.
+complete: a failed or interrupted get leaves it as it was. It keeps holes, and records the version in LOCAL's
+directory, so that a publish or import from there does not replace a later save.
 
 A get by --version needs no ring, and one --at a past commit needs no ring majority. With --json and LOCAL, get
 reports the version that it copied, for a later put --replaces.`,
@@ -88,57 +87,22 @@ func runGet(ctx context.Context, env *environment, options getOptions) error {
 	defer file.Close()
 	// Each chunk arrives in a new buffer and little else is live, so the default would collect every few chunks.
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	copyContent := func(destination io.Writer) error {
-		if _, isTerminal := getTerminalWidth(destination); !isTerminal {
-			status := env.startProgress("get")
-			defer status.stop()
-			status.totalByteCount.Store(file.Size())
-			destination = io.MultiWriter(destination, status)
-		}
-		_, err := file.WriteTo(destination)
-		return err
-	}
+	status := env.startProgress("get")
+	defer status.stop()
+	status.totalByteCount.Store(file.Size())
 	if options.localPath == "-" {
-		return copyContent(env.stdout)
+		if _, isTerminal := getTerminalWidth(env.stdout); isTerminal {
+			status.stop()
+		}
+		_, err := file.WriteTo(io.MultiWriter(env.stdout, status))
+		return err
 	}
 	if info, err := os.Stat(options.localPath); err == nil && info.IsDir() {
 		options.localPath = filepath.Join(options.localPath, filepath.Base(treePath))
 	}
-	if err := writeLocalFile(options.localPath, applyUmask(file.Info().Mode.Perm()), copyContent); err != nil {
+	err = file.WriteLocalFile(options.localPath, applyUmask(file.Info().Mode.Perm()), status.addBytes)
+	if status.stop(); err != nil {
 		return err
 	}
 	return env.printResult(newFileInfoJSON(treePath, file.Info()), func(io.Writer) {})
-}
-
-// writeLocalFile replaces localPath with what write produces, by a temporary file and a rename. An existing file keeps
-// its permissions, and a symbolic link to it stays. A device or FIFO cannot be replaced, and is written directly.
-func writeLocalFile(localPath string, mode fs.FileMode, write func(io.Writer) error) error {
-	existing, err := os.Stat(localPath)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case !existing.Mode().IsRegular():
-		file, err := os.OpenFile(localPath, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(write(file), file.Close())
-	default:
-		mode = existing.Mode().Perm()
-		if localPath, err = filepath.EvalSymlinks(localPath); err != nil {
-			return err
-		}
-	}
-	temporary, err := os.CreateTemp(filepath.Dir(localPath), ".pumalo-get-*")
-	if err != nil {
-		return fmt.Errorf("create LOCAL %q: %w", localPath, errors.Unwrap(err))
-	}
-	if err = errors.Join(write(temporary), temporary.Chmod(mode), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), localPath)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return nil
 }

@@ -14,12 +14,14 @@ func init() { registerCommand(groupFiles, newImportCommand) }
 
 func newImportCommand(env *environment) *cobra.Command {
 	var shouldOverwrite bool
+	var base whenFlag
 	command := &cobra.Command{
 		Use:   "import LOCAL_DIRECTORY PATH",
 		Short: "Copy a local tree of any size into the tree",
 		Long: `Import copies the content of LOCAL_DIRECTORY into the directory PATH, in parallel and with thousands of files in
 each transaction. It keeps symlinks, hard links, modes, times, extended attributes and holes, and owners when
-root runs it.
+root runs it. Even --overwrite leaves out a file that was saved after export or get fetched it into
+LOCAL_DIRECTORY, or after --base.
 
 ` + resumeHelp,
 		Example: "  pumalo import /mnt/filer/projects /projects",
@@ -33,11 +35,13 @@ root runs it.
 				return newUsageError("PATH %q is inside LOCAL_DIRECTORY %q, so the import would copy its own output", arguments[1], arguments[0])
 			}
 			return runTransfer(env, "import", shouldOverwrite, func(options client.TransferOptions) (client.TransferResult, error) {
+				options.Base = string(base)
 				return peer.Import(command.Context(), arguments[0], treePath, options)
 			})
 		},
 	}
 	command.Flags().BoolVar(&shouldOverwrite, "overwrite", false, "replace files that differ; their versions stay in history")
+	command.Flags().Var(&base, "base", baseFlagUsage)
 	env.addJSONFlag(command)
 	return command
 }

@@ -20,8 +20,9 @@ func newPublishCommand(env *environment) *cobra.Command {
 every pinned mount, shows all of it or none. Files of the same name are replaced and stay in history. Other files
 are kept. The limit is 90,000 files and directories.
 
-If one of the files is saved by someone else after the publish starts, or after --base, nothing is changed and
-the exit code is 3.`,
+Nothing is changed, and the exit code is 3, if a file that it would replace was saved after the publish started,
+or after export or get fetched it into LOCAL_DIRECTORY. --base names the tree that the files were derived from
+instead: --base now replaces whatever is current.`,
 		Example: "  pumalo publish build/010 /shots/010\n  pumalo publish edited/010 /shots/010 --base @1234 --json",
 		Args:    requireArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -35,10 +36,13 @@ the exit code is 3.`,
 			if errors.Is(err, errkind.TooLarge) {
 				return addHint(err, "Copy it under a temporary name with `pumalo import`, then move it into place with `pumalo mv`, which is atomic.")
 			}
+			if errors.Is(err, client.ErrStale) {
+				return addHint(err, staleTransferHint)
+			}
 			return err
 		},
 	}
-	command.Flags().Var(&base, "base", "refuse to replace a file that changed after that time, commit index or snapshot")
+	command.Flags().Var(&base, "base", baseFlagUsage)
 	env.addJSONFlag(command)
 	return command
 }

@@ -48,8 +48,9 @@ func runPut(ctx context.Context, env *environment, localPath, pathArgument strin
 	}
 	status := env.startProgress("put")
 	defer status.stop()
-	options := client.PutOptions{Replaces: replaces, Mode: applyUmask(0o666)}
+	options := client.PutOptions{Replaces: replaces, Mode: applyUmask(0o666), OnProgress: status.addBytes}
 	var content io.Reader
+	var regularFile *os.File
 	if localPath == "-" {
 		content = newCancelableReader(ctx, env.stdin)
 	} else {
@@ -65,9 +66,8 @@ func runPut(ctx context.Context, env *environment, localPath, pathArgument strin
 		if info.IsDir() {
 			return addHint(errkind.IsDirectory.Errorf("LOCAL %q is a directory", localPath), "Save a directory with `pumalo publish` or `pumalo import`.")
 		}
-		content = file
 		if info.Mode().IsRegular() {
-			options.Mode = applyUmask(info.Mode().Perm())
+			regularFile, options.Mode = file, applyUmask(info.Mode().Perm())
 			status.totalByteCount.Store(info.Size())
 		} else {
 			content = newCancelableReader(ctx, file)
@@ -77,12 +77,17 @@ func runPut(ctx context.Context, env *environment, localPath, pathArgument strin
 	if err != nil {
 		return err
 	}
-	saved, err := peer.Put(ctx, treePath, io.TeeReader(content, status), options)
+	var saved *client.FileInfo
+	if regularFile != nil {
+		saved, err = peer.PutLocalFile(ctx, treePath, regularFile, options)
+	} else {
+		saved, err = peer.Put(ctx, treePath, content, options)
+	}
 	status.stop()
 	switch {
 	case errors.Is(err, client.ErrExists):
 		// The save named "no version", which is not the current one.
-		return addHint(errkind.Stale.Errorf("%w", err), "To replace it, pass --replaces with the version ID that you read; `pumalo stat PATH` shows the current one.")
+		return addHint(errkind.Stale.Errorf("%w", err), "To replace it, pass --replaces with the version ID that you read, which `pumalo get --json` printed; `pumalo log PATH` shows who saved since.")
 	case errors.Is(err, client.ErrIsDirectory):
 		return addHint(err, "End PATH with / to save into that directory.")
 	case errors.Is(err, client.ErrNotFound):

@@ -13,6 +13,11 @@ const resumeHelp = `A file with the same size and modification time at the desti
 the command resumes it. A file that differs there is reported and left as it is, unless --overwrite is given.
 Nothing is deleted. If an entry is left out, the rest is still copied and the exit code is 1.`
 
+const (
+	baseFlagUsage     = "refuse to replace a file that changed after that time, commit index or snapshot"
+	staleTransferHint = "Move your copy aside, fetch the current version with `pumalo get`, and merge them. --base now replaces the later saves."
+)
+
 type transferJSON struct {
 	CommitIndex       client.CommitIndex `json:"commit_index"`
 	WrittenCount      int64              `json:"written_count"`
@@ -28,6 +33,7 @@ func runTransfer(env *environment, verb string, shouldOverwrite bool, run func(c
 	if _, isTerminal := getTerminalWidth(env.stderr); isTerminal {
 		linePrefix = eraseLine
 	}
+	hasStaleFiles := false
 	result, err := run(client.TransferOptions{
 		Overwrite: shouldOverwrite,
 		OnProgress: func(fileCount, byteCount int64) {
@@ -36,6 +42,7 @@ func runTransfer(env *environment, verb string, shouldOverwrite bool, run func(c
 		},
 		OnSkip: func(relativePath string, err error) {
 			hasConflicts = hasConflicts || errors.Is(err, client.ErrExists)
+			hasStaleFiles = hasStaleFiles || errors.Is(err, client.ErrStale)
 			printLine(env.stderr, "%sleft out %s: %s", linePrefix, formatName(relativePath), sanitizeText(err.Error()))
 		},
 	})
@@ -47,6 +54,8 @@ func runTransfer(env *environment, verb string, shouldOverwrite bool, run func(c
 	}
 	if hasConflicts && !shouldOverwrite {
 		err = addHint(err, "Pass --overwrite to replace the files that differ.")
+	} else if hasStaleFiles {
+		err = addHint(err, staleTransferHint)
 	}
 	return cmp.Or(env.printResult(transferJSON(result), func(output io.Writer) {
 		summary := fmt.Sprintf("%s: %d written (%s), %d unchanged", verb, result.WrittenCount, formatSize(result.ByteCount), result.UnchangedCount)

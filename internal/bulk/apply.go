@@ -151,6 +151,9 @@ func (a *application) putFile(ctx context.Context, parent tree.Node, entry *Entr
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
+	if err := a.checkKeptContent(ctx, entry, template, current); err != nil {
+		return err
+	}
 	if a.isUnchanged(ctx, parent, template, current) {
 		a.keptIdentities[current.Identity] = true
 		a.result.UnchangedCount++
@@ -198,6 +201,9 @@ func (a *application) putLink(ctx context.Context, parent tree.Node, entry *Entr
 		return errkind.Stale.Errorf("it is a hard link to %q, which is missing or different at the destination", entry.LinkPath)
 	}
 	if err := checkBase(entry, current); err != nil {
+		return err
+	}
+	if err := a.checkKeptContent(ctx, entry, source.Root, current); err != nil {
 		return err
 	}
 	if err := a.checkNameWritable(parent, current); err != nil {

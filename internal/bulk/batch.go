@@ -53,6 +53,9 @@ type Entry struct {
 	LinkPath string
 	// IsIncomplete marks a directory to which a later batch adds entries. That batch sets its mode and times.
 	IsIncomplete bool
+
+	// mustKeepContent refuses the entry unless its content is that of the file which it replaces.
+	mustKeepContent bool
 }
 
 // Batch is a list of entries in depth-first order.

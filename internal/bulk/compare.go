@@ -17,6 +17,9 @@ type Policy struct {
 	SkipsMatches bool
 	// Overwrites replaces a file, instead of refusing the entry.
 	Overwrites bool
+	// FindOrigin, which may be nil, reports whether the file name was fetched from directory, the destination of the
+	// entry at directoryIndex. It then replaces only content that its author has seen.
+	FindOrigin func(directoryIndex int, directory id.Identity, name string) (Origin, bool)
 }
 
 // Compare validates entries that come from outside the peer, before their content is sent. It sets each Base from
@@ -49,8 +52,13 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Pol
 			if err == nil {
 				err = b.compareEntry(entry, parent, existing[index], policy)
 			}
+			if err == nil && entry.Action == Put && existing[index].Exists() && !existing[index].IsDirectory() && policy.FindOrigin != nil {
+				if origin, isFetched := policy.FindOrigin(parentIndexes[index], parent.Identity, entry.Name); isFetched {
+					err = b.checkOrigin(ctx, entry, origin, parent, existing[index])
+				}
+			}
 			switch {
-			case err != nil && !b.SkipsRefusals:
+			case err != nil && (!b.SkipsRefusals || !isRefusal(err)):
 				return Result{}, fmt.Errorf("%q: %w", b.getPath(index), err)
 			case err != nil:
 				entry.Action, result.Refusals[index] = Skip, err

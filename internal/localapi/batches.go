@@ -78,7 +78,11 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	if err != nil {
 		return nil, err
 	}
-	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites})
+	policy := bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites}
+	if len(request.BaseWhen) == 0 {
+		policy.FindOrigin = newOriginFinder(request)
+	}
+	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), policy)
 	if err != nil {
 		return nil, err
 	}

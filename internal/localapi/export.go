@@ -34,7 +34,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		// The client reads content after the last event, so the pin lasts until the handle is released.
 		context.AfterFunc(ctx, s.Namespace.PinIndex(index))
-		encoder := exportEncoder{Request: request, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
+		encoder := exportEncoder{Request: request, index: index, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
 		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
 			event, err := encoder.encodePair(ctx, pair)
 			if err != nil {
@@ -47,6 +47,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 
 type exportEncoder struct {
 	history.Request
+	index     id.CommitIndex
 	versions  *version.Store
 	linkPaths map[id.Identity][]byte // the first path of each file with several names
 }
@@ -66,34 +67,40 @@ func (e *exportEncoder) encodePair(ctx context.Context, pair *history.Pair) (eve
 		e.linkPaths[root.Identity] = event.Path
 	}
 	switch data, isInline := root.Content.GetInline(); {
+	case root.Kind == version.KindDirectory:
+		event.Base = localapipb.NewFetchBase(root.Identity, e.Path+"/"+pair.Path, e.index)
 	case root.Kind != version.KindFile:
 	case isInline:
 		event.Data = data
 	default:
 		event.Version = versionID[:]
-		event.Extents, err = e.findExtents(ctx, root.Content)
+		ctx, cancel := context.WithTimeout(ctx, e.StepTimeout)
+		defer cancel()
+		event.Extents, err = findExtents(ctx, e.versions, root.Content)
 	}
 	return event, err
 }
 
-func (e *exportEncoder) findExtents(ctx context.Context, content version.Content) (extents []*localapipb.Extent, err error) {
+// findExtents returns the ranges of content that may have data. It returns at least one, which may be empty.
+func findExtents(ctx context.Context, versions *version.Store, content version.Content) (extents []*localapipb.Extent, err error) {
 	if content.Size-content.GetAllocatedBytes() < version.BlockSize {
 		return []*localapipb.Extent{{End: content.Size}}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, e.StepTimeout)
-	defer cancel()
 	for end := int64(0); end < content.Size; {
-		offset, err := e.versions.Seek(ctx, content, end, false)
+		offset, err := versions.Seek(ctx, content, end, false)
 		if errors.Is(err, errkind.NotFound) {
 			break
 		}
 		if end = content.Size; err == nil && len(extents) < maxExtentCount-1 {
-			end, err = e.versions.Seek(ctx, content, offset, true)
+			end, err = versions.Seek(ctx, content, offset, true)
 		}
 		if err != nil {
 			return nil, err
 		}
 		extents = append(extents, &localapipb.Extent{Offset: offset, End: end})
+	}
+	if len(extents) == 0 {
+		extents = []*localapipb.Extent{{}}
 	}
 	return extents, nil
 }

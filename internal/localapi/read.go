@@ -3,6 +3,7 @@ package localapi
 import (
 	"context"
 	"fmt"
+	"path"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -71,7 +72,11 @@ type pinnedFile struct {
 func (f pinnedFile) release() { f.Close() }
 
 func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
-	location, err := s.resolveTarget(ctx, caller, request.Target, namespace.AccessRead)
+	target, err := expandControlPath(request.Target)
+	if err != nil {
+		return nil, err
+	}
+	location, err := s.resolveTarget(ctx, caller, target, namespace.AccessRead)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +85,14 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, err
 	}
 	response := &localapipb.OpenResponse{Info: encodeFileInfo(location.Name, node)}
+	if directoryPath, name := path.Split(string(target.GetPath())); location.Parent.Exists() && name == location.Name {
+		response.Base = localapipb.NewFetchBase(location.Parent.Identity, directoryPath, node.Pointer.Index).WithName(name)
+	}
+	if request.NeedsExtents {
+		if response.Extents, err = findExtents(ctx, s.Namespace.Tree.Versions, node.Root.Content); err != nil {
+			return nil, tree.ClassifyBlockError(err)
+		}
+	}
 	if size := node.Root.Content.Size; size > int64(min(request.MaxInlineSize, localapipb.MaxChunkSize)) {
 		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.OpenImmutableFile(node), node.Pointer.Version})
 	} else {

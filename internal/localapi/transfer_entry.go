@@ -2,11 +2,13 @@ package localapi
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/version"
@@ -46,6 +48,31 @@ func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 		root.Xattrs = append(root.Xattrs, version.Xattr{Name: string(xattr.Name), Value: xattr.Value})
 	}
 	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath), IsIncomplete: entry.IsIncomplete}
+}
+
+// newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
+func newOriginFinder(request *localapipb.OpenBatchRequest) func(int, id.Identity, string) (bulk.Origin, bool) {
+	directoryPaths, names := map[int]string{}, []string{string(request.Path)}
+	for index, entry := range request.Entries {
+		if depth := int(entry.Depth); depth > 0 && depth <= len(names) { // Compare refuses any other depth
+			names = append(names[:depth], string(entry.Name))
+		}
+		if entry.FetchRecord != nil {
+			directoryPaths[index] = path.Join(names...)
+		}
+	}
+	return func(directoryIndex int, directory id.Identity, name string) (bulk.Origin, bool) {
+		record := request.Entries[directoryIndex].FetchRecord
+		if record == nil {
+			return bulk.Origin{}, false
+		}
+		key := localapipb.NewFetchBase(directory, directoryPaths[directoryIndex], 0).WithName(name)
+		base, origin := record.FindBase(key), bulk.Origin{OwnCommits: record.OwnCommits}
+		if base.GetDirectory() == key.Directory {
+			origin.FetchIndex = id.CommitIndex(base.CommitIndex)
+		}
+		return origin, base != nil
+	}
 }
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {

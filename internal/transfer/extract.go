@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +62,48 @@ type localDirectory struct {
 	parent     *localDirectory
 	isCreated  bool // by this export, or by one that was interrupted
 	userCount  atomic.Int32
+
+	// hasOlderFiles is set while the directory's record has a base from an earlier fetch, and hasProblem once a file is
+	// left out. If both are, only writtenNames get the new base.
+	hasOlderFiles bool
+	hasProblem    atomic.Bool
+	mu            sync.Mutex
+	writtenNames  []string
+}
+
+func (d *localDirectory) addWrittenName(name string) {
+	if d.hasOlderFiles {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.writtenNames = append(d.writtenNames, name)
+	}
+}
+
+// beginFetch precedes the first file, so that the record also holds for an export that is killed.
+func (d *localDirectory) beginFetch() error {
+	base := d.event.Base
+	if base == nil { // from a peer of an earlier release
+		return nil
+	}
+	return updateFetchRecord(getDescriptorPath(d.descriptor), func(record *localapipb.FetchRecord) {
+		d.hasOlderFiles = len(record.Bases) > 0
+		record.BeginFetch(base)
+	})
+}
+
+func (d *localDirectory) finishFetch(isComplete bool) error {
+	if !d.hasOlderFiles {
+		return nil
+	}
+	return updateFetchRecord(getDescriptorPath(d.descriptor), func(record *localapipb.FetchRecord) {
+		if isComplete && !d.hasProblem.Load() {
+			record.SetBase(d.event.Base)
+			return
+		}
+		for _, name := range d.writtenNames {
+			record.SetBase(d.event.Base.WithName(name))
+		}
+	})
 }
 
 // linkSource is the first name of a file with several. isPresent is set before done is closed.
@@ -89,6 +133,9 @@ func (x *Extractor) Run(ctx context.Context, readEvents func(ctx context.Context
 
 func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent) error {
 	if event.IsUnreadable {
+		if depth := bytes.Count(event.Path, []byte("/")); depth < len(x.openDirectories) && x.openDirectories[depth] != nil {
+			x.openDirectories[depth].hasProblem.Store(true)
+		}
 		x.OnProblem(string(event.Path), errkind.AccessDenied)
 		return nil
 	}
@@ -151,6 +198,9 @@ func openDirectory(parent *localDirectory, name string, event *localapipb.Stream
 	var status unix.Stat_t
 	directory := &localDirectory{descriptor: descriptor, event: event, parent: parent,
 		isCreated: createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)}
+	if err := directory.beginFetch(); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
 	if directory.userCount.Store(1); parent != nil {
 		parent.userCount.Add(1)
 	}
@@ -167,6 +217,7 @@ func (x *Extractor) leaveDirectories(ctx context.Context, depth int) {
 
 func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirectory) {
 	for ; directory != nil && directory.userCount.Add(-1) == 0; directory = directory.parent {
+		x.reportError(directory.event, directory.finishFetch(ctx.Err() == nil))
 		if directory.isCreated && ctx.Err() == nil {
 			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))
 		}
@@ -186,6 +237,9 @@ func (x *Extractor) startRun(ctx context.Context) {
 		for index := 0; index < len(run) && ctx.Err() == nil; index++ {
 			file := run[index]
 			err := x.writeFile(ctx, top, directory, file)
+			if err != nil {
+				directory.hasProblem.Store(true)
+			}
 			if x.reportError(file.StreamEvent, err); file.link != nil && len(file.Entry.LinkPath) == 0 {
 				file.link.isPresent = err == nil
 				close(file.link.done)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +21,9 @@ var isRoot = os.Geteuid() == 0
 // writeFile creates anything but a directory under a temporary name, and renames it once it is complete.
 func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirectory, file pendingFile) error {
 	entry, name, parent := file.Entry, string(file.Entry.Name), directory.descriptor
+	if name == fetchRecordFileName { // of a local directory that was copied through a mount
+		return nil
+	}
 	var status unix.Stat_t
 	switch err := unix.Fstatat(parent, name, &status, unix.AT_SYMLINK_NOFOLLOW); {
 	case errors.Is(err, unix.ENOENT):
@@ -47,6 +49,7 @@ func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirector
 		_ = unix.Unlinkat(parent, temporaryName, 0) // it may not have been created
 		return err
 	}
+	directory.addWrittenName(name)
 	x.OnFile(file.StreamEvent, false)
 	return nil
 }
@@ -135,26 +138,14 @@ func (x *Extractor) createRegularFile(ctx context.Context, parent int, name stri
 	return cmp.Or(err, file.Close())
 }
 
-// writeContent leaves a hole wherever the peer sends a slice of zeros.
 func (x *Extractor) writeContent(ctx context.Context, file *os.File, event *localapipb.StreamEvent) error {
 	if len(event.Version) == 0 {
 		_, err := file.Write(event.Data)
 		return err
 	}
-	for _, extent := range event.Extents {
-		offset := extent.Offset
-		err := x.ReadExtent(ctx, event.Version, extent, func(data []byte) (err error) {
-			if slices.ContainsFunc(data, func(value byte) bool { return value != 0 }) {
-				_, err = file.WriteAt(data, offset)
-			}
-			offset += int64(len(data))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return file.Truncate(event.Entry.Size)
+	return WriteExtents(file, event.Entry.Size, event.Extents, func(extent *localapipb.Extent, consume func([]byte) error) error {
+		return x.ReadExtent(ctx, event.Version, extent, consume)
+	})
 }
 
 func getTimes(entry *localapipb.TransferEntry) []unix.Timespec {
@@ -165,9 +156,10 @@ func getTimes(entry *localapipb.TransferEntry) []unix.Timespec {
 // keeps the set-user-ID and set-group-ID bits.
 func (x *Extractor) setAttributes(descriptor int, entry *localapipb.TransferEntry) error {
 	for _, xattr := range entry.Xattrs {
-		err := unix.Fsetxattr(descriptor, string(xattr.Name), xattr.Value, 0)
-		// ext4 answers ENOSPC if the attributes exceed one block.
-		if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.E2BIG) {
+		if string(xattr.Name) == fetchRecordXattrName { // of a local directory that was copied through a mount
+			continue
+		}
+		if err := unix.Fsetxattr(descriptor, string(xattr.Name), xattr.Value, 0); isXattrRefusal(err) {
 			x.OnDroppedXattrs()
 			break
 		} else if err != nil {

@@ -5,6 +5,7 @@ package transfer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -75,10 +76,10 @@ func (s *Scanner) addEntry(entry Entry) error {
 	var names []fs.DirEntry
 	if isDirectory {
 		var err error
-		if names, err = os.ReadDir(s.Directory + "/" + entry.Path); err != nil && entry.Depth == 0 {
-			return err
+		if names, err = s.readDirectory(entry); err != nil && entry.Depth == 0 {
+			return fmt.Errorf("%q: %w", s.Directory, err)
 		} else if err != nil {
-			return s.OnProblem(entry.Path, errors.Unwrap(err))
+			return s.OnProblem(entry.Path, err)
 		}
 	}
 	if s.used.EntryCount >= s.Limits.EntryCount || s.used.MetadataBytes >= s.Limits.MetadataBytes || s.used.ContentBytes >= s.Limits.ContentBytes {
@@ -105,6 +106,19 @@ func (s *Scanner) addEntry(entry Entry) error {
 		return s.OnBatch(s.batch)
 	}
 	return nil
+}
+
+// readDirectory lists directory, and sets its FetchRecord.
+func (s *Scanner) readDirectory(directory Entry) ([]fs.DirEntry, error) {
+	localPath := s.Directory + "/" + directory.Path
+	names, err := os.ReadDir(localPath)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	if len(names) > 0 { // An empty directory needs no record, and may not be searchable.
+		directory.FetchRecord, _, err = readFetchRecord(localPath)
+	}
+	return slices.DeleteFunc(names, func(name fs.DirEntry) bool { return name.Name() == fetchRecordFileName }), err
 }
 
 func (s *Scanner) addChildren(directory Entry, names []fs.DirEntry) error {
@@ -191,6 +205,7 @@ func (e *Entry) readXattrs(localPath string) error {
 	}
 	for name := range bytes.SplitSeq(names, []byte{0}) {
 		switch {
+		case string(name) == fetchRecordXattrName:
 		case bytes.HasPrefix(name, []byte("user.")) || bytes.HasPrefix(name, []byte("trusted.")):
 			value, err := readSizedValue(func(buffer []byte) (int, error) { return unix.Lgetxattr(localPath, string(name), buffer) })
 			if err != nil {

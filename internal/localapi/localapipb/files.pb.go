@@ -463,7 +463,7 @@ type OpenResponse struct {
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`  // pins the version; zero if data is the whole file
 	Base          *FetchBase             `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`       // absent for a version that was found by its ID
-	Extents       []*Extent              `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges that may have data, if needs_extents was set and data is not the whole file
+	Extents       []*Extent              `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges that may have data, if needs_extents was set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

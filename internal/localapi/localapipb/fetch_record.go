@@ -1,0 +1,108 @@
+package localapipb
+
+import (
+	"encoding/binary"
+	"path"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// These keep an encoded FetchRecord within the 4 KiB that ext4 has for the extended attributes of an inode.
+const (
+	maxFetchBases = 64
+	maxOwnCommits = 128
+)
+
+// hashText is never zero.
+func hashText(text string) uint64 {
+	hash := id.HashBlock([]byte(text))
+	return binary.BigEndian.Uint64(hash[:]) | 1
+}
+
+// NewFetchBase returns the base for all files of a directory of the tree.
+func NewFetchBase(directory id.Identity, directoryPath string, index id.CommitIndex) *FetchBase {
+	return &FetchBase{Directory: directory.InodeNumber(), PathHash: hashText(path.Clean("/" + directoryPath)), CommitIndex: uint64(index)}
+}
+
+// WithName returns the base for one file of the directory.
+func (b *FetchBase) WithName(name string) *FetchBase {
+	return &FetchBase{Directory: b.Directory, PathHash: b.PathHash, NameHash: hashText(name), CommitIndex: b.CommitIndex}
+}
+
+// hasSameDirectory also matches a directory that was renamed, and one that took another's path.
+func (b *FetchBase) hasSameDirectory(other *FetchBase) bool {
+	return b.Directory == other.Directory || b.PathHash == other.PathHash
+}
+
+// FindBase returns the newest base for the directory and name of key, else that of its directory, else nil.
+func (r *FetchRecord) FindBase(key *FetchBase) *FetchBase {
+	for _, nameHash := range [...]uint64{key.NameHash, 0} {
+		for _, base := range slices.Backward(r.GetBases()) {
+			if base.NameHash == nameHash && base.hasSameDirectory(key) {
+				return base
+			}
+		}
+	}
+	return nil
+}
+
+// SetBase records that the file of base, or every file of its directory, was fetched at its commit index.
+func (r *FetchRecord) SetBase(base *FetchBase) {
+	r.Bases = slices.DeleteFunc(r.Bases, func(known *FetchBase) bool {
+		return known.hasSameDirectory(base) && (base.NameHash == 0 || known.NameHash == base.NameHash)
+	})
+	r.appendBase(base)
+}
+
+func (r *FetchRecord) appendBase(base *FetchBase) {
+	for r.Bases = append(r.Bases, proto.CloneOf(base)); len(r.Bases) > maxFetchBases; {
+		r.shrinkBases()
+	}
+}
+
+// shrinkBases merges the oldest base of a file into that of its directory, which can only cause more refusals. If there
+// is none, it forgets the oldest directory.
+func (r *FetchRecord) shrinkBases() {
+	position := slices.IndexFunc(r.Bases, func(base *FetchBase) bool { return base.NameHash != 0 })
+	if position < 0 || position == len(r.Bases)-1 {
+		r.Bases = r.Bases[1:]
+		return
+	}
+	merged := r.Bases[position]
+	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex}
+	if whole := r.FindBase(key); whole == nil {
+		r.Bases[position] = key
+	} else {
+		whole.lowerTo(merged)
+		r.Bases = slices.Delete(r.Bases, position, position+1)
+	}
+}
+
+// lowerTo makes b hold for files that were fetched at either base. No commit index holds for two different directories.
+func (b *FetchBase) lowerTo(other *FetchBase) {
+	if b.CommitIndex = min(b.CommitIndex, other.CommitIndex); b.Directory != other.Directory {
+		b.CommitIndex = 0
+	}
+}
+
+// BeginFetch records that any file of the directory of base may now be from its commit index, or from an earlier fetch.
+func (r *FetchRecord) BeginFetch(base *FetchBase) {
+	for _, known := range r.Bases {
+		if known.hasSameDirectory(base) {
+			known.lowerTo(base)
+		}
+	}
+	if r.FindBase(base) == nil {
+		r.appendBase(base)
+	}
+}
+
+// AddOwnCommit records that the commit at index saved files of the local directory. Forgetting the oldest can only
+// cause more refusals.
+func (r *FetchRecord) AddOwnCommit(index id.CommitIndex) {
+	r.OwnCommits = append(r.OwnCommits, uint64(index))
+	r.OwnCommits = r.OwnCommits[max(len(r.OwnCommits)-maxOwnCommits, 0):]
+}
