@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -44,10 +45,11 @@ secret. A ring token also gives access to the certificate authority's key.`,
 }
 
 type enrolledNodeJSON struct {
-	Name  string    `json:"name"`
-	Role  string    `json:"role"`
-	State string    `json:"state"`
-	Time  time.Time `json:"time"`
+	Name        string    `json:"name"`
+	Role        string    `json:"role"`
+	State       string    `json:"state"`
+	Time        time.Time `json:"time"`
+	FormatLevel uint32    `json:"format_level,omitempty"`
 }
 
 func newRingNodesCommand(env *environment) *cobra.Command {
@@ -61,13 +63,17 @@ func newRingNodesCommand(env *environment) *cobra.Command {
 				return err
 			}
 			for _, listed := range nodes {
-				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: listed.Role.String(), State: state, Time: listed.Time})
+				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: listed.Role.String(), State: state, Time: listed.Time, FormatLevel: listed.FormatLevel})
 			}
 		}
 		return env.printResult(rows, func(output io.Writer) {
-			printLine(output, "NAME\tROLE\tSTATE\tSINCE")
+			printLine(output, "NAME\tROLE\tSTATE\tSINCE\tFORMAT")
 			for _, row := range rows {
-				printLine(output, "%s\t%s\t%s\t%s", formatName(row.Name), row.Role, row.State, formatTime(row.Time))
+				formatLevel := "-"
+				if row.FormatLevel > 0 {
+					formatLevel = fmt.Sprint(row.FormatLevel)
+				}
+				printLine(output, "%s\t%s\t%s\t%s\t%s", formatName(row.Name), row.Role, row.State, formatTime(row.Time), formatLevel)
 			}
 		})
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -19,6 +20,10 @@ const (
 
 	// checkInRetryInterval follows a check-in that reached no member with current revocations.
 	checkInRetryInterval = 5 * time.Second
+
+	// firstLevelInterval, which doubles each time, separates the check-ins while the format level is not the highest. A
+	// new cluster reaches that within seconds of its start.
+	firstLevelInterval = 250 * time.Millisecond
 )
 
 // Agent checks a peer in with the ring members. It is safe for concurrent use.
@@ -63,7 +68,7 @@ func (a *Agent) RequestBootstrap(ctx context.Context) bool {
 // Run checks in periodically, as a node of the overlay, until ctx ends. The first check-in goes to every member and each
 // later one to a random member, so that any member that survives an outage can name seeds.
 func (a *Agent) Run(ctx context.Context) {
-	for isFirst := true; ; isFirst = false {
+	for isFirst, levelInterval := true, firstLevelInterval; ; isFirst = false {
 		addresses, interval := a.listSortedAddresses(), checkInRetryInterval
 		if !isFirst {
 			rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -74,6 +79,9 @@ func (a *Agent) Run(ctx context.Context) {
 			}
 			return response.IsCurrent && !isFirst
 		})
+		if a.identity.Credentials.GetFormatLevel() < pki.MaxFormatLevel && levelInterval < interval {
+			interval, levelInterval = levelInterval, 2*levelInterval
+		}
 		if !goroutine.Sleep(ctx, interval-rand.N(interval/4)) {
 			return
 		}
@@ -93,7 +101,7 @@ func (a *Agent) listSortedAddresses() []string {
 
 // checkIn sends request to addresses in turn, and applies each response, until isSufficient accepts one.
 func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInRequest, addresses []string, isSufficient func(*enrollmentpb.CheckInResponse) bool) {
-	request.Address = a.transport.Address()
+	request.Address, request.FormatLevel = a.transport.Address(), pki.MaxFormatLevel
 	var seedAddresses []string
 	var failures []error
 	for _, address := range addresses {
@@ -106,6 +114,7 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 			continue
 		}
 		a.identity.update(response.RevokedKeys, response.RenewedCertificate)
+		a.identity.raiseFormatLevel(response.FormatLevel)
 		seedAddresses = append(seedAddresses, response.SeedAddresses...)
 		if isSufficient(&response) {
 			break

@@ -40,8 +40,11 @@ func (r certifyingRegistry) Register(method *rpc.Method, handler rpc.Handler) {
 	})
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 	f := &fixture{t: t, authority: pki.NewAuthority(), ring: ringtest.Start(t, ringtest.Options{})}
+	for _, node := range enrolledNodes {
+		require.NoError(t, registerNode(t.Context(), f.ring.NewClient(nil), node))
+	}
 	for _, address := range serverAddresses {
 		identity, transport := f.newNode(address, rpc.RoleRing)
 		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},

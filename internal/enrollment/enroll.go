@@ -31,7 +31,7 @@ func Enroll(ctx context.Context, token *pki.Token, name string, key ed25519.Priv
 	for _, address := range token.RingAddresses {
 		var response enrollmentpb.EnrollResponse
 		callContext, cancel := context.WithTimeout(ctx, registrationTimeout)
-		err := endpoint.Call(callContext, address, enrollMethod, &enrollmentpb.EnrollRequest{Name: name, PublicKey: pki.GetPublicKey(key)}, &response)
+		err := endpoint.Call(callContext, address, enrollMethod, &enrollmentpb.EnrollRequest{Name: name, PublicKey: pki.GetPublicKey(key), FormatLevel: pki.MaxFormatLevel}, &response)
 		cancel()
 		switch errkind.Of(err) {
 		case errkind.None:
@@ -54,6 +54,7 @@ func decodeResult(response *enrollmentpb.EnrollResponse, authorityKey ed25519.Pu
 	if err != nil {
 		return nil, err
 	}
+	credentials.RaiseFormatLevel(response.FormatLevel)
 	result := &Result{Credentials: credentials, Settings: ClusterSettings{BucketBits: int(response.BucketBits), AllowSameMachine: response.AllowSameMachine}}
 	if len(response.AuthorityKeySeed) == ed25519.SeedSize {
 		result.Authority = &pki.Authority{Key: ed25519.NewKeyFromSeed(response.AuthorityKeySeed)}

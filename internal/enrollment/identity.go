@@ -41,7 +41,19 @@ func (i *Identity) update(revokedKeys [][]byte, certificate []byte) {
 			i.Logger.Info("renewed the certificate", "expiry", renewed.NotAfter)
 		}
 	}
+	i.saveCredentials(hasChanged)
+}
 
+// raiseFormatLevel applies the cluster's format level, as a ring member reports it.
+func (i *Identity) raiseFormatLevel(level uint32) {
+	if i.Credentials.RaiseFormatLevel(level) {
+		i.Logger.Info("the cluster's format level has risen", "format_level", level)
+		i.saveCredentials(true)
+	}
+}
+
+// saveCredentials also repeats a save that failed.
+func (i *Identity) saveCredentials(hasChanged bool) {
 	i.saveMutex.Lock()
 	defer i.saveMutex.Unlock()
 	if i.isDirty || hasChanged {

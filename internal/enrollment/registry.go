@@ -1,5 +1,5 @@
 // Package enrollment manages which machines belong to a cluster: it enrolls them with tokens, renews their
-// certificates, distributes revocations, and tells a starting peer where to find the overlay.
+// certificates, distributes revocations and the format level, and tells a starting peer where to find the overlay.
 //
 // The ring records each node's name and key. Every ring member runs a Server, and every peer an Agent that checks in
 // with one member. A check-in needs no ring majority.
@@ -30,6 +30,8 @@ type Node struct {
 	PublicKey []byte
 	IsRevoked bool
 	Time      time.Time // of the enrollment, or of the revocation
+	// FormatLevel is the highest that an enrolled node reads.
+	FormatLevel uint32
 }
 
 func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
@@ -42,28 +44,32 @@ func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
 
 func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.EncodeToString(publicKey) }
 
-// registerNode binds name to publicKey. Repeating it is harmless; any other use of the name is refused.
-func registerNode(ctx context.Context, ring pointer.Ring, name string, role rpc.Role, publicKey []byte) error {
-	value, err := (&enrollmentpb.Enrollment{Name: name, Role: uint32(role), PublicKey: publicKey}).MarshalVT()
+// registerNode binds the name of node to its key, and records its format level. Repeating it is harmless; any other
+// use of the name is refused.
+func registerNode(ctx context.Context, ring pointer.Ring, node Node) error {
+	value, err := (&enrollmentpb.Enrollment{Name: node.Name, Role: uint32(node.Role), PublicKey: node.PublicKey}).MarshalVT()
 	if err != nil {
 		return err
 	}
 	for {
-		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name, getRevocationKey(publicKey)})
-		switch {
-		case err != nil:
+		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + node.Name, getRevocationKey(node.PublicKey), clusterLevelKey, getNodeLevelKey(node.PublicKey)})
+		if err != nil {
 			return err
-		case records[1].Revision != 0:
-			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", name)
-		case bytes.Equal(records[0].Value, value):
-			return nil
-		case records[0].Revision != 0:
-			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %s`", name, name)
 		}
-		_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
-			{Key: enrolledPrefix + name, Value: value},
-			{Action: pointer.CheckRecord, Key: getRevocationKey(publicKey)},
-		}})
+		isEnrolled := bytes.Equal(records[0].Value, value)
+		if records[1].Revision != 0 {
+			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", node.Name)
+		} else if records[0].Revision != 0 && !isEnrolled {
+			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %[1]s`", node.Name)
+		}
+		writes, err := planLevelWrites(node, isEnrolled, records[2], records[3])
+		if len(writes) == 0 {
+			return err
+		}
+		if !isEnrolled {
+			writes = append(writes, pointer.RecordWrite{Key: enrolledPrefix + node.Name, Value: value})
+		}
+		_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: append(writes, pointer.RecordWrite{Action: pointer.CheckRecord, Key: getRevocationKey(node.PublicKey)})})
 		if !errors.Is(err, errkind.Stale) {
 			return err
 		}
@@ -86,6 +92,7 @@ func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
 	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
 		{Action: pointer.DeleteRecord, Key: enrolledPrefix + name, ExpectedRevision: records[0].Revision},
 		{Key: getRevocationKey(node.PublicKey), Value: records[0].Value, ExpectedRevision: pointer.AnyRevision},
+		{Action: pointer.DeleteRecord, Key: getNodeLevelKey(node.PublicKey), ExpectedRevision: pointer.AnyRevision},
 	}})
 	return err
 }
@@ -106,5 +113,8 @@ func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, 
 			return nil, err
 		}
 	}
-	return nodes, nil
+	if isRevoked {
+		return nodes, nil
+	}
+	return nodes, loadNodeLevels(ctx, ring, nodes)
 }

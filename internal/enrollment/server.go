@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxSeedCount = 16
+	maxSeedCount   = 16
+	maxLoggedNames = 20
 
 	// bootstrapInterval separates two permissions to form a new overlay, so that peers that start together join the
 	// first one's overlay instead of forming many.
@@ -37,8 +38,10 @@ type ServerConfig struct {
 // Server answers enrollments and check-ins on a ring member.
 type Server struct {
 	config ServerConfig
-	// registeredKeys is the set of public keys, as strings, that the ring has recorded or is about to.
+	// registeredKeys maps public keys, as strings, to the format level that the ring has recorded or is about to.
 	registeredKeys sync.Map
+	// outdatedNodeCount is the number of nodes that held the format level back at the last check of Run.
+	outdatedNodeCount int
 
 	mu struct {
 		sync.Mutex
@@ -56,14 +59,15 @@ func NewServer(registry rpc.Registry, config ServerConfig) *Server {
 	return s
 }
 
-// Run keeps the member's revocations and its own certificate current until ctx ends.
+// Run keeps the member's revocations, its own certificate and the format level current until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	credentials := s.config.Identity.Credentials
 	for {
 		// Renewal comes first, because a member with an expired certificate cannot reach the ring.
 		s.config.Identity.update(nil, s.renewIfDue(credentials.GetCertificate().Leaf, rpc.RoleRing))
 		if s.refreshRevocations(ctx) == nil {
-			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing)
+			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing, pki.MaxFormatLevel)
+			s.refreshFormatLevel(ctx)
 		}
 		if !goroutine.Sleep(ctx, refreshInterval) {
 			return
@@ -90,6 +94,25 @@ func (s *Server) refreshRevocations(ctx context.Context) error {
 	return nil
 }
 
+func (s *Server) refreshFormatLevel(ctx context.Context) {
+	identity := s.config.Identity
+	if identity.Credentials.GetFormatLevel() == pki.MaxFormatLevel {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	level, outdatedNames, err := raiseClusterLevel(ctx, s.config.Ring)
+	if err != nil {
+		identity.Logger.Debug("cannot raise the format level yet", "error", err)
+		return
+	}
+	identity.raiseFormatLevel(level)
+	if count := len(outdatedNames); count != s.outdatedNodeCount && count > 0 {
+		identity.Logger.Info("the format level rises once these nodes are upgraded or revoked", "count", count, "names", outdatedNames[:min(count, maxLoggedNames)])
+	}
+	s.outdatedNodeCount = len(outdatedNames)
+}
+
 // renewIfDue returns nil unless certificate is due for renewal.
 func (s *Server) renewIfDue(certificate *x509.Certificate, role rpc.Role) []byte {
 	if time.Until(certificate.NotAfter) > RenewalThreshold {
@@ -104,16 +127,17 @@ func (s *Server) renewIfDue(certificate *x509.Certificate, role rpc.Role) []byte
 }
 
 // ensureRegistered records a node that has a certificate without a record, so that it can be revoked by name: a
-// initial node, or one that enrolled after the backup from which the ring was restored.
-func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certificate, role rpc.Role) {
+// initial node, or one that enrolled after the backup from which the ring was restored. It also records a change
+// of the node's format level.
+func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certificate, role rpc.Role, formatLevel uint32) {
 	publicKey := certificate.PublicKey.(ed25519.PublicKey)
-	if _, isRegistered := s.registeredKeys.LoadOrStore(string(publicKey), nil); isRegistered {
+	if previous, _ := s.registeredKeys.Swap(string(publicKey), formatLevel); previous == formatLevel {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), registrationTimeout)
 		defer cancel()
-		if err := registerNode(ctx, s.config.Ring, certificate.Subject.CommonName, role, publicKey); err != nil {
+		if err := registerNode(ctx, s.config.Ring, Node{Name: certificate.Subject.CommonName, Role: role, PublicKey: publicKey, FormatLevel: formatLevel}); err != nil {
 			s.registeredKeys.Delete(string(publicKey))
 			s.config.Identity.Logger.Debug("cannot record a node yet", "name", certificate.Subject.CommonName, "error", err)
 		}
@@ -126,11 +150,16 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 	if caller.Role == rpc.RoleRingToken {
 		role, response.AuthorityKeySeed = rpc.RoleRing, s.config.Authority.Key.Seed()
 	}
-	var err error
+	node := Node{Name: request.Name, Role: role, PublicKey: request.PublicKey, FormatLevel: max(request.FormatLevel, 1)}
+	response.FormatLevel = s.config.Identity.Credentials.GetFormatLevel()
+	err := checkNodeLevel(node.Name, node.FormatLevel, response.FormatLevel)
+	if err != nil {
+		return nil, err
+	}
 	if response.Certificate, err = s.config.Authority.IssueCertificate(request.Name, role, request.PublicKey, time.Now().Add(pki.CertificateLifetime)); err != nil {
 		return nil, err
 	}
-	if err := registerNode(ctx, s.config.Ring, request.Name, role, request.PublicKey); err != nil {
+	if err := registerNode(ctx, s.config.Ring, node); err != nil {
 		return nil, err
 	}
 	members, err := s.config.GetRingMembers(ctx)
@@ -145,8 +174,12 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 }
 
 func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.CheckInRequest) (*enrollmentpb.CheckInResponse, error) {
-	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer)
-	response := &enrollmentpb.CheckInResponse{RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer)}
+	nodeLevel, clusterLevel := max(request.FormatLevel, 1), s.config.Identity.Credentials.GetFormatLevel()
+	if err := checkNodeLevel(caller.Name, nodeLevel, clusterLevel); err != nil {
+		return nil, err
+	}
+	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)
+	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer)}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

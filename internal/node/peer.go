@@ -50,9 +50,11 @@ func (p *peer) start(ctx context.Context) error {
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
 		return err
 	}
+	versions := version.NewStore(p.blocks, memoryCacheBytes/3)
+	versions.AllowPatchesIf(func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches })
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
-		Tree:           tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: version.NewStore(p.blocks, memoryCacheBytes/3)}),
+		Tree:           tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions}),
 		Transport:      p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,

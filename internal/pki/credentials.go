@@ -23,7 +23,8 @@ type Credentials struct {
 	authorityKey ed25519.PublicKey
 	key          ed25519.PrivateKey
 	certificate  atomic.Pointer[tls.Certificate]
-	revokedKeys  sync.Map // a set of public keys, as strings
+	revokedKeys  sync.Map      // a set of public keys, as strings
+	formatLevel  atomic.Uint32 // the cluster's, or zero for level 1
 }
 
 var _ rpc.Credentials = (*Credentials)(nil)

@@ -22,7 +22,6 @@ var (
 	authorityKeyFile       = pemFile{"authority.key", "PRIVATE KEY"}
 	nodeKeyFile            = pemFile{"node.key", "PRIVATE KEY"}
 	certificateFile        = pemFile{"node.crt", "CERTIFICATE"}
-	revokedKeysFile        = pemFile{"revoked.keys", "PUMALO REVOKED KEYS"}
 )
 
 func (f pemFile) write(directory string, data []byte) error {
@@ -98,7 +97,7 @@ func (c *Credentials) Save(directory string) error {
 	if err := SaveNodeKey(directory, c.key); err != nil {
 		return err
 	}
-	if err := revokedKeysFile.write(directory, slices.Concat(c.ListRevokedKeys()...)); err != nil {
+	if err := getRevokedKeysFile(c.GetFormatLevel()).write(directory, slices.Concat(c.ListRevokedKeys()...)); err != nil {
 		return err
 	}
 	return certificateFile.write(directory, c.GetCertificate().Leaf.Raw)
@@ -118,7 +117,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	revokedKeys, err := revokedKeysFile.read(directory)
+	revokedKeys, formatLevel, err := readRevokedKeys(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -126,6 +125,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
+	credentials.RaiseFormatLevel(formatLevel)
 	credentials.AddRevokedKeys(slices.Collect(slices.Chunk(revokedKeys, ed25519.PublicKeySize)))
 	return credentials, nil
 }

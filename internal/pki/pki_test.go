@@ -91,7 +91,7 @@ func TestSavedCredentialsArePrivateAndKeepRevocations(t *testing.T) {
 		return err
 	}))
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, revokedKeysFile.name), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, getRevokedKeysFile(1).name), nil, 0o600))
 	_, err = LoadCredentials(directory)
 	require.ErrorIs(t, err, errkind.Corrupt)
 }

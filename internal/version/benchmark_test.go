@@ -94,7 +94,7 @@ func BenchmarkWritePatterns(b *testing.B) {
 			b.Run(pattern.name+"/"+design.name, func(b *testing.B) {
 				for b.Loop() {
 					f := newPatchedFile(b, 2, design.blockShift, pattern.size)
-					f.store.hasPatchesEnabled.Store(design.hasPatches)
+					f.store.AllowPatchesIf(func() bool { return design.hasPatches })
 					for range pattern.commitCount {
 						f.commitWrites(pattern.getRanges(f)...)
 					}

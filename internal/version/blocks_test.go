@@ -25,6 +25,8 @@ func newTestStore() (*Store, *memoryBlocks) {
 	return NewStore(blocks, 16<<20), blocks
 }
 
+func allowPatches(store *Store) { store.AllowPatchesIf(func() bool { return true }) }
+
 func (m *memoryBlocks) Get(_ context.Context, hash id.Hash) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -84,7 +84,7 @@ func (e *FileEditor) prepareUpload(ctx context.Context, block *dirtyBlock) (run 
 		}
 		// The block that appends have just filled is folded, so only the tail of a log has patches.
 		isFilled := e.flushedSize&(blockSize-1) != 0 && block.index == e.flushedSize>>shift && block.index < e.size>>shift
-		write.previous, write.mustFold = stored[0], block.mustFold || isFilled || !e.store.hasPatchesEnabled.Load()
+		write.previous, write.mustFold = stored[0], block.mustFold || isFilled || !e.store.allowsPatches()
 		if block.index == e.size>>shift {
 			write.maxSources = maxTailPatchSources
 		}

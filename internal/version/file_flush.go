@@ -118,7 +118,7 @@ func (e *FileEditor) Flush(ctx context.Context) (content Content, err error) {
 
 func (e *FileEditor) buildContent(ctx context.Context) (Content, error) {
 	isRewritten := e.writtenBytes >= e.size/2
-	if e.size <= MaxInlineSize && (isRewritten || e.writtenBytes == 0 || min(e.size, e.flushedSize) <= minPatchedSize || !e.store.hasPatchesEnabled.Load()) {
+	if e.size <= MaxInlineSize && (isRewritten || e.writtenBytes == 0 || min(e.size, e.flushedSize) <= minPatchedSize || !e.store.allowsPatches()) {
 		return e.buildInlineContent(ctx)
 	}
 	store := e.storeBuffers

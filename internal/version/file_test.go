@@ -171,7 +171,7 @@ func (m *fileMachine) FlushEditor(t *rapid.T) {
 	isEqual, err := store.IsContentEqual(ctx, expected, content)
 	require.NoError(t, err)
 	require.True(t, isEqual)
-	require.True(t, m.store.hasPatchesEnabled.Load() || !content.hasPatches())
+	require.True(t, m.store.allowsPatches() || !content.hasPatches())
 
 	if rapid.Bool().Draw(t, "shouldReopen") {
 		m.editor.Close()
@@ -194,7 +194,7 @@ func TestFileMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, blocks := newTestStore()
 		if rapid.IntRange(0, 3).Draw(t, "patchMode") > 0 {
-			store.EnablePatches()
+			allowPatches(store)
 		}
 		store.writeMemory.limit = rapid.SampledFrom([]int64{maxWriteMemory, 8 << 10}).Draw(t, "memoryLimit")
 		machine := &fileMachine{store: store, blocks: blocks, editor: newEditorWithBlockShift(store, blocks, minBlockShift)}

@@ -29,7 +29,7 @@ type patchedFile struct {
 func newPatchedFile(t testing.TB, seed byte, blockShift uint8, size int) *patchedFile {
 	f := &patchedFile{t: t, source: rand.NewChaCha8([32]byte{seed}), blockShift: blockShift}
 	f.store, f.blocks = newTestStore()
-	f.store.EnablePatches()
+	allowPatches(f.store)
 	f.random = rand.New(f.source)
 	f.commitWrites([2]int{0, size})
 	f.blocks.storedBytes, f.blocks.putCount, f.writtenBytes, f.commitCount = 0, 0, 0, 0
@@ -226,7 +226,7 @@ func TestFileThatIsWrittenWholeHasNoPatches(t *testing.T) {
 		data := generateBytes(1, size)
 		plainStore, plainBlocks := newTestStore()
 		store, blocks := newTestStore()
-		store.EnablePatches()
+		allowPatches(store)
 		expected := writeFile(t, plainStore, plainBlocks, Content{}, modelExtent{0, data})
 		// As in an OpenEXR file, a table in the header is written last.
 		content := writeFile(t, store, blocks, Content{}, modelExtent{50, data[50:]}, modelExtent{0, data[:50]})
@@ -236,7 +236,7 @@ func TestFileThatIsWrittenWholeHasNoPatches(t *testing.T) {
 
 func TestPatchesAreDataForSeek(t *testing.T) {
 	store, blocks := newTestStore()
-	store.EnablePatches()
+	allowPatches(store)
 	content := writeFile(t, store, blocks, Content{}, modelExtent{BlockSize, generateBytes(1, BlockSize)},
 		modelExtent{2*BlockSize + 5000, []byte{1}}, modelExtent{1<<40 + 5000, []byte{1}})
 	require.True(t, content.hasPatches())

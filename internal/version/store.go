@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"weak"
 
 	"github.com/maypok86/otter/v2"
@@ -34,9 +33,9 @@ type Store struct {
 	getter Getter
 	cache  *otter.Cache[id.Hash, cachedBlock]
 
-	hasPatchesEnabled atomic.Bool
-	writeMemory       writeMemory
-	merges            *semaphore.Weighted
+	allowsPatches func() bool
+	writeMemory   writeMemory
+	merges        *semaphore.Weighted
 }
 
 // cachedBlock is a decoded block. It never aliases the encoded bytes, which may be part of a larger buffer.
@@ -56,13 +55,14 @@ func NewStore(getter Getter, cacheBytes int64) *Store {
 		// Eviction runs on the calling goroutine: waking another core costs more than the eviction.
 		Executor: func(maintain func()) { maintain() },
 	})
-	return &Store{getter: getter, cache: cache, merges: semaphore.NewWeighted(maxConcurrentMerges),
+	return &Store{getter: getter, cache: cache, allowsPatches: func() bool { return false }, merges: semaphore.NewWeighted(maxConcurrentMerges),
 		writeMemory: writeMemory{limit: maxWriteMemory, failed: map[weak.Pointer[FileEditor]]int64{}}}
 }
 
-// EnablePatches lets editors store small writes as patches, in format version 2, instead of as whole blocks. Call it
-// once every node of the cluster can read that version; see journal/small-writes.md.
-func (s *Store) EnablePatches() { s.hasPatchesEnabled.Store(true) }
+// AllowPatchesIf makes editors store small writes as patches, in format version 2, while isAllowed returns true. By
+// default they store whole blocks, which takes up to 80 times the space for appends, but which every release can read;
+// see journal/small-writes.md. Call it before the Store is used.
+func (s *Store) AllowPatchesIf(isAllowed func() bool) { s.allowsPatches = isAllowed }
 
 // decodedBlock is a pointer to a decoded root or tree node.
 type decodedBlock interface {

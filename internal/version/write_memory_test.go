@@ -75,7 +75,7 @@ func TestIdleEditorsStayWithinTotalLimit(t *testing.T) {
 		const limit, writerCount, editorsPerWriter, writeSize = 256 << 10, 8, 100, 20 << 10
 		store, blocks := newTestStore()
 		if store.writeMemory.limit = limit; hasPatches {
-			store.EnablePatches()
+			allowPatches(store)
 		}
 		var group sync.WaitGroup
 		for writerIndex := range writerCount {

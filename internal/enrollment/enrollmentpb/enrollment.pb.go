@@ -84,17 +84,63 @@ func (x *Enrollment) GetPublicKey() []byte {
 	return nil
 }
 
+// FormatLevel is the value of the ring records "format/cluster" and "format/node/KEY".
+type FormatLevel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormatLevel) Reset() {
+	*x = FormatLevel{}
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormatLevel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormatLevel) ProtoMessage() {}
+
+func (x *FormatLevel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormatLevel.ProtoReflect.Descriptor instead.
+func (*FormatLevel) Descriptor() ([]byte, []int) {
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FormatLevel) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type EnrollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	FormatLevel   uint32                 `protobuf:"varint,3,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // the highest that the node reads; absent means 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollRequest) Reset() {
 	*x = EnrollRequest{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +152,7 @@ func (x *EnrollRequest) String() string {
 func (*EnrollRequest) ProtoMessage() {}
 
 func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +165,7 @@ func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
 func (*EnrollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EnrollRequest) GetName() string {
@@ -136,6 +182,13 @@ func (x *EnrollRequest) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *EnrollRequest) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 type RingMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -146,7 +199,7 @@ type RingMember struct {
 
 func (x *RingMember) Reset() {
 	*x = RingMember{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +211,7 @@ func (x *RingMember) String() string {
 func (*RingMember) ProtoMessage() {}
 
 func (x *RingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +224,7 @@ func (x *RingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RingMember.ProtoReflect.Descriptor instead.
 func (*RingMember) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RingMember) GetName() string {
@@ -195,13 +248,14 @@ type EnrollResponse struct {
 	RingMembers      []*RingMember          `protobuf:"bytes,3,rep,name=ring_members,json=ringMembers,proto3" json:"ring_members,omitempty"`
 	BucketBits       uint32                 `protobuf:"varint,4,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	AllowSameMachine bool                   `protobuf:"varint,5,opt,name=allow_same_machine,json=allowSameMachine,proto3" json:"allow_same_machine,omitempty"`
+	FormatLevel      uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // the cluster's; absent means 1
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EnrollResponse) Reset() {
 	*x = EnrollResponse{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +267,7 @@ func (x *EnrollResponse) String() string {
 func (*EnrollResponse) ProtoMessage() {}
 
 func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +280,7 @@ func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollResponse.ProtoReflect.Descriptor instead.
 func (*EnrollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EnrollResponse) GetCertificate() []byte {
@@ -264,18 +318,26 @@ func (x *EnrollResponse) GetAllowSameMachine() bool {
 	return false
 }
 
+func (x *EnrollResponse) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 type CheckInRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Address               string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	IsInOverlay           bool                   `protobuf:"varint,2,opt,name=is_in_overlay,json=isInOverlay,proto3" json:"is_in_overlay,omitempty"`
 	IsRequestingBootstrap bool                   `protobuf:"varint,3,opt,name=is_requesting_bootstrap,json=isRequestingBootstrap,proto3" json:"is_requesting_bootstrap,omitempty"`
+	FormatLevel           uint32                 `protobuf:"varint,4,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollRequest
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +349,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +362,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckInRequest) GetAddress() string {
@@ -324,6 +386,13 @@ func (x *CheckInRequest) GetIsRequestingBootstrap() bool {
 	return false
 }
 
+func (x *CheckInRequest) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 type CheckInResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RevokedKeys        [][]byte               `protobuf:"bytes,1,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
@@ -331,13 +400,14 @@ type CheckInResponse struct {
 	SeedAddresses      []string               `protobuf:"bytes,3,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty"`
 	MayBootstrap       bool                   `protobuf:"varint,4,opt,name=may_bootstrap,json=mayBootstrap,proto3" json:"may_bootstrap,omitempty"`
 	RenewedCertificate []byte                 `protobuf:"bytes,5,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
+	FormatLevel        uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollResponse
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +419,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +432,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckInResponse) GetRevokedKeys() [][]byte {
@@ -400,6 +470,13 @@ func (x *CheckInResponse) GetRenewedCertificate() []byte {
 	return nil
 }
 
+func (x *CheckInResponse) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 var File_internal_enrollment_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
@@ -410,33 +487,39 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\rR\x04role\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"B\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"#\n" +
+	"\vFormatLevel\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"e\n" +
 	"\rEnrollRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\":\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
+	"\fformat_level\x18\x03 \x01(\rR\vformatLevel\":\n" +
 	"\n" +
 	"RingMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf1\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x94\x02\n" +
 	"\x0eEnrollResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12,\n" +
 	"\x12authority_key_seed\x18\x02 \x01(\fR\x10authorityKeySeed\x12@\n" +
 	"\fring_members\x18\x03 \x03(\v2\x1d.pumalo.enrollment.RingMemberR\vringMembers\x12\x1f\n" +
 	"\vbucket_bits\x18\x04 \x01(\rR\n" +
 	"bucketBits\x12,\n" +
-	"\x12allow_same_machine\x18\x05 \x01(\bR\x10allowSameMachine\"\x86\x01\n" +
+	"\x12allow_same_machine\x18\x05 \x01(\bR\x10allowSameMachine\x12!\n" +
+	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\"\xa9\x01\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\ris_in_overlay\x18\x02 \x01(\bR\visInOverlay\x126\n" +
-	"\x17is_requesting_bootstrap\x18\x03 \x01(\bR\x15isRequestingBootstrap\"\xd0\x01\n" +
+	"\x17is_requesting_bootstrap\x18\x03 \x01(\bR\x15isRequestingBootstrap\x12!\n" +
+	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\"\xf3\x01\n" +
 	"\x0fCheckInResponse\x12!\n" +
 	"\frevoked_keys\x18\x01 \x03(\fR\vrevokedKeys\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x12%\n" +
 	"\x0eseed_addresses\x18\x03 \x03(\tR\rseedAddresses\x12#\n" +
 	"\rmay_bootstrap\x18\x04 \x01(\bR\fmayBootstrap\x12/\n" +
-	"\x13renewed_certificate\x18\x05 \x01(\fR\x12renewedCertificateB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
+	"\x13renewed_certificate\x18\x05 \x01(\fR\x12renewedCertificate\x12!\n" +
+	"\fformat_level\x18\x06 \x01(\rR\vformatLevelB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
 
 var (
 	file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescOnce sync.Once
@@ -450,17 +533,18 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescGZIP() []byte
 	return file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_enrollment_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_enrollment_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*Enrollment)(nil),      // 0: pumalo.enrollment.Enrollment
-	(*EnrollRequest)(nil),   // 1: pumalo.enrollment.EnrollRequest
-	(*RingMember)(nil),      // 2: pumalo.enrollment.RingMember
-	(*EnrollResponse)(nil),  // 3: pumalo.enrollment.EnrollResponse
-	(*CheckInRequest)(nil),  // 4: pumalo.enrollment.CheckInRequest
-	(*CheckInResponse)(nil), // 5: pumalo.enrollment.CheckInResponse
+	(*FormatLevel)(nil),     // 1: pumalo.enrollment.FormatLevel
+	(*EnrollRequest)(nil),   // 2: pumalo.enrollment.EnrollRequest
+	(*RingMember)(nil),      // 3: pumalo.enrollment.RingMember
+	(*EnrollResponse)(nil),  // 4: pumalo.enrollment.EnrollResponse
+	(*CheckInRequest)(nil),  // 5: pumalo.enrollment.CheckInRequest
+	(*CheckInResponse)(nil), // 6: pumalo.enrollment.CheckInResponse
 }
 var file_internal_enrollment_enrollmentpb_enrollment_proto_depIdxs = []int32{
-	2, // 0: pumalo.enrollment.EnrollResponse.ring_members:type_name -> pumalo.enrollment.RingMember
+	3, // 0: pumalo.enrollment.EnrollResponse.ring_members:type_name -> pumalo.enrollment.RingMember
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -479,7 +563,7 @@ func file_internal_enrollment_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc), len(file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

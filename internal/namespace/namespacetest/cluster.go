@@ -46,11 +46,18 @@ func Start(t testing.TB, options Options) *Cluster {
 	for _, peer := range cluster.Peers {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
-			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, Blocks: peer.Service, Versions: version.NewStore(peer.Service, versionCacheBytes)}),
+			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, Blocks: peer.Service, Versions: newVersionStore(peer.Service)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(started.Close)
 		cluster.Namespaces = append(cluster.Namespaces, started)
 	}
 	return cluster
+}
+
+// newVersionStore returns the store of a peer in a cluster that allows patches.
+func newVersionStore(blocks version.Getter) *version.Store {
+	store := version.NewStore(blocks, versionCacheBytes)
+	store.AllowPatchesIf(func() bool { return true })
+	return store
 }

@@ -1,0 +1,105 @@
+package enrollment
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
+
+// The cluster's format level says which stored formats its nodes may write. It rises once every enrolled node has
+// reported that it reads them, and nodes that do not are refused from then on.
+const (
+	// FormatLevelPatches allows format version 2 of internal/version.
+	FormatLevelPatches = 2
+
+	clusterLevelKey = "format/cluster"
+	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key
+)
+
+func getNodeLevelKey(publicKey []byte) string { return nodeLevelPrefix + hex.EncodeToString(publicKey) }
+
+// decodeLevel returns 1 for a record that does not exist.
+func decodeLevel(record pointer.Record) (uint32, error) {
+	var message enrollmentpb.FormatLevel
+	if err := message.UnmarshalVT(record.Value); err != nil {
+		return 0, errkind.Corrupt.Errorf("decode ring record %q: %w", record.Key, err)
+	}
+	return max(message.Level, 1), nil
+}
+
+func encodeLevel(level uint32) []byte {
+	value, _ := (&enrollmentpb.FormatLevel{Level: level}).MarshalVT() // an integer always encodes
+	return value
+}
+
+func checkNodeLevel(name string, nodeLevel, clusterLevel uint32) error {
+	if nodeLevel < clusterLevel {
+		return errkind.Unsupported.Errorf("node %q reads format level %d, and the cluster is at level %d: upgrade pumalo on it", name, nodeLevel, clusterLevel)
+	}
+	return nil
+}
+
+// planLevelWrites returns the writes that record the level of a node, given the records of the cluster's level and of
+// the node's. There are none if an enrolled node's level is unchanged.
+func planLevelWrites(node Node, isEnrolled bool, clusterRecord, nodeRecord pointer.Record) ([]pointer.RecordWrite, error) {
+	clusterLevel, err := decodeLevel(clusterRecord)
+	if err == nil {
+		err = checkNodeLevel(node.Name, node.FormatLevel, clusterLevel)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if recordedLevel, err := decodeLevel(nodeRecord); err != nil || (isEnrolled && recordedLevel == node.FormatLevel) {
+		return nil, err
+	}
+	writes := []pointer.RecordWrite{{Key: getNodeLevelKey(node.PublicKey), Value: encodeLevel(node.FormatLevel), ExpectedRevision: pointer.AnyRevision}}
+	if node.FormatLevel < pki.MaxFormatLevel {
+		// The new revision fails a concurrent raiseClusterLevel, which has not seen this node.
+		writes = append(writes, pointer.RecordWrite{Key: clusterLevelKey, Value: encodeLevel(clusterLevel), ExpectedRevision: clusterRecord.Revision})
+	}
+	return writes, nil
+}
+
+// raiseClusterLevel raises the cluster's level to pki.MaxFormatLevel, unless enrolled nodes have a lower one. It
+// returns the resulting level, and the names of those nodes.
+func raiseClusterLevel(ctx context.Context, ring pointer.Ring) (level uint32, outdatedNames []string, err error) {
+	records, err := ring.ReadRecords(ctx, []string{clusterLevelKey})
+	if err != nil {
+		return 0, nil, err
+	}
+	if level, err = decodeLevel(records[0]); err != nil || level >= pki.MaxFormatLevel {
+		return level, nil, err
+	}
+	nodes, err := ListNodes(ctx, ring, false)
+	for _, node := range nodes {
+		if node.FormatLevel < pki.MaxFormatLevel {
+			outdatedNames = append(outdatedNames, node.Name)
+		}
+	}
+	if err != nil || len(outdatedNames) > 0 {
+		return level, outdatedNames, err
+	}
+	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
+		{Key: clusterLevelKey, Value: encodeLevel(pki.MaxFormatLevel), ExpectedRevision: records[0].Revision}}})
+	if err != nil {
+		return level, nil, err
+	}
+	return pki.MaxFormatLevel, nil, nil
+}
+
+// loadNodeLevels sets the FormatLevel of each of nodes.
+func loadNodeLevels(ctx context.Context, ring pointer.Ring, nodes []Node) error {
+	records, err := ring.ListRecords(ctx, nodeLevelPrefix, false)
+	recordsByKey := map[string]pointer.Record{}
+	for _, record := range records {
+		recordsByKey[record.Key] = record
+	}
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		nodes[index].FormatLevel, err = decodeLevel(recordsByKey[getNodeLevelKey(nodes[index].PublicKey)])
+	}
+	return err
+}
