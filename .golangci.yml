@@ -67,6 +67,22 @@ linters:
             - {pkg: github.com/pumalo/pumalo/internal/replication/reconcile, desc: it is not below this layer}
             - {pkg: github.com/pumalo/pumalo/internal/replication/repair, desc: it is not below this layer}
             - {pkg: github.com/pumalo/pumalo/internal/replication/upload, desc: it is not below this layer}
+        archive:
+          files: ["**/internal/archive/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/archive
+            - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/blockstore
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/replication
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/sliceutil
+            - github.com/pumalo/pumalo/internal/version
         tree:
           files: ["**/internal/tree/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -125,6 +141,8 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/archive
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind

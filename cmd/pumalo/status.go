@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"strings"
 	"time"
@@ -37,6 +38,7 @@ peer answers, also if the report lists problems.`,
 			printRingStatus(output, report.Ring)
 			printLine(output, "Peers:\t%d answering, %d absent", report.PeerCount, len(report.AbsentPeers))
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
+			printLine(output, "Archive:\t%s", formatArchive(report.Storage))
 			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
 				report.BucketCount, report.UnderReplicatedBuckets, report.UnreachableBuckets, report.RecreatedBuckets, report.MovingBuckets)
 			if *shouldListPeers {
@@ -46,6 +48,11 @@ peer answers, also if the report lists problems.`,
 		})
 	}
 	return command
+}
+
+func formatArchive(storage health.Storage) string {
+	archive := storage.Archive
+	return fmt.Sprintf("%s; %s unarchived, %s of fragments", archive.Describe(), formatSize(storage.UnarchivedBytes), formatSize(archive.FragmentBytes))
 }
 
 func printRingStatus(output io.Writer, ring health.Ring) {

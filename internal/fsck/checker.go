@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/fsck/fsckpb"
 	"github.com/pumalo/pumalo/internal/id"
@@ -25,6 +26,7 @@ const (
 	malformedBlock  = "malformed_block"
 	underReplicated = "under_replicated"
 	corruptCopy     = "corrupt_copy"
+	corruptFragment = "corrupt_fragment"
 	unverifiedPeer  = "unverified_peer"
 	danglingEntry   = "dangling_entry"
 	unreadableEntry = "unreadable_entry"
@@ -44,11 +46,12 @@ type Config struct {
 	Overlay   *overlay.Node
 	Blocks    *replication.Service
 	Store     *blockstore.Store
+	Archive   *archive.Service
 }
 
 // Options modify one check.
 type Options struct {
-	// ReadData has every peer verify the hash of each block that it stores.
+	// ReadData has every peer verify the hash of each block and fragment that it stores.
 	ReadData bool
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/fsck/fsckpb"
 	"github.com/pumalo/pumalo/internal/id"
@@ -71,7 +72,8 @@ func (f *fixture) setPointer(identity id.Identity, hash id.Hash) {
 
 func (f *fixture) runCheck() (report *fsckpb.Report, problems map[string]bool) {
 	peer := f.Peers[1]
-	checker := fsck.New(fsck.Config{Ring: f.Namespaces[1].Tree.Ring, Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store})
+	checker := fsck.New(fsck.Config{Ring: f.Namespaces[1].Tree.Ring, Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store,
+		Archive: archivetest.Attach(f.t, peer, nil).Service})
 	report, err := checker.Check(f.t.Context(), fsck.Options{})
 	require.NoError(f.t, err)
 	problems = map[string]bool{}

@@ -19,7 +19,7 @@ const (
 
 var verifyStoreMethod = &rpc.Method{ID: 550, Name: "fsck.VerifyStore", Callers: rpc.RolePeer}
 
-// verifyStores has each reachable peer read its own blocks, so no data crosses the network.
+// verifyStores has each reachable peer read its own blocks and fragments, so no data crosses the network.
 func (c *check) verifyStores(ctx context.Context) error {
 	multicastContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
@@ -43,6 +43,9 @@ func (c *check) verifyStores(ctx context.Context) error {
 				c.addProblem(unverifiedPeer, subject{}, "peer %s did not finish reading its blocks: %v", name, err)
 			} else if response.CorruptCount > 0 {
 				c.addProblem(corruptCopy, subject{}, "peer %s quarantined %d copies that failed their hashes", name, response.CorruptCount)
+			}
+			if response.CorruptFragmentCount > 0 {
+				c.addProblem(corruptFragment, subject{}, "peer %s dropped %d fragments that failed their hashes", name, response.CorruptFragmentCount)
 			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -69,5 +72,7 @@ func (c *Checker) handleVerifyStore(ctx context.Context, _ *rpc.Caller, _ *fsckp
 			return nil, err
 		}
 	}
-	return response, nil
+	verifiedBytes, corruptCount, err := c.config.Archive.VerifyFragments(ctx)
+	response.VerifiedBytes, response.CorruptFragmentCount = response.VerifiedBytes+verifiedBytes, corruptCount
+	return response, err
 }

@@ -10,10 +10,14 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const maxRememberedBlocks = 1 << 18
+const (
+	maxRememberedBlocks     = 1 << 18
+	blocksPerReconstruction = 16
+)
 
 // node summarizes the current version of an identity.
 type node struct {
@@ -87,22 +91,32 @@ func (c *check) addCurrentNodes(ctx context.Context, roots []retention.Root) err
 }
 
 func (c *check) checkCopyCounts(ctx context.Context, blocks []retention.Block) error {
-	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	findContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
 	hashes := make([]id.Hash, len(blocks))
 	for index := range blocks {
 		hashes[index] = blocks[index].Hash
 	}
-	holders, err := c.Blocks.FindHolders(ctx, hashes)
+	holders, err := c.Blocks.FindHolders(findContext, hashes)
 	if err != nil {
 		return fmt.Errorf("find the holders of %d blocks: %w", len(hashes), err)
 	}
+	var withoutCopy []retention.Block
 	for index, block := range blocks {
 		if copyCount := len(holders[index]); copyCount == 0 {
-			c.addBlockProblem(missingBlock, block, "block %s is %v", block.Hash, retention.ErrMissing)
+			withoutCopy = append(withoutCopy, block)
 		} else if copyCount < replication.CopyCount {
 			c.addBlockProblem(underReplicated, block, "block %s has %d of %d copies", block.Hash, copyCount, replication.CopyCount)
 		}
 	}
-	return nil
+	for batch := range slices.Chunk(withoutCopy, blocksPerReconstruction) {
+		for index, data := range c.Archive.Reconstruct(ctx, sliceutil.Map(batch, func(block retention.Block) id.Hash { return block.Hash })) {
+			if block := batch[index]; data == nil {
+				c.addBlockProblem(missingBlock, block, "block %s is %v", block.Hash, retention.ErrMissing)
+			} else {
+				c.addBlockProblem(underReplicated, block, "block %s has 0 of %d copies, and is readable from the archive", block.Hash, replication.CopyCount)
+			}
+		}
+	}
+	return ctx.Err()
 }

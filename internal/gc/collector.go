@@ -9,6 +9,9 @@
 //
 // A complete mark therefore stays valid forever, and a delayed sweep is harmless. Markers send the fingerprints of the
 // blocks that they find directly to the peers that store those buckets. No peer has the whole mark.
+//
+// A fragment of the archive has the stamp of the copy that it encodes, so the same rule applies to it. The peer that
+// encodes its bucket removes it.
 package gc
 
 import (
@@ -23,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -47,6 +51,7 @@ type Config struct {
 	Overlay      *overlay.Node
 	Blocks       *replication.Service
 	Store        *blockstore.Store
+	Archive      *archive.Service
 
 	FS       vfs.FS // nil: the operating system's
 	MarkPath string // the file that keeps the last mark, in an existing directory
@@ -90,6 +95,7 @@ func New(config Config) *Collector {
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.loadMarkFile()
 	config.Blocks.SetGarbagePredicate(c.isGarbageByLastMark)
+	config.Archive.SetGarbagePredicate(c.isGarbageByLastMark)
 	rpc.Handle(config.Transport, markMethod, c.handleMark)
 	rpc.Handle(config.Transport, addMarksMethod, c.handleAddMarks)
 	rpc.Handle(config.Transport, sweepMethod, c.handleSweep)

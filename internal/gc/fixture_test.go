@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
@@ -28,6 +29,7 @@ type fixture struct {
 	t          *testing.T
 	tree       *tree.Tree
 	collectors []*gc.Collector
+	archives   []*archivetest.Peer // not started
 
 	// interceptScan, if not nil, runs in place of each ScanRetained of a marker, and must call scan.
 	interceptScan func(peerIndex, partition int, scan func())
@@ -55,9 +57,11 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention}), t: t}
 		f.tree = f.Namespaces[0].Tree
 		for index, peer := range f.Peers {
+			f.archives = append(f.archives, archivetest.Attach(t, peer, nil))
 			collector := gc.New(gc.Config{
 				Ring: observedRing{f.Namespaces[index].Tree.Ring, f, index}, GetRetention: f.Namespaces[index].GetRetention,
 				Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
+				Archive: f.archives[index].Service,
 			})
 			t.Cleanup(func() { require.NoError(t, collector.Close()) })
 			f.collectors = append(f.collectors, collector)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -50,7 +51,7 @@ func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
 	var response gcpb.BeginResponse
 	var blockCount int64
 	buckets := map[uint32]*pendingBucket{}
-	for entry := range c.config.Store.All() {
+	addBlock := func(entry blockstore.Entry) {
 		number := c.getBucket(getFingerprint(entry.Hash))
 		bucket := buckets[number]
 		if bucket == nil {
@@ -59,7 +60,13 @@ func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
 		}
 		bucket.limit += marksPerStoredBlock
 		bucket.hasOldBlock = bucket.hasOldBlock || uint32(entry.Epoch) < request.EpochLimit
+	}
+	for entry := range c.config.Store.All() {
+		addBlock(entry)
 		blockCount++
+	}
+	for _, entry := range c.config.Archive.ListOrphans() {
+		addBlock(entry)
 	}
 	response.BlockCount, response.Subscription = &blockCount, c.subscribe(request.Cycle, buckets)
 	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {

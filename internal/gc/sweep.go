@@ -63,7 +63,9 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 			batch = batch[:0]
 		}
 	}
-	return response, c.deleteGarbage(ctx, mark, batch, response)
+	err = c.deleteGarbage(ctx, mark, batch, response)
+	c.config.Archive.RemoveGarbage(ctx)
+	return response, err
 }
 
 // deleteGarbage deletes those of hashes that no writer has restamped since the scan, and adds them to total.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
@@ -33,7 +34,7 @@ func (r identifiedRing) GetRingID() uint64 { return r.ringID }
 
 func newSweeper(t *testing.T) *sweeper {
 	peer := replicationtest.Start(t, replicationtest.Options{PeerCount: 1}).Peers[0]
-	return &sweeper{New(Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
+	return &sweeper{New(Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Archive: archivetest.Attach(t, peer, nil).Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
 		Ring: identifiedRing{ringID: 1}}), t}
 }
 

@@ -110,6 +110,9 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 	case s.FreeBytes < (s.UsedBytes+s.FreeBytes)/100*minFreePercent:
 		problems.add(Warning, addSpace, "Less than %d%% of the peers' space is free.", minFreePercent)
 	}
+	if s.Archive.State == ArchiveTooFull {
+		problems.add(Warning, addSpace, "The peers have no space for the archive, so new blocks have only their %d whole copies. Saves continue.", s.CopyCount)
+	}
 	recoverBlocks := startPeers + " If their disks are lost, run `pumalo peer accept-loss`; `pumalo fsck` then lists the affected files."
 	if s.UnreachableBuckets > 0 {
 		problems.add(Critical, recoverBlocks,

@@ -51,6 +51,10 @@ type Storage struct {
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
 
+	// UnarchivedBytes counts once each block that has only its whole copies so far.
+	UnarchivedBytes int64   `json:"unarchived_bytes"`
+	Archive         Archive `json:"archive"`
+
 	Peers []Peer `json:"peers"`
 	// AbsentPeers names the enrolled peers that did not answer. It is empty without a ring majority.
 	AbsentPeers []string `json:"absent_peers"`

@@ -53,6 +53,8 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	addGauge("recreated_buckets", "Buckets that were recreated while all of their holders were absent, and may lack blocks.", float64(report.RecreatedBuckets))
 	addGauge("used_bytes", "Bytes of all copies of all blocks.", float64(report.UsedBytes))
 	addGauge("free_bytes", "Bytes that the peers still accept.", float64(report.FreeBytes))
+	addGauge("unarchived_bytes", "Bytes of the blocks that have only their whole copies so far.", float64(report.UnarchivedBytes))
+	addGauge("fragment_bytes", "Bytes of the archive's fragments.", float64(report.Archive.FragmentBytes))
 	problems := factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "problems", Help: "Problems that `pumalo status` lists."}, []string{"severity"})
 	for _, severity := range []health.Severity{health.Critical, health.Warning} {
 		problems.WithLabelValues(string(severity)).Set(0)

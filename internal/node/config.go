@@ -58,6 +58,7 @@ type PeerConfig struct {
 	MemoryCache ByteSize `toml:"memory_cache,omitempty"`
 	DiskCache   ByteSize `toml:"disk_cache,omitempty"`
 
+	ArchiveDelay      Duration `toml:"archive_delay,omitempty"`
 	RepairGracePeriod Duration `toml:"repair_grace_period,omitempty"`
 	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
 	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	minByteSize    = 1 << 20
-	maxLabelLength = 63
+	minArchiveDelay = 10 * time.Millisecond
+	minByteSize     = 1 << 20
+	maxLabelLength  = 63
 )
 
 // Validate returns errkind.Invalid with every problem in the configuration.
@@ -59,6 +60,7 @@ func (c *Config) Validate() error {
 		for key, size := range map[string]ByteSize{"capacity": peer.Capacity, "memory_cache": peer.MemoryCache, "disk_cache": peer.DiskCache} {
 			require(size == 0 || size >= minByteSize, "peer.%s is %s, expected at least %s", key, size, ByteSize(minByteSize))
 		}
+		require(peer.ArchiveDelay == 0 || time.Duration(peer.ArchiveDelay) >= minArchiveDelay, "peer.archive_delay is %s, expected at least %s", time.Duration(peer.ArchiveDelay), minArchiveDelay)
 		require(peer.Timeout == 0 || time.Duration(peer.Timeout) >= time.Second, "peer.timeout is %s, expected at least 1s", time.Duration(peer.Timeout))
 	}
 	return errors.Join(problems...)

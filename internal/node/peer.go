@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/enrollment"
@@ -39,6 +40,7 @@ type peer struct {
 	overlay   *overlay.Node
 	store     *blockstore.Store
 	blocks    *replication.Service
+	archive   *archive.Service
 	namespace *namespace.Namespace
 	collector *gc.Collector
 }
@@ -58,13 +60,13 @@ func (p *peer) start(ctx context.Context) error {
 		Transport:      p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
-		Store: p.store, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
+		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
 	apiConfig := localapi.Config{
 		Namespace:   p.namespace,
 		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
 		Activity:    activity.NewRecorder(p.overlay),
 		Collector:   p.collector,
-		Checker:     fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store}),
+		Checker:     fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
 		Node:        p,
 		Logger:      p.logger,
 	}
@@ -77,6 +79,7 @@ func (p *peer) start(ctx context.Context) error {
 	if err := p.blocks.Start(ctx); err != nil {
 		return err
 	}
+	p.archive.Start()
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
 	p.addCleanup(func() error { p.namespace.Close(); return nil })
@@ -108,6 +111,15 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		return err
 	}
 	p.addCleanup(p.blocks.Close)
+	p.setPhase("opening the archive")
+	p.archive, err = archive.New(archive.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Replicas: p.blocks,
+		Directory: filepath.Join(directory, "archive"), Delay: time.Duration(settings.ArchiveDelay), AllowSameMachine: p.config.Cluster.AllowSameMachine,
+		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate), Logger: p.logger, Metrics: p.metrics})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(p.archive.Close)
+	p.blocks.SetArchive(p.archive)
 	return nil
 }
 
@@ -167,10 +179,21 @@ func (p *peer) getCapacity(ctx context.Context) (totalBytes, freeBytes int64, er
 }
 
 // Drain implements localapi.Node.
-func (p *peer) Drain(ctx context.Context) error { return p.blocks.Drain(ctx) }
+func (p *peer) Drain(ctx context.Context) error {
+	err := p.archive.Drain(ctx)
+	if err == nil {
+		err = p.blocks.Drain(ctx)
+	}
+	if err != nil {
+		p.archive.CancelDrain()
+	}
+	return err
+}
 
 // AcceptLoss implements localapi.Node.
-func (p *peer) AcceptLoss(ctx context.Context) error { return p.blocks.AcceptLoss(ctx) }
+func (p *peer) AcceptLoss(ctx context.Context) error {
+	return errors.Join(p.blocks.AcceptLoss(ctx), p.archive.AcceptLoss(ctx))
+}
 
 // CreateBuckets implements localapi.Node.
 func (p *peer) CreateBuckets(ctx context.Context) error { return p.blocks.LoadLocations(ctx) }

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/health"
 	"github.com/pumalo/pumalo/internal/replication"
@@ -22,8 +24,8 @@ const (
 func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 	report := &health.Report{Node: p.credentials.Name, CertificateExpiry: p.credentials.GetExpiry()}
 	var enrolledNodes []enrollment.Node
-	var ringQuery sync.WaitGroup
-	ringQuery.Go(func() {
+	var queries sync.WaitGroup
+	queries.Go(func() {
 		if report.Ring = describeRing(ctx, p.ring); report.Ring.Leader != "" {
 			ctx, cancel := context.WithTimeout(ctx, nodeListTimeout)
 			defer cancel()
@@ -32,12 +34,20 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 		}
 	})
+	var archiveStatus archive.Status
+	var archiveErr error
+	queries.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+		defer cancel()
+		archiveStatus, archiveErr = p.archive.GetStatus(ctx)
+	})
 	status, err := p.getClusterStatus(ctx)
-	ringQuery.Wait()
-	if err != nil {
+	queries.Wait()
+	if err := cmp.Or(err, archiveErr); err != nil {
 		return nil, err
 	}
 	report.Storage = p.describeStorage(status, enrolledNodes)
+	describeArchive(&report.Storage, archiveStatus)
 	report.Problems = report.FindProblems()
 	return report, nil
 }
@@ -72,6 +82,17 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		}
 	}
 	return storage
+}
+
+func describeArchive(storage *health.Storage, status archive.Status) {
+	storage.UnarchivedBytes = status.UnarchivedBytes
+	// The other reachable buckets are held only by peers of an earlier release, and count with the mean size.
+	if reachableCount := storage.BucketCount - storage.UnreachableBuckets; reachableCount > status.ReportedBucketCount {
+		storage.UnarchivedBytes += storage.UsedBytes / replication.CopyCount * int64(reachableCount-status.ReportedBucketCount) / int64(reachableCount)
+	}
+	storage.Archive = health.Archive{
+		State: health.ArchiveState(status.State), FragmentCount: status.Code.Width, RequiredFragmentCount: status.Code.DataCount, FragmentBytes: status.FragmentBytes,
+	}
 }
 
 func describeRing(ctx context.Context, client *ringclient.Client) health.Ring {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -33,22 +34,25 @@ func (s *Service) SetArchive(archive Archive) { s.archive.Store(&archive) }
 
 func (s *Service) getArchive() Archive { return *s.archive.Load() }
 
-// BucketMembers is a bucket of which this peer is a complete member.
+// BucketMembers is a bucket that this peer holds, as the last survey found it.
 type BucketMembers struct {
-	Bucket uint32
-	// Members are the complete members that the last survey reached, this peer included.
-	Members []overlay.Contact
+	Bucket     uint32
+	IsComplete bool // this peer is among Members
+	// Members are the reachable complete members. Partners are all reachable members but this peer.
+	Members, Partners []overlay.Contact
 }
 
-// ListCompleteBuckets makes no call. It omits a bucket until a survey has found this peer complete.
-func (s *Service) ListCompleteBuckets() []BucketMembers {
-	var listed []BucketMembers
-	for _, b := range s.holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() }) {
-		if members := s.holdings.GetHolding(b).CompleteMembers; slices.Contains(members, s.peers.Self) {
-			listed = append(listed, BucketMembers{uint32(b), sliceutil.Map(members, func(member *peers.Peer) overlay.Contact { return member.Contact })})
+// ListHeldBuckets makes no call.
+func (s *Service) ListHeldBuckets() []BucketMembers {
+	getContact := func(member *peers.Peer) overlay.Contact { return member.Contact }
+	return sliceutil.Map(s.holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State != bucket.None }), func(b bucket.Number) BucketMembers {
+		held := s.holdings.GetHolding(b)
+		return BucketMembers{
+			Bucket: uint32(b), IsComplete: held.State.IsComplete() && slices.Contains(held.CompleteMembers, s.peers.Self),
+			Members:  sliceutil.Map(held.CompleteMembers, getContact),
+			Partners: sliceutil.Map(sliceutil.Filter(held.Members, func(member *peers.Peer) bool { return member != s.peers.Self }), getContact),
 		}
-	}
-	return listed
+	})
 }
 
 // RecreateUnreachableBuckets calls [clusterstatus.Reporter.RecreateUnreachableBuckets].

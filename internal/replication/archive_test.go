@@ -90,7 +90,7 @@ func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *tes
 
 		membershipCount := 0
 		for _, peer := range c.ListRunning() {
-			for _, listed := range peer.Service.ListCompleteBuckets() {
+			for _, listed := range peer.Service.ListHeldBuckets() {
 				require.Contains(t, listed.Members, peer.Overlay.Self())
 				membershipCount++
 			}

@@ -17,6 +17,12 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
+// The defaults of Config.RepairGracePeriod and Config.RepairBytesPerSecond.
+const (
+	DefaultRepairGracePeriod    = time.Minute
+	DefaultRepairBytesPerSecond = 50 << 20
+)
+
 // Config configures a Service. Zero sizes and durations select the defaults.
 type Config struct {
 	Transport rpc.Transport
@@ -54,8 +60,8 @@ func (c *Config) applyDefaults() {
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.BucketBits = cmp.Or(c.BucketBits, DefaultBucketBits)
-	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, time.Minute)
-	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, 50<<20)
+	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, DefaultRepairGracePeriod)
+	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
 	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
 	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, fetch.RelayByUpstreams)
 }

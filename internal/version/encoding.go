@@ -33,6 +33,11 @@ func appendHeader(buffer []byte, magic string) []byte {
 	return append(append(buffer, magic...), formatVersion)
 }
 
+// IsMetadata reports whether block is a root or a tree node, as opposed to file data.
+func IsMetadata(block []byte) bool {
+	return hasMagic(block, magicPrefix) && !hasMagic(block, escapedDataMagic)
+}
+
 func hasMagic(block []byte, magic string) bool {
 	return len(block) >= headerSize && string(block[:len(magic)]) == magic
 }

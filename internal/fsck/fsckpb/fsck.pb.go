@@ -58,11 +58,12 @@ func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
 }
 
 type VerifyStoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VerifiedBytes int64                  `protobuf:"varint,1,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	CorruptCount  int64                  `protobuf:"varint,2,opt,name=corrupt_count,json=corruptCount,proto3" json:"corrupt_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	VerifiedBytes        int64                  `protobuf:"varint,1,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	CorruptCount         int64                  `protobuf:"varint,2,opt,name=corrupt_count,json=corruptCount,proto3" json:"corrupt_count,omitempty"`
+	CorruptFragmentCount int64                  `protobuf:"varint,3,opt,name=corrupt_fragment_count,json=corruptFragmentCount,proto3" json:"corrupt_fragment_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *VerifyStoreResponse) Reset() {
@@ -105,6 +106,13 @@ func (x *VerifyStoreResponse) GetVerifiedBytes() int64 {
 func (x *VerifyStoreResponse) GetCorruptCount() int64 {
 	if x != nil {
 		return x.CorruptCount
+	}
+	return 0
+}
+
+func (x *VerifyStoreResponse) GetCorruptFragmentCount() int64 {
+	if x != nil {
+		return x.CorruptFragmentCount
 	}
 	return 0
 }
@@ -191,7 +199,7 @@ type Report struct {
 	FileCount      int64                  `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"` // current identities other than directories
 	DirectoryCount int64                  `protobuf:"varint,3,opt,name=directory_count,json=directoryCount,proto3" json:"directory_count,omitempty"`
 	VersionCount   int64                  `protobuf:"varint,4,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`    // retained versions, the current ones included
-	VerifiedBytes  int64                  `protobuf:"varint,5,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // of the copies that were read from the peers' disks
+	VerifiedBytes  int64                  `protobuf:"varint,5,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // of the copies and fragments that were read from the peers' disks
 	ProblemCount   int64                  `protobuf:"varint,6,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
 	Problems       []*Problem             `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"` // a limited number of each kind
 	unknownFields  protoimpl.UnknownFields
@@ -282,10 +290,11 @@ var File_internal_fsck_fsckpb_fsck_proto protoreflect.FileDescriptor
 const file_internal_fsck_fsckpb_fsck_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/fsck/fsckpb/fsck.proto\x12\vpumalo.fsck\"\x14\n" +
-	"\x12VerifyStoreRequest\"a\n" +
+	"\x12VerifyStoreRequest\"\x97\x01\n" +
 	"\x13VerifyStoreResponse\x12%\n" +
 	"\x0everified_bytes\x18\x01 \x01(\x03R\rverifiedBytes\x12#\n" +
-	"\rcorrupt_count\x18\x02 \x01(\x03R\fcorruptCount\"\x7f\n" +
+	"\rcorrupt_count\x18\x02 \x01(\x03R\fcorruptCount\x124\n" +
+	"\x16corrupt_fragment_count\x18\x03 \x01(\x03R\x14corruptFragmentCount\"\x7f\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +

@@ -82,6 +82,11 @@ func (m *VerifyStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CorruptFragmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorruptFragmentCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CorruptCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorruptCount))
 		i--
@@ -259,6 +264,9 @@ func (m *VerifyStoreResponse) SizeVT() (n int) {
 	}
 	if m.CorruptCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CorruptCount))
+	}
+	if m.CorruptFragmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CorruptFragmentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -458,6 +466,25 @@ func (m *VerifyStoreResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CorruptCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorruptFragmentCount", wireType)
+			}
+			m.CorruptFragmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorruptFragmentCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1046,6 +1073,25 @@ func (m *VerifyStoreResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CorruptCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorruptFragmentCount", wireType)
+			}
+			m.CorruptFragmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorruptFragmentCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -41,8 +41,8 @@ type Holding struct {
 
 // SurveyResult is what the last survey found of a bucket.
 type SurveyResult struct {
-	CompleteMembers []*peers.Peer // the slice is immutable
-	IsSettled       bool          // there are exactly CopyCount members, all complete and staying
+	Members, CompleteMembers []*peers.Peer // the reachable ones; the slices are immutable
+	IsSettled                bool          // there are exactly CopyCount members, all complete and staying
 }
 
 // Config holds the dependencies of a Table.

@@ -61,7 +61,8 @@ func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {
 			removed = append(removed, view.unreachable...) // a member that returns introduces itself
 		}
 		m.Holdings.RecordSurvey(view.bucket, holdings.SurveyResult{
-			CompleteMembers: view.listCompleteMembers(), IsSettled: len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
+			Members: view.listMembers(), CompleteMembers: view.listCompleteMembers(),
+			IsSettled: len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
 		}, removed)
 	}
 	return views

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/gc"
@@ -33,6 +34,7 @@ type peer struct {
 	ring      *ringclient.Client
 	blocks    *replication.Service
 	history   *history.History
+	archive   *archive.Service
 	collector *gc.Collector
 }
 
@@ -54,6 +56,8 @@ func (m *machine) runMember() error {
 	_, err := ring.Start(config)
 	return err
 }
+
+const archiveDelay = 5 * time.Second
 
 // startPeer starts a peer's components and then its clients.
 func (m *machine) startPeer() error {
@@ -81,9 +85,16 @@ func (m *machine) startPeer() error {
 	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, ring: ringclient.New(ringclient.Config{
 		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), Logger: logger,
 	})}
+	p.archive, err = archive.New(archive.Config{
+		Transport: transport, Overlay: node, Store: store, Replicas: blocks, FS: m.disk, Directory: "archive", Delay: archiveDelay, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	blocks.SetArchive(p.archive)
 	getRetention := func(context.Context) (time.Duration, error) { return c.retention, nil }
 	p.collector = gc.New(gc.Config{
-		Ring: p.ring, GetRetention: getRetention, Transport: transport, Overlay: node, Blocks: blocks, Store: store, FS: m.disk, MarkPath: "mark", Logger: logger,
+		Ring: p.ring, GetRetention: getRetention, Transport: transport, Overlay: node, Blocks: blocks, Store: store, Archive: p.archive, FS: m.disk, MarkPath: "mark", Logger: logger,
 	})
 	p.Namespace = namespace.New(namespace.Config{
 		Tree:      tree.New(tree.Config{Ring: p.ring, ReadCurrent: p.readCurrent, Blocks: blocks, Versions: version.NewStore(blocks, c.cacheBytes), Now: m.getWallTime}),
@@ -96,6 +107,7 @@ func (m *machine) startPeer() error {
 	if err := blocks.Start(context.Background()); err != nil {
 		return err
 	}
+	p.archive.Start()
 	p.collector.Start()
 	m.process.peer = p
 	c.startClients(p)

@@ -1,0 +1,293 @@
+package archive_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/archive"
+	"github.com/pumalo/pumalo/internal/archive/archivepb"
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+func TestNewBlocksAreArchivedWithinTheDelayAndThenCostNoTraffic(t *testing.T) {
+	runWithFixture(t, options{peerCount: 13}, func(t *testing.T, f *fixture) {
+		f.waitUntil("an active archive", time.Minute, func() bool { return f.getStatus().State == archive.StateActive })
+		hashes := f.upload(f.newBlocks(200, largeSize), 1)
+		require.EqualValues(t, 200*largeSize, f.getStatus().UnarchivedBytes)
+		f.waitForFragmentCount(hashes, 12, testDelay+2*time.Second)
+		status := f.getStatus()
+		require.Zero(t, status.UnarchivedBytes)
+		require.InEpsilon(t, 200*(largeSize/7+112)*12, status.FragmentBytes, 0.01)
+		require.Less(t, f.getSentBytes("archive.Add"), uint64(status.FragmentBytes))
+
+		time.Sleep(2 * time.Minute)
+		methods := []string{"archive.Add", "archive.List", "archive.Survey", "archive.Fetch"}
+		sentBytes := f.getSentBytes(methods...)
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, sentBytes, f.getSentBytes(methods...))
+	})
+}
+
+func TestReadsAfterMassFailure(t *testing.T) {
+	runWithFixture(t, options{peerCount: 30}, func(t *testing.T, f *fixture) {
+		metadata := f.newBlocks(20, 2*largeSize)
+		for _, block := range metadata {
+			copy(block, "PMLD\x01")
+		}
+		small := f.upload(append(metadata, f.newBlocks(100, 16<<10)...), 1)
+		large := f.archiveBlocks(100, largeSize)
+		f.killPeers(f.choosePeers(9)...)
+		require.Equal(t, len(large), f.countReconstructed(large))
+
+		f.killPeers(f.choosePeers(6)...)
+		startTime := time.Now()
+		_, err := f.ListRunning()[0].Service.GetMany(t.Context(), small)
+		require.NoError(t, err)
+		require.Less(t, f.countReconstructed(large), len(large))
+		require.Less(t, time.Since(startTime), 5*time.Second)
+	})
+}
+
+func TestSilentHoldersDoNotDelayReconstruction(t *testing.T) {
+	runWithFixture(t, options{peerCount: 12}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(100, largeSize)
+		for _, peer := range f.Peers[:5] {
+			peer.Endpoint.SetDelay(time.Minute)
+		}
+		startTime := time.Now()
+		require.Equal(t, len(hashes), f.countReconstructed(hashes))
+		require.Less(t, time.Since(startTime), 10*time.Millisecond)
+	})
+}
+
+func TestBucketIsRestoredAfterAllOfItsHoldersAreLost(t *testing.T) {
+	for name, lose := range map[string]func(*fixture, ...*testPeer){"wiped": (*fixture).wipePeers, "gone": (*fixture).killPeers} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, options{peerCount: 6}, func(t *testing.T, f *fixture) {
+				hashes := f.archiveBlocks(200, largeSize)
+				lose(f, f.listHolders(hashes[0])...)
+				require.Empty(t, f.listHolders(hashes[0]))
+				f.waitForWholeCopies(hashes, 3*time.Minute)
+				if name == "wiped" {
+					f.waitForFragmentCount(hashes, 6, 2*time.Minute)
+				}
+			})
+		})
+	}
+}
+
+func TestPeerWithoutPlanFindsFragmentsThroughTheOverlay(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(50, largeSize)
+		time.Sleep(5 * time.Second)
+		f.addPeers(1)
+		require.Equal(t, archive.StateStarting, f.getStatus().State)
+		require.Equal(t, len(hashes), f.countReconstructed(hashes))
+	})
+}
+
+func TestNewBlockSurvivesItsHoldersFailingTwoSecondsApart(t *testing.T) {
+	runWithFixture(t, options{peerCount: 13, delay: time.Hour}, func(t *testing.T, f *fixture) {
+		f.waitUntil("an active archive", time.Minute, func() bool { return f.getStatus().State == archive.StateActive })
+		hashes := f.upload(f.newBlocks(1, largeSize), 1)
+		time.Sleep(2 * time.Second)
+		require.Zero(t, f.countReconstructed(hashes))
+		holders := f.listHolders(hashes[0])
+		holders[0].Endpoint.SetDelay(time.Minute)
+		time.Sleep(1100 * time.Millisecond)
+		f.killPeers(holders...)
+		require.Equal(t, 1, f.countReconstructed(hashes))
+	})
+}
+
+func TestCorruptFragmentsAreBypassedAndRepaired(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(50, largeSize)
+		for _, peer := range f.Peers[:4] {
+			names, err := peer.FS.List("archive")
+			require.NoError(t, err)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".fragments") }) {
+				data, err := peer.FS.UnsafeGetFileDataBuffer("archive/" + name)
+				require.NoError(t, err)
+				for offset := 100; offset < len(data); offset += 1000 {
+					data[offset] ^= 1
+				}
+			}
+		}
+		_, corruptCount, err := f.archives[f.Peers[0]].VerifyFragments(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, len(hashes), corruptCount)
+		require.Equal(t, len(hashes), f.countReconstructed(hashes))
+		f.waitForFragmentCount(hashes, 8, 2*time.Minute)
+	})
+}
+
+func TestWrongFragmentWithValidChecksumIsBypassedAndRepaired(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
+		var wrong fragment.Fragment
+		f.setIntercept("archive.Add", func(_ *rpc.Method, request rpc.Message, call func() error) error {
+			fragments := request.(*archivepb.AddRequest).Additions[0].Fragments
+			if parsed, _ := fragment.Parse(fragments[0]); parsed.Index == 0 {
+				wrong = fragment.New(parsed.Header, make([]byte, largeSize/4))
+				fragments[0] = wrong.Encoded
+			}
+			return call()
+		})
+		hashes := f.archiveBlocks(1, largeSize)
+		f.intercept.Store(nil)
+		hasWrongFragment := func(peer *testPeer) bool {
+			return slices.ContainsFunc(f.archives[peer].GetLocalFragments(hashes[0]), func(stored fragment.Fragment) bool { return slices.Equal(stored.Encoded, wrong.Encoded) })
+		}
+		for _, peer := range f.Peers {
+			if !hasWrongFragment(peer) {
+				peer.Endpoint.SetDelay(10 * time.Millisecond)
+			}
+		}
+		require.Equal(t, 1, f.countReconstructed(hashes))
+		time.Sleep(time.Second)
+		require.False(t, slices.ContainsFunc(f.Peers, hasWrongFragment))
+		f.waitForFragmentCount(hashes, 8, 2*time.Minute)
+	})
+}
+
+func TestLostSlotsAreRepairedAfterTheGracePeriodWithoutTheCoordinator(t *testing.T) {
+	runWithFixture(t, options{peerCount: 10}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(100, largeSize)
+		f.killPeers(slices.DeleteFunc(f.ListRunning(), func(peer *testPeer) bool { return !f.archives[peer].IsCoordinator() })...)
+		require.Len(t, f.ListRunning(), 9)
+		sentBytes := f.getSentBytes("archive.Add")
+		time.Sleep(absenceGracePeriod - time.Minute)
+		require.Equal(t, sentBytes, f.getSentBytes("archive.Add"))
+		f.waitForFragmentCount(hashes, 8, 3*time.Minute)
+		require.Less(t, f.getSentBytes("archive.Add"), sentBytes*115/100)
+	})
+}
+
+func TestNightSendsNothingAndMorningSendsOnlyNewBlocks(t *testing.T) {
+	runWithFixture(t, options{peerCount: 12}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(100, largeSize)
+		sentBytes := f.getSentBytes("archive.Add")
+		absent := f.choosePeers(7)
+		f.killPeers(absent...)
+		time.Sleep(time.Minute)
+		hashes = append(hashes, f.upload(f.newBlocks(10, largeSize), 1)...)
+		time.Sleep(2 * absenceGracePeriod)
+		require.Equal(t, sentBytes, f.getSentBytes("archive.Add"))
+		status := f.getStatus()
+		require.Equal(t, archive.StatePeersAbsent, status.State)
+		require.EqualValues(t, 10*largeSize, status.UnarchivedBytes)
+		require.True(t, f.archives[f.getLastPeer()].IsShortage())
+
+		f.startPeers(absent...)
+		morningBytes := f.getSentBytes("archive.Add")
+		f.waitForFragmentCount(hashes, 12, 3*time.Minute)
+		require.Less(t, f.getSentBytes("archive.Add")-morningBytes, sentBytes/5)
+		require.False(t, f.archives[f.getLastPeer()].IsShortage())
+	})
+}
+
+// requireReconstructibleUntil checks that the blocks are never without enough fragments while the width changes.
+func (f *fixture) requireReconstructibleUntil(hashes []id.Hash, width int) {
+	f.t.Helper()
+	f.waitUntil("the new width, and no other fragments", 5*time.Minute, func() bool {
+		require.Equal(f.t, len(hashes), f.countReconstructed(hashes))
+		least, greatest := f.countFragments(hashes...)
+		return f.getStatus().Code.Width == width && least == width && greatest == width
+	})
+}
+
+func TestWidthFollowsTheClusterSize(t *testing.T) {
+	runWithFixture(t, options{peerCount: 5}, func(t *testing.T, f *fixture) {
+		hashes := f.upload(f.newBlocks(60, largeSize), 1)
+		time.Sleep(time.Minute)
+		require.Equal(t, archive.Status{State: archive.StateTooSmall, UnarchivedBytes: 60 * largeSize, ReportedBucketCount: 64}, f.getStatus())
+		f.addPeers(1)
+		f.waitForFragmentCount(hashes, 6, 2*time.Minute)
+		f.addPeers(7)
+		f.requireReconstructibleUntil(hashes, 12)
+		f.killPeers(f.Peers[:4]...)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.archives[f.getLastPeer()].AcceptLoss(t.Context()))
+		f.requireReconstructibleUntil(hashes, 8)
+	})
+}
+
+func TestDrainKeepsEveryFragment(t *testing.T) {
+	runWithFixture(t, options{peerCount: 9, delay: time.Minute}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(100, largeSize)
+		for index, expectedCount := range []int{8, 6, 6, 5} {
+			peer, startTime := f.Peers[index], time.Now()
+			require.NoError(t, f.archives[peer].Drain(t.Context()))
+			require.Less(t, time.Since(startTime), 20*time.Second)
+			require.NoError(t, peer.Service.Drain(t.Context()))
+			f.killPeers(peer)
+			least, _ := f.countFragments(hashes...)
+			require.GreaterOrEqual(t, least, expectedCount)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestFragmentsYieldTheirSpaceToSaves(t *testing.T) {
+	const capacity = 4 << 20
+	runWithFixture(t, options{peerCount: 6, capacity: capacity}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(60, largeSize*4/3+1)
+		require.Equal(t, len(hashes), f.countReconstructed(hashes))
+		for range 14 {
+			f.upload(f.newBlocks(10, largeSize*4/3+1), 1)
+			time.Sleep(testDelay)
+			for peer, attached := range f.archives {
+				require.LessOrEqual(t, peer.Store.GetUsage().DiskBytes+attached.GetLocalBytes(), int64(capacity))
+			}
+		}
+		require.Equal(t, archive.StateTooFull, f.getStatus().State)
+		sentBytes := f.getSentBytes("archive.Add")
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, sentBytes, f.getSentBytes("archive.Add"))
+		require.Positive(t, f.getStatus().UnarchivedBytes)
+	})
+}
+
+func TestRollingUpgradeArchivesWhatTheNewPeersHold(t *testing.T) {
+	runWithFixture(t, options{peerCount: 12, oldPeerCount: 12}, func(_ *testing.T, f *fixture) {
+		hashes := f.upload(f.newBlocks(100, largeSize), 1)
+		for _, peer := range f.Peers[6:] {
+			f.startArchive(peer)
+		}
+		f.waitForFragmentCount(slices.DeleteFunc(slices.Clone(hashes), func(hash id.Hash) bool {
+			return !slices.ContainsFunc(f.listHolders(hash), func(peer *testPeer) bool { return f.archives[peer] != nil })
+		}), 6, 2*time.Minute)
+		for _, peer := range f.Peers[:6] {
+			f.startArchive(peer)
+		}
+		f.waitForFragmentCount(hashes, 12, 3*time.Minute)
+		f.waitUntilArchived()
+	})
+}
+
+func TestPlansOfTwoPartitionsMerge(t *testing.T) {
+	runWithFixture(t, options{peerCount: 14}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(60, largeSize)
+		for _, left := range f.Peers[:7] {
+			for _, right := range f.Peers[7:] {
+				f.Network.SetReachable(left.Name, right.Name, false)
+				f.Network.SetReachable(right.Name, left.Name, false)
+			}
+		}
+		time.Sleep(3 * time.Minute)
+		for _, peer := range []*testPeer{f.Peers[0], f.Peers[13]} {
+			require.NoError(t, f.archives[peer].AcceptLoss(t.Context()))
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, 6, f.getStatus().Code.Width)
+		f.Network.Heal()
+		f.waitForFragmentCount(hashes, 12, 10*time.Minute)
+		require.Equal(t, len(hashes), f.countReconstructed(hashes))
+	})
+}

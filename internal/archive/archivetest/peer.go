@@ -1,0 +1,35 @@
+// Package archivetest adds the archive to the peers of package replicationtest.
+package archivetest
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/archive"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
+)
+
+// Peer is the archive of one start of a peer.
+type Peer struct {
+	*archive.Service
+	// Stop closes the service. It also runs when the test ends.
+	Stop func()
+}
+
+// Attach creates the archive of a running peer, which the caller may start. configure may be nil.
+func Attach(t testing.TB, peer *replicationtest.Peer, configure func(*archive.Config)) *Peer {
+	config := archive.Config{
+		Transport: peer.Endpoint, Overlay: peer.Overlay, Store: peer.Store, Replicas: peer.Service, FS: peer.FS, Directory: "archive",
+	}
+	if configure != nil {
+		configure(&config)
+	}
+	service, err := archive.New(config)
+	require.NoError(t, err)
+	peer.Service.SetArchive(service)
+	attached := &Peer{service, sync.OnceFunc(func() { require.NoError(t, service.Close()) })}
+	t.Cleanup(attached.Stop)
+	return attached
+}

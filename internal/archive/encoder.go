@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+)
+
+const (
+	// backgroundRateDivisor divides the repair rate for ordinary rounds: 12.5 MiB/s by default, a tenth of a gigabit link.
+	backgroundRateDivisor = 4
+	// minRoundDuration is the least time for which a round sends before it compares again, to find the newer blocks.
+	minRoundDuration = 30 * time.Second
+	// surveyLifetime is how long a bucket goes without a survey although nothing seems to have changed.
+	surveyLifetime = 6 * time.Hour
+)
+
+// bucketRecord is the result of the last comparison of a bucket with its fragments.
+type bucketRecord struct {
+	digest, token uint64
+	time          time.Time
+	isSettled     bool // nothing remains to do until the digest or the token changes
+
+	storedBytes, unarchivedBytes int64
+	orphans                      []blockstore.Entry
+}
+
+// encoder keeps the fragments of buckets in line with this peer's whole copies.
+type encoder struct {
+	*peer
+	reader           *reader
+	partners         *partnerTable
+	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
+	// backgroundLimiter paces encoding. urgentLimiter paces the work for blocks that have lost whole copies.
+	backgroundLimiter, urgentLimiter *rate.Limiter
+
+	mu      sync.Mutex
+	records map[uint32]bucketRecord
+}
+
+func newEncoder(p *peer, r *reader) *encoder {
+	return &encoder{
+		peer: p, reader: r, partners: newPartnerTable(p), records: map[uint32]bucketRecord{},
+		backgroundLimiter: rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond)/backgroundRateDivisor, batchCost),
+		urgentLimiter:     rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond), urgentBurstCost),
+	}
+}
+
+func (e *encoder) isGarbage(entry blockstore.Entry) bool {
+	predicate := e.garbagePredicate.Load()
+	return predicate != nil && (*predicate)(entry)
+}
+
+func (e *encoder) getRecord(bucket uint32) (bucketRecord, bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	record, isKnown := e.records[bucket]
+	return record, isKnown
+}
+
+func (e *encoder) listOrphans() (orphans []blockstore.Entry) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, record := range e.records {
+		orphans = append(orphans, record.orphans...)
+	}
+	return orphans
+}
+
+// scanBucket passes the blocks of a bucket that are not garbage to visit, in hash order, and returns their digest.
+func (e *encoder) scanBucket(number uint32, visit func(blockstore.Entry)) (digest uint64, err error) {
+	first, last := e.layout.GetRange(bucket.Number(number)).GetBounds()
+	err = e.Store.Scan(first, last, func(entry blockstore.Entry) bool {
+		if !e.isGarbage(entry) {
+			digest += fragment.GetDigestTerm(entry.Hash, entry.Epoch)
+			visit(entry)
+		}
+		return true
+	})
+	return digest, err
+}
+
+// runRounds starts an ordinary round after each delay. After an announcement it only restores, or helps a drain.
+func (e *encoder) runRounds() {
+	// The first pause is random, so that the peers do not send at once.
+	nextRoundTime := time.Now().Add(goroutine.AddJitter(e.Delay * 3 / 4))
+	for e.views.encoderSignal.WaitWithTimeout(e.lifetime, time.Until(nextRoundTime)) {
+		options := roundOptions{restores: true, limiter: e.backgroundLimiter, deadline: time.Now().Add(max(e.Delay, minRoundDuration))}
+		if time.Now().Before(nextRoundTime) {
+			options.isSelected = e.needsPromptRound
+			if e.views.get().findings.GetDrainingGroups() == 0 {
+				options.limiter = nil
+			}
+		} else {
+			nextRoundTime = time.Now().Add(goroutine.AddJitter(e.Delay * 3 / 4))
+		}
+		e.runRound(e.lifetime, options)
+	}
+}
+
+// needsPromptRound selects the buckets that a draining peer waits for, and those that may have blocks to restore.
+func (e *encoder) needsPromptRound(current *view, bucket uint32) bool {
+	if current.findings.GetDrainingGroups()>>e.getGroup(bucket)&1 == 1 {
+		return true
+	}
+	record, isKnown := e.getRecord(bucket)
+	return bitmap(current.findings.GetArchivedBuckets()).contains(bucket) && (!isKnown || len(record.orphans) > 0)
+}
+
+// listOwnBuckets returns the buckets that this peer encodes, and forgets the records of all others.
+func (e *encoder) listOwnBuckets(ctx context.Context) []replication.BucketMembers {
+	own := e.partners.selectOwnBuckets(ctx, e.Replicas.ListHeldBuckets())
+	isOwn := make(map[uint32]bool, len(own))
+	for _, bucket := range own {
+		isOwn[bucket.Bucket] = true
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.records, func(bucket uint32, _ bucketRecord) bool { return !isOwn[bucket] })
+	return own
+}
+
+// isDue reports whether a bucket may differ from its fragments. isForced distrusts the record of the last comparison.
+func (e *encoder) isDue(current *view, bucket uint32, isForced bool) bool {
+	digest, err := e.scanBucket(bucket, func(blockstore.Entry) {})
+	record, _ := e.getRecord(bucket)
+	// The findings may be older than the bucket's first fragments.
+	isEmpty := digest == 0 && record.digest == 0 && len(record.orphans) == 0 && !bitmap(current.findings.GetArchivedBuckets()).contains(bucket)
+	if err != nil || isEmpty {
+		return false
+	}
+	group := e.getGroup(bucket)
+	return isForced || !record.isSettled || record.digest != digest || record.token != current.getToken(group) ||
+		current.findings.GetMovingGroups()>>group&1 == 1 || time.Since(record.time) > surveyLifetime
+}
+
+// runRound compares the due buckets that this peer encodes with their fragments, and acts on the differences.
+func (e *encoder) runRound(ctx context.Context, options roundOptions) {
+	current := e.views.get()
+	if current.plan.Code.Width == 0 || current.findings == nil {
+		return
+	}
+	var buckets []uint32
+	for _, own := range e.listOwnBuckets(ctx) {
+		if (options.isSelected == nil || options.isSelected(current, own.Bucket)) && e.isDue(current, own.Bucket, options.isForced) {
+			buckets = append(buckets, own.Bucket)
+		}
+	}
+	if len(buckets) == 0 {
+		return
+	}
+	r := newRound(e, current, buckets, options)
+	r.run(ctx)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, compared := range r.buckets {
+		e.records[compared.number] = r.buildRecord(compared, e.records[compared.number])
+	}
+}

@@ -1,0 +1,223 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/archive/archivepb"
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	// Fragments are refused when less than two margins would remain for whole copies, and evicted below one. A margin is a
+	// sixteenth of the capacity, at most maxSpaceMargin, and outlasts spaceCheckInterval at the rate of a peer's link.
+	maxSpaceMargin     = 2 << 30
+	spaceCheckInterval = time.Second
+
+	overlayTimeout = 5 * time.Second
+)
+
+// holder serves this peer's fragments.
+type holder struct {
+	*peer
+	session    uint64
+	isDraining atomic.Bool
+	// rejectionCount counts the fragments that readers have found wrong.
+	rejectionCount atomic.Int64
+	// publishedGroups belongs to runHousekeeping.
+	publishedGroups uint32
+}
+
+func newHolder(p *peer) *holder {
+	h := &holder{peer: p, session: rand.Uint64()}
+	rpc.Handle(p.Transport, surveyMethod, h.handleSurvey)
+	rpc.Handle(p.Transport, listMethod, h.handleList)
+	rpc.Handle(p.Transport, addMethod, h.handleAdd)
+	rpc.Handle(p.Transport, removeMethod, h.handleRemove)
+	rpc.Handle(p.Transport, fetchMethod, h.handleFetch)
+	return h
+}
+
+// getSpace returns how many more bytes of fragments this peer accepts, and how many it must evict.
+func (h *holder) getSpace() (spareBytes, excessBytes int64) {
+	usage := h.Store.GetUsage()
+	margin := min(usage.Capacity/16, maxSpaceMargin)
+	// The block store keeps the last eighth of its capacity for metadata, and does not count the fragments.
+	freeBytes := min(usage.FreeBytes, usage.Capacity/8*7-usage.DiskBytes-h.fragments.GetDiskBytes())
+	return freeBytes - 2*margin, margin - freeBytes
+}
+
+func (h *holder) isAssigned(current *view, set fragmentstore.Set) bool {
+	return current.plan.IsAssigned(h.self.ID, h.getGroup(set.Bucket), set.Width, set.Index)
+}
+
+// describeSelf returns this peer's reply to a census.
+func (h *holder) describeSelf() *archivepb.CensusReply {
+	current := h.views.get()
+	reply := &archivepb.CensusReply{
+		PlanId: current.plan.ID.Encode(), Session: h.session, LossCount: h.fragments.GetLossCount() + h.rejectionCount.Load(),
+		CapacityBytes: h.Store.GetUsage().Capacity, FragmentBytes: h.fragments.GetDiskBytes(),
+		IsDraining: h.isDraining.Load(), IsAlwaysOn: h.Replicas.IsAlwaysOn(),
+	}
+	reply.SpareBytes, _ = h.getSpace()
+	for _, set := range h.fragments.ListSets() {
+		if (*bitmap)(&reply.ArchivedBuckets).add(set.Bucket); !h.isAssigned(current, set) {
+			reply.MovingGroups |= 1 << h.getGroup(set.Bucket)
+		}
+	}
+	return reply
+}
+
+// runHousekeeping saves the plan, publishes the groups and yields space to whole copies.
+func (h *holder) runHousekeeping() {
+	for isRunning := true; isRunning; {
+		if _, excessBytes := h.getSpace(); excessBytes > 0 && h.fragments.GetDiskBytes() > 0 {
+			h.Logger.Warn("evicting fragments to leave space for saves", "excess_bytes", excessBytes, "error", h.fragments.Evict(excessBytes))
+		}
+		h.views.savePlan()
+		h.publishGroups()
+		if h.fragments.GetDiskBytes() > 0 {
+			isRunning = h.views.holderSignal.WaitWithTimeout(h.lifetime, spaceCheckInterval)
+		} else {
+			isRunning = h.views.holderSignal.Wait(h.lifetime)
+		}
+	}
+}
+
+func (h *holder) publishGroups() {
+	heldGroups := h.fragments.GetPrefixMask(h.groupBits)
+	var published []overlay.Publication
+	var withdrawn []overlay.ID
+	for group := range 1 << h.groupBits {
+		if isHeld := heldGroups>>group&1 == 1; (heldGroups^h.publishedGroups)>>group&1 == 0 {
+			continue
+		} else if isHeld {
+			published = append(published, overlay.Publication{Key: getGroupKey(group)})
+		} else {
+			withdrawn = append(withdrawn, getGroupKey(group))
+		}
+	}
+	h.publishedGroups = heldGroups
+	// After an error the overlay refreshes or expires the keys by itself.
+	ctx, cancel := context.WithTimeout(h.lifetime, spaceCheckInterval)
+	defer cancel()
+	if len(published) > 0 {
+		_ = h.Overlay.Publish(ctx, published)
+	}
+	if len(withdrawn) > 0 {
+		_ = h.Overlay.Unpublish(ctx, withdrawn)
+	}
+}
+
+func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archivepb.SurveyRequest) (*archivepb.SurveyResponse, error) {
+	if !bytes.Equal(request.Target, h.self.ID[:]) {
+		return nil, errkind.Unavailable.Errorf("the request is for node %x, but %s is node %s", request.Target, h.self.Address, h.self.ID)
+	}
+	response := &archivepb.SurveyResponse{IsDraining: h.isDraining.Load()}
+	if len(request.Buckets) == 0 { // a probe
+		return response, nil
+	}
+	spareBytes, _ := h.getSpace()
+	response.HasSpace = spareBytes > 0
+	for _, bucket := range request.Buckets {
+		for set, digest := range h.fragments.GetDigests(bucket) {
+			response.Sets = append(response.Sets, &archivepb.SetSummary{Set: encodeSet(set), Digest: digest})
+		}
+	}
+	return response, nil
+}
+
+func (h *holder) handleList(_ context.Context, _ *rpc.Caller, request *archivepb.Set) (*archivepb.ListResponse, error) {
+	headers, err := h.fragments.List(decodeSet(request))
+	return &archivepb.ListResponse{Headers: fragment.EncodeHeaders(headers)}, err
+}
+
+func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.AddRequest) (*archivepb.AddResponse, error) {
+	if spareBytes, _ := h.getSpace(); spareBytes <= 0 {
+		return nil, errkind.NoSpace.Errorf("peer %s keeps its remaining space for whole copies", h.self.Name)
+	}
+	current, isAdded := h.views.get(), map[fragmentstore.Set]bool{}
+	additions := make([]fragmentstore.Addition, len(request.Additions))
+	for position, message := range request.Additions {
+		addition, err := h.decodeAddition(message)
+		if err != nil {
+			return nil, err
+		}
+		if !h.isAssigned(current, addition.Set) || h.isDraining.Load() {
+			return nil, errkind.Stale.Errorf("peer %s does not have slot %d of %d for bucket %d", h.self.Name, addition.Set.Index, addition.Set.Width, addition.Set.Bucket)
+		}
+		if isAdded[addition.Set] {
+			return nil, errkind.Invalid.Errorf("request has two additions for bucket %d", addition.Set.Bucket)
+		}
+		additions[position], isAdded[addition.Set] = addition, true
+	}
+	if h.fragments.GetDiskBytes() == 0 {
+		defer h.views.holderSignal.Notify() // starts the space checks
+	}
+	digests, err := h.fragments.Add(additions)
+	return &archivepb.AddResponse{Digests: digests}, err
+}
+
+func (h *holder) decodeAddition(message *archivepb.Addition) (addition fragmentstore.Addition, err error) {
+	addition.ExpectedDigest = message.GetExpectedDigest()
+	for _, encoded := range message.GetFragments() {
+		f, err := fragment.Parse(encoded)
+		if err != nil {
+			h.metrics.wrongFragments.Inc()
+			return addition, err
+		}
+		if set := h.fragments.GetSet(f.Header); len(addition.Fragments) == 0 {
+			addition.Set = set
+		} else if set != addition.Set {
+			return addition, errkind.Invalid.Errorf("one addition has fragments of the sets %v and %v", addition.Set, set)
+		}
+		addition.Fragments = append(addition.Fragments, f)
+	}
+	return addition, nil
+}
+
+func (h *holder) handleRemove(_ context.Context, _ *rpc.Caller, request *archivepb.RemoveRequest) (*archivepb.Empty, error) {
+	garbage, garbageErr := fragment.DecodeHeaders(request.GarbageHeaders)
+	moved, movedErr := fragment.DecodeHeaders(request.MovedHeaders)
+	wrong, wrongErr := fragment.DecodeHeaders(request.WrongHeaders)
+	if err := errors.Join(garbageErr, movedErr, wrongErr); err != nil {
+		return nil, err
+	}
+	current := h.views.get()
+	moved = slices.DeleteFunc(moved, func(header fragment.Header) bool { return h.isAssigned(current, h.fragments.GetSet(header)) })
+	removedCount, err := h.fragments.Remove(slices.Concat(garbage, moved, wrong))
+	h.metrics.removedFragments.Add(float64(removedCount))
+	h.rejectionCount.Add(int64(len(wrong)))
+	return &archivepb.Empty{}, err
+}
+
+func (h *holder) handleFetch(ctx context.Context, _ *rpc.Caller, request *archivepb.FetchRequest) (*archivepb.FetchResponse, error) {
+	if len(request.Hashes) > blocksPerFetch {
+		return nil, errkind.TooLarge.Errorf("request names %d blocks, and the limit is %d", len(request.Hashes), blocksPerFetch)
+	}
+	response := &archivepb.FetchResponse{}
+	for _, encoded := range request.Hashes {
+		hash, err := id.HashFromBytes(encoded)
+		if err != nil || ctx.Err() != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+		fragments, err := h.fragments.Get(hash)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range fragments {
+			response.Fragments = append(response.Fragments, f.Encoded)
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"github.com/pumalo/pumalo/internal/archive/archivepb"
+	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+const (
+	censusTopic = "archive.Census"
+	statusTopic = "archive.Status"
+)
+
+// Add is not a bulk method: its requests must not queue ahead of the blocks that readers and writers wait for, and an
+// encoder's hundreds of connections should close soon after it becomes idle.
+var (
+	surveyMethod = &rpc.Method{ID: 900, Name: "archive.Survey", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	listMethod   = &rpc.Method{ID: 901, Name: "archive.List", Callers: rpc.RolePeer, Bulk: true}
+	addMethod    = &rpc.Method{ID: 902, Name: "archive.Add", Callers: rpc.RolePeer, MaxRequestSize: 16 << 20}
+	removeMethod = &rpc.Method{ID: 903, Name: "archive.Remove", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
+	fetchMethod  = &rpc.Method{ID: 904, Name: "archive.Fetch", Callers: rpc.RolePeer, Bulk: true}
+)
+
+func encodeSet(set fragmentstore.Set) *archivepb.Set {
+	return &archivepb.Set{Bucket: set.Bucket, Width: uint32(set.Width), Index: uint32(set.Index)}
+}
+
+func decodeSet(message *archivepb.Set) fragmentstore.Set {
+	return fragmentstore.Set{Bucket: message.GetBucket(), Width: uint8(message.GetWidth()), Index: uint8(message.GetIndex())}
+}
+
+// bitmap is a set of small numbers. Missing bytes are zero.
+type bitmap []byte
+
+func (b bitmap) contains(number uint32) bool {
+	return int(number/8) < len(b) && b[number/8]>>(number%8)&1 == 1
+}
+
+func (b *bitmap) grow(length int) { *b = append(*b, make([]byte, max(0, length-len(*b)))...) }
+
+func (b *bitmap) add(number uint32) {
+	b.grow(int(number/8) + 1)
+	(*b)[number/8] |= 1 << (number % 8)
+}
+
+func (b *bitmap) addAll(other bitmap) {
+	b.grow(len(other))
+	for index, bits := range other {
+		(*b)[index] |= bits
+	}
+}

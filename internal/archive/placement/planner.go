@@ -1,0 +1,262 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+const (
+	// absenceGraceFactor times the repair grace period, an hour by default, is how long a slot waits for its peer.
+	absenceGraceFactor = 60
+
+	// A shortage is a time at which fewer than shortagePercent of the usual peers are present: a night, a weekend or a
+	// partition. Peers that leave for good are replaced by new ones, and cause none. During a shortage of up to
+	// shortageGraceFactor repair grace periods, four days by default, a slot waits for a peer that is not always on.
+	shortagePercent     = 80
+	shortageGraceFactor = 96 * absenceGraceFactor
+
+	// A peer that has more than overloadFactor times its share of the slots, plus one, starts a rebalancing.
+	overloadFactor = 1.25
+)
+
+// Peer is a peer that answered a census.
+type Peer struct {
+	Member
+	Machine string // equal for peers that may not share a group
+	// SpareBytes is how many more bytes of fragments the peer accepts.
+	CapacityBytes, SpareBytes, FragmentBytes int64
+	IsDraining                               bool
+}
+
+// Census is the input of Revise.
+type Census struct {
+	Time  time.Time
+	Peers []Peer
+	// Absences has, for each member of the plan that did not answer, how long it has been absent.
+	Absences map[overlay.ID]time.Duration
+	// MayGrow permits a wider code. It is false while peers are still arriving.
+	MayGrow bool
+	// AcceptsLoss declares that the absent peers will not return.
+	AcceptsLoss bool
+}
+
+// Policy has the cluster's settings.
+type Policy struct {
+	GroupCount        int
+	RepairGracePeriod time.Duration
+}
+
+// candidate is a present peer with its load.
+type candidate struct {
+	Peer
+	slotCount int
+}
+
+func (c *candidate) getLoad(addedCount int) float64 {
+	return float64(c.slotCount+addedCount) / float64(max(c.CapacityBytes, 1))
+}
+
+// revision is the state of one call of Revise.
+type revision struct {
+	Policy
+	Census
+	plan       *Plan
+	present    map[overlay.ID]*candidate
+	candidates []*candidate // the peers that are not draining, in random order
+	slotBytes  int64        // the mean size of a slot
+}
+
+// Revise returns the plan that should follow current, or current itself. machineCount counts the machines that are
+// present or expected back.
+func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCount int) {
+	r := newRevision(p, current, census)
+	r.updatePeerCount()
+	machineCount = r.countMachines()
+	code := fragment.ChooseCode(machineCount)
+	switch {
+	case code.Width > current.Code.Width && census.MayGrow && code == fragment.ChooseCode(countMachines(r.candidates)):
+		r.assignAllSlots(code)
+	case r.replaceFailedMembers():
+		r.rebalance()
+	case code.Width > 0 && code.Width < current.Code.Width && r.plan.ShortageStart.IsZero():
+		r.assignAllSlots(code)
+	}
+	if r.plan.Code.Width == 0 || r.plan.UsualPeerCount == current.UsualPeerCount && r.plan.ShortageStart.Equal(current.ShortageStart) &&
+		slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) {
+		return current, machineCount
+	}
+	r.plan.ID = PlanID{current.ID.Version + 1, rand.Uint64()}
+	return r.plan, machineCount
+}
+
+func newRevision(policy Policy, current *Plan, census Census) *revision {
+	r := &revision{Policy: policy, Census: census, plan: new(*current), present: map[overlay.ID]*candidate{}}
+	var fragmentBytes, slotCount int64
+	for _, position := range rand.Perm(len(census.Peers)) {
+		c := &candidate{Peer: census.Peers[position]}
+		if r.present[c.ID] = c; !c.IsDraining {
+			r.candidates = append(r.candidates, c)
+		}
+		fragmentBytes += c.FragmentBytes
+	}
+	r.plan.Groups = make([][]Member, len(current.Groups))
+	for group, slots := range current.Groups {
+		r.plan.Groups[group] = slices.Clone(slots)
+		for index, member := range slots {
+			if c := r.present[member.ID]; c != nil {
+				r.plan.Groups[group][index] = c.Member // the address may be new
+				c.slotCount++
+				slotCount++
+			}
+		}
+	}
+	r.slotBytes = fragmentBytes / max(slotCount, 1)
+	return r
+}
+
+func (r *revision) updatePeerCount() {
+	plan, count := r.plan, len(r.Peers)
+	// A clock that has stepped back must not extend the shortage.
+	hasShortageExpired := !plan.ShortageStart.IsZero() && r.Time.Sub(plan.ShortageStart).Abs() > shortageGraceFactor*r.RepairGracePeriod
+	if count > plan.UsualPeerCount+plan.UsualPeerCount/20 || hasShortageExpired || r.AcceptsLoss {
+		plan.UsualPeerCount = count
+	}
+	if count*100 >= plan.UsualPeerCount*shortagePercent {
+		plan.ShortageStart = time.Time{}
+	} else if plan.ShortageStart.IsZero() {
+		plan.ShortageStart = r.Time.Truncate(time.Second)
+	}
+}
+
+// isLost reports whether member is a vacancy, or a peer that is no longer expected back.
+func (r *revision) isLost(member Member) bool {
+	switch {
+	case r.present[member.ID] != nil:
+		return false
+	case member.IsVacant() || r.AcceptsLoss:
+		return true
+	}
+	return r.Absences[member.ID] >= absenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || r.plan.ShortageStart.IsZero())
+}
+
+func countMachines(candidates []*candidate) int {
+	machines := map[string]bool{}
+	for _, c := range candidates {
+		machines[c.Machine] = true
+	}
+	return len(machines)
+}
+
+func (r *revision) countMachines() int {
+	count := countMachines(r.candidates)
+	for _, member := range r.plan.ListMembers() {
+		if r.present[member.ID] == nil && !r.isLost(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// assignAllSlots starts again with another code. A full peer gets a slot if no other is left.
+func (r *revision) assignAllSlots(code fragment.Code) {
+	for _, c := range r.candidates {
+		c.slotCount = 0
+	}
+	r.plan.Code, r.plan.Groups = code, make([][]Member, r.GroupCount)
+	for group := range r.plan.Groups {
+		slots := make([]Member, code.Width)
+		r.plan.Groups[group] = slots
+		for index := range slots {
+			if !r.fillSlot(slots, index, r.hasSpace) {
+				r.fillSlot(slots, index, func(*candidate) bool { return true })
+			}
+		}
+		rand.Shuffle(len(r.candidates), func(i, j int) { r.candidates[i], r.candidates[j] = r.candidates[j], r.candidates[i] })
+	}
+}
+
+func (r *revision) hasSpace(c *candidate) bool { return c.SpareBytes > r.slotBytes }
+
+// fillSlot gives a slot to the least loaded eligible candidate whose machine is not in the group, if there is one.
+func (r *revision) fillSlot(slots []Member, index int, isEligible func(*candidate) bool) bool {
+	isTaken := make(map[string]bool, len(slots))
+	for _, member := range slots {
+		if c := r.present[member.ID]; c != nil {
+			isTaken[c.Machine] = true
+		}
+	}
+	var chosen *candidate
+	for _, c := range r.candidates {
+		if (chosen == nil || c.getLoad(1) < chosen.getLoad(1)) && isEligible(c) && !isTaken[c.Machine] {
+			chosen = c
+		}
+	}
+	if chosen == nil {
+		return false
+	}
+	if former := r.present[slots[index].ID]; former != nil {
+		former.slotCount--
+	}
+	slots[index] = chosen.Member
+	chosen.slotCount++
+	chosen.SpareBytes -= r.slotBytes
+	return true
+}
+
+// replaceFailedMembers replaces the lost and the full members of each group that has enough of them, and every draining
+// one. It reports false if some group still has too many lost members.
+func (r *revision) replaceFailedMembers() bool {
+	hasEnoughPeers, threshold := true, r.plan.Code.GetRepairThreshold()
+	for _, slots := range r.plan.Groups {
+		var failed []int
+		hasDrainingMember := false
+		for index, member := range slots {
+			c := r.present[member.ID]
+			if c != nil && c.IsDraining {
+				hasDrainingMember, slots[index] = true, Member{}
+			}
+			if r.isLost(slots[index]) || c != nil && c.SpareBytes <= 0 {
+				failed = append(failed, index)
+			}
+		}
+		if len(failed) < threshold && !hasDrainingMember {
+			continue
+		}
+		lostCount := 0
+		for _, index := range failed {
+			if !r.fillSlot(slots, index, r.hasSpace) && r.isLost(slots[index]) {
+				lostCount++
+			}
+		}
+		hasEnoughPeers = hasEnoughPeers && lostCount < threshold
+	}
+	return hasEnoughPeers
+}
+
+// rebalance moves slots from the peers above their share to those below it, once some peer is far above it. Moving a
+// single slot reads its whole group, and repair fills new peers anyway.
+func (r *revision) rebalance() {
+	var capacityBytes float64
+	for _, c := range r.candidates {
+		capacityBytes += float64(c.CapacityBytes)
+	}
+	getShare := func(c *candidate) float64 {
+		return float64(r.GroupCount*r.plan.Code.Width) * float64(c.CapacityBytes) / capacityBytes
+	}
+	isOverloaded := func(c *candidate) bool { return float64(c.slotCount) > overloadFactor*getShare(c)+1 }
+	if !r.plan.ShortageStart.IsZero() || !r.MayGrow || !slices.ContainsFunc(r.candidates, isOverloaded) {
+		return
+	}
+	for _, position := range rand.Perm(len(r.plan.Groups) * r.plan.Code.Width) {
+		slots, index := r.plan.Groups[position/r.plan.Code.Width], position%r.plan.Code.Width
+		if donor := r.present[slots[index].ID]; donor != nil && float64(donor.slotCount) > getShare(donor)+1 {
+			r.fillSlot(slots, index, func(c *candidate) bool {
+				return r.hasSpace(c) && float64(c.slotCount) < getShare(c) && c.getLoad(1) < donor.getLoad(0)
+			})
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pumalo/pumalo/internal/archive/archivepb"
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/overlay"
+)
+
+// State tells whether new blocks are archived, or why not. Scripts rely on the values.
+type State string
+
+// The states.
+const (
+	StateStarting    State = "starting" // this peer has heard of no plan yet
+	StateActive      State = "active"
+	StateTooSmall    State = "too_small"
+	StateTooFull     State = "too_full"
+	StatePeersAbsent State = "peers_absent"
+)
+
+var states = map[archivepb.State]State{
+	archivepb.State_STATE_ACTIVE: StateActive, archivepb.State_STATE_TOO_SMALL: StateTooSmall,
+	archivepb.State_STATE_TOO_FULL: StateTooFull, archivepb.State_STATE_PEERS_ABSENT: StatePeersAbsent,
+}
+
+// Status describes the archive on the reachable peers.
+type Status struct {
+	State State
+	Code  fragment.Code // zero without a plan
+	// UnarchivedBytes counts each block once. FragmentBytes is the size of all fragment files.
+	UnarchivedBytes, FragmentBytes int64
+	// ReportedBucketCount buckets have a holder that runs a release with the archive. UnarchivedBytes omits the others.
+	ReportedBucketCount int
+}
+
+// GetStatus asks every peer by multicast.
+func (s *Service) GetStatus(ctx context.Context) (Status, error) {
+	result, err := s.peer.Overlay.Multicast(ctx, statusTopic, nil)
+	if err != nil {
+		return Status{}, err
+	}
+	current := s.peer.views.get()
+	status := Status{State: StateStarting, Code: current.plan.Code}
+	hasReplied, machines := map[overlay.ID]bool{}, map[string]bool{}
+	storedBytes, archivedBytes := map[uint32]int64{}, map[uint32]int64{}
+	for _, reply := range result.Replies {
+		if hasReplied[reply.Contact.ID] {
+			continue
+		}
+		hasReplied[reply.Contact.ID], machines[s.peer.getMachine(reply.Contact)] = true, true
+		var message archivepb.StatusReply
+		if err := message.UnmarshalVT(reply.Payload); err != nil {
+			return Status{}, fmt.Errorf("archive status of peer %s: %w", reply.Contact.Name, err)
+		}
+		status.FragmentBytes += message.GetFragmentBytes()
+		for _, bucket := range message.Buckets {
+			storedBytes[bucket.GetBucket()] = max(storedBytes[bucket.GetBucket()], bucket.GetStoredBytes())
+			archivedBytes[bucket.GetBucket()] = max(archivedBytes[bucket.GetBucket()], bucket.GetArchivedBytes())
+		}
+	}
+	for bucket, byteCount := range storedBytes {
+		status.UnarchivedBytes += max(0, byteCount-archivedBytes[bucket])
+	}
+	status.ReportedBucketCount = len(storedBytes)
+	if state, isKnown := states[current.findings.GetState()]; status.Code.Width == 0 && len(machines) < fragment.MinWidth {
+		status.State = StateTooSmall
+	} else if isKnown && status.Code.Width > 0 {
+		status.State = state
+	}
+	return status, nil
+}
+
+func (s *Service) handleStatus(context.Context, []byte) []byte {
+	reply := &archivepb.StatusReply{FragmentBytes: new(s.peer.fragments.GetDiskBytes())}
+	for _, held := range s.peer.Replicas.ListHeldBuckets() {
+		bucket := held.Bucket
+		status := &archivepb.BucketStatus{Bucket: bucket}
+		digest, _ := s.encoder.scanBucket(bucket, func(entry blockstore.Entry) { status.StoredBytes += int64(entry.Size) }) // a closed store has no blocks
+		if record, isKnown := s.encoder.getRecord(bucket); isKnown && record.digest == digest {
+			status.ArchivedBytes = record.storedBytes - record.unarchivedBytes
+		} else if isKnown { // as many bytes may have been deleted as were added
+			status.ArchivedBytes = max(0, min(record.storedBytes-record.unarchivedBytes, status.StoredBytes-1))
+		}
+		reply.Buckets = append(reply.Buckets, status)
+	}
+	payload, _ := reply.MarshalVT() // cannot fail
+	return payload
+}
