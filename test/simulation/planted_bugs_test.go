@@ -35,6 +35,9 @@ var plantedBugs = []plantedBug{
 	{"voting on a rolled-back disk", []patch{
 		{"internal/ring/storage.go", "verifyWithMark(highWater mark) (isVerified bool, err error) {", "$0 return true, nil"},
 	}},
+	{"committing under an expired lock", []patch{
+		{"internal/filelock/session.go", "change.RequireGuard(s)", "_ = change"},
+	}},
 	{"skipping the hash check", []patch{
 		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
 		{"internal/replication/fetch/request.go", "id.HashBlock(data) == hash", "len(data) > 0"},

@@ -8,20 +8,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
-
-// guaranteedLockDuration is how long a lock outlasts its request even if its peer never renews it.
-const guaranteedLockDuration = 15 * time.Second
 
 // addElement records a write that must never conflict.
 func (w *workload) addElement(set growingSet, write func(contentID) error) error {
@@ -137,27 +132,4 @@ func (w *workload) moveToken(ctx context.Context, p *peer) error {
 		return nil // another client moved it first
 	}
 	return err
-}
-
-// holdLock takes an exclusive lock, checks that no other client has it, and releases it.
-func (w *workload) holdLock(ctx context.Context, p *peer) error {
-	lock := filelock.Lock{Owner: uint64(w.advanceTime()), IsFlock: true, Type: filelock.Exclusive, End: math.MaxInt64}
-	guaranteedTime := time.Now().Add(guaranteedLockDuration)
-	if _, err := p.Locks.TryLock(ctx, w.fixtures["log"], lock); errkind.Of(err) == errkind.WouldBlock {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	trace.counts["locks"]++
-	if time.Now().Before(guaranteedTime) {
-		if time.Now().Before(w.lockGuaranteedTime) {
-			reportViolationf("%s took an exclusive lock that another client holds", p.name)
-		}
-		w.lockGuaranteedTime = guaranteedTime
-	}
-	time.Sleep(drawDuration(time.Millisecond, time.Second))
-	if w.lockGuaranteedTime.Equal(guaranteedTime) {
-		w.lockGuaranteedTime = time.Time{}
-	}
-	return p.Locks.Unlock(ctx, w.fixtures["log"], lock)
 }

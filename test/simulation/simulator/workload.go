@@ -33,11 +33,11 @@ type workload struct {
 	logicalTime  int64
 	fixtures     map[string]id.Identity // by name in the root directory
 
-	registers          [3][]*registerOperation // by file index
-	entries, appends   growingSet
-	versions           []*knownVersion
-	views              []*treeView
-	lockGuaranteedTime time.Time // until which the current lock holder keeps its lock
+	registers        [3][]*registerOperation // by file index
+	entries, appends growingSet
+	versions         []*knownVersion
+	views            []*treeView
+	locks            lockHistory
 }
 
 // clientOperation reports violations itself, and returns an error only if the system did not answer.
