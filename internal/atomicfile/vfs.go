@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // SyncDirectory makes the names in the directory at path durable.
@@ -56,4 +57,14 @@ func WriteUnsynced(fileSystem vfs.FS, path string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
+}
+
+// SyncAndEvict makes later reads of file return what its disk holds. After a process crash, the page cache may hold
+// writes that were never synced. After a failed sync, Linux keeps the unwritten pages and marks them clean, so that
+// another sync succeeds without writing them.
+func SyncAndEvict(file vfs.File) error {
+	if err := file.SyncData(); err != nil || file.Fd() == vfs.InvalidFd {
+		return err
+	}
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }

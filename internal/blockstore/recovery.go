@@ -63,10 +63,6 @@ func (s *Store) recoverSegment(segment *segment) (err error) {
 		return err
 	}
 	if wasScanned {
-		// The records of a killed process may be only in the page cache.
-		if err := segment.file.SyncData(); err != nil {
-			return err
-		}
 		segment.records, segment.needsIndexFile = records, true
 	}
 	s.replayRecords(segment, records)
@@ -85,6 +81,10 @@ func (s *Store) readRecords(segment *segment, fileSize int64) (records []record,
 	if err == nil {
 		isTruncated := func(r record) bool { return r.kind == blockRecord && int64(r.offset)+r.getSize() > fileSize }
 		return slices.DeleteFunc(records, isTruncated), false, nil
+	}
+	// An index file lists only synced records. A scan must not find any that are only in the page cache.
+	if err := atomicfile.SyncAndEvict(segment.file); err != nil {
+		return nil, false, err
 	}
 	records, damagedBytes, err := scanSegment(io.NewSectionReader(segment.file, 0, fileSize), segment.salt)
 	if damagedBytes > 0 {

@@ -108,9 +108,9 @@ func (d *dataDirectory) writeIncomingFile(name string, _ int64, content io.Reade
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// isDamage reports whether err, from opening a log or state, means that stored bytes are wrong or missing. The other
-// errors, such as a full disk or a later format version, leave the data in place.
+// isDamage reports whether err, from opening a log or state, proves that stored bytes are wrong or missing. Any other
+// error, such as a full disk, a failed read or a later format version, leaves the data in place.
 func isDamage(err error) bool {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && !errors.Is(err, errkind.Unsupported) && (!isSystemError || errno == syscall.ENOENT)
+	return errors.Is(err, errkind.Corrupt) && !errors.Is(err, errkind.Unsupported) && (!isSystemError || errno == syscall.ENOENT)
 }

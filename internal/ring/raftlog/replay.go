@@ -58,14 +58,14 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 	return l, atomicfile.SyncDirectory(fs, directory)
 }
 
-// readSegment also syncs the file: after a process crash it may hold records that are only in the page cache.
+// readSegment returns only what is durable.
 func (l *Log) readSegment(number uint64) ([]byte, error) {
 	file, err := l.fs.OpenReadWrite(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if err := file.SyncData(); err != nil {
+	if err := atomicfile.SyncAndEvict(file); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(file)

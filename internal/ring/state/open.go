@@ -109,7 +109,7 @@ func Open(config Config) (*Store, error) {
 	database, err := openDatabase(pacedConfig, true)
 	if err != nil {
 		stopPacing()
-		return nil, fmt.Errorf("open the database in %s: %w", config.Directory, err)
+		return nil, fmt.Errorf("open the database in %s: %w", config.Directory, markDamage(err))
 	}
 	s := &Store{
 		config: config, database: database, pacedFS: pacedConfig.FS, stopPacing: stopPacing,
@@ -117,7 +117,7 @@ func Open(config Config) (*Store, error) {
 		metadata: &ringpb.Metadata{}, records: newRecordTable(), sessions: map[sessionID]*ringpb.Session{}, pending: newPendingWrites(),
 	}
 	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, markDamage(err)), s.Close())
 	}
 	s.writtenIndex.Store(s.metadata.CommitIndex)
 	s.durableIndex.Store(s.metadata.LogIndex)
