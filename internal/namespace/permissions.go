@@ -1,10 +1,7 @@
 package namespace
 
 import (
-	"os/user"
 	"slices"
-	"strconv"
-	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
@@ -21,20 +18,9 @@ type Credentials struct {
 	LockSession *filelock.Session
 }
 
-var userNames sync.Map // UID to name
-
 // NewCredentials returns the credentials of a local user. One without an account is named by the decimal UID.
 func NewCredentials(uid, gid uint32, groups []uint32) *Credentials {
-	name, isCached := userNames.Load(uid)
-	if !isCached {
-		number := strconv.FormatUint(uint64(uid), 10)
-		name = number
-		if account, err := user.LookupId(number); err == nil {
-			name = account.Username
-		}
-		userNames.Store(uid, name)
-	}
-	return &Credentials{UID: uid, GID: gid, Groups: groups, User: name.(string)}
+	return &Credentials{UID: uid, GID: gid, Groups: groups, User: getUserName(uid)}
 }
 
 // Access is a set of permission bits, with the values of access(2).
