@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -47,6 +48,31 @@ func (f *whenFlag) Set(text string) error {
 func (f *whenFlag) String() string { return string(*f) }
 
 func (*whenFlag) Type() string { return "WHEN" }
+
+// durationFlag extends a duration flag to the forms of history.ParseDuration.
+type durationFlag struct{ pflag.Value }
+
+func (f durationFlag) Set(text string) error {
+	duration, err := history.ParseDuration(text)
+	if err != nil {
+		return err
+	}
+	return f.Value.Set(duration.String())
+}
+
+// extendDurationFlags makes every duration flag that command defines a durationFlag.
+func extendDurationFlags(command *cobra.Command) {
+	for _, flags := range []*pflag.FlagSet{command.Flags(), command.PersistentFlags()} {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Value.Type() != "duration" {
+				return
+			}
+			if flag.Value = (durationFlag{flag.Value}); flag.DefValue == "0s" {
+				flag.DefValue = "0" // which pflag leaves out of the help text for any type
+			}
+		})
+	}
+}
 
 const atFlagUsage = "read the tree as it was at that time, commit index or snapshot"
 

@@ -70,12 +70,15 @@ Running it again replaces an expired certificate, and leaves an existing configu
 }
 
 func readToken(stdin io.Reader, argument string) (*pki.Token, error) {
+	data, err := []byte(argument), error(nil)
 	if argument == "-" {
-		text, err := io.ReadAll(io.LimitReader(stdin, maxTokenLength))
-		if err != nil {
-			return nil, err
-		}
-		argument = string(text)
+		data, err = io.ReadAll(io.LimitReader(stdin, maxTokenLength))
 	}
-	return pki.ParseToken(argument)
+	if err == nil {
+		data, err = node.DecodeText(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return pki.ParseToken(string(data))
 }

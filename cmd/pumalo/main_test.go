@@ -44,6 +44,8 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		"stat ../outside":                "not inside a mount",
 		"mv -T a b c":                    "-T takes one SOURCE",
 		"top --interval 1h":              "--interval is 1h",
+		"top --interval 1w":              "--interval is 168h",
+		"ls --timeout 7":                 "is not a duration",
 		"save-rules":                     "expected a subcommand",
 		"completion tcsh":                "expected bash, zsh or fish",
 	} {
@@ -102,6 +104,13 @@ func TestBashReadsAQuotedNameBack(t *testing.T) {
 	output, err := exec.Command("bash", "-c", "printf %s "+formatName(name)).Output()
 	require.NoError(t, err)
 	assert.Equal(t, name, string(output))
+}
+
+func TestTokenMayStartWithAByteOrderMark(t *testing.T) {
+	for _, argument := range []string{"-", "\ufeffpumalo1-AAAA"} {
+		_, err := readToken(strings.NewReader("\ufeffpumalo1-AAAA\r\n"), argument)
+		assert.ErrorContains(t, err, "truncated or altered", "the prefix is recognized")
+	}
 }
 
 func TestTranslatePaths(t *testing.T) {

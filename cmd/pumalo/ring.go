@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -96,15 +96,15 @@ func newRingRetentionCommand(env *environment) *cobra.Command {
 		Use:     "retention [DURATION]",
 		Short:   "Show or set how long replaced versions stay readable",
 		Long:    "The minimum is 24h. A shorter period expires older versions for good, and a longer one does not bring any back.",
-		Example: "  pumalo ring retention 168h",
+		Example: "  pumalo ring retention 7d",
 		Args:    requireArguments(0, 1),
 	}
 	env.addJSONFlag(command)
 	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
 		if len(arguments) > 0 {
-			retention, err := time.ParseDuration(arguments[0])
+			retention, err := history.ParseDuration(arguments[0])
 			if err != nil {
-				return newUsageError("DURATION is %q, expected a duration such as 72h", arguments[0])
+				return newUsageError("DURATION is %q, expected a duration such as 72h or 7d", arguments[0])
 			}
 			if err := administrator.SetRetention(ctx, retention); err != nil {
 				return err

@@ -15,6 +15,9 @@ const (
 	day = 24 * time.Hour
 	// maxAge keeps a parsed duration from overflowing.
 	maxAge = 200 * 365 * day
+
+	// zoneSyntax matches a UTC offset, or the abbreviation of a time zone.
+	zoneSyntax = `z|utc|[a-z]{2,4}t|msk|wib|[+-]\d\d(?::?\d\d)?`
 )
 
 var (
@@ -30,9 +33,16 @@ var (
 		"w": 7 * day, "week": 7 * day, "weeks": 7 * day,
 	}
 
-	// timePattern captures a date, a time of day and a UTC offset, each of which is optional.
-	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
-		`(?:(?:^|[t _-]| at )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m)) ?(z|utc|[+-]\d\d(?::?\d\d)?)?)?$`)
+	// timePattern captures a date, a time of day, and a UTC offset or else a zone's abbreviation, each of which is optional.
+	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
+		`(?:(?:^|[t _-]| at |, )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))` +
+		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: [a-z]+)?| (` + zoneSyntax + `))?)?$`)
+	// The words that these rewrite are separated by spaces, so that no snapshot's name reads as a time.
+	numberWordReplacer = strings.NewReplacer(" half an hour", " 30m", " a ", " 1 ", " an ", " 1 ", " one ", " 1 ", " two ", " 2 ", " three ", " 3 ", " four ", " 4 ",
+		" five ", " 5 ", " six ", " 6 ", " seven ", " 7 ", " eight ", " 8 ", " nine ", " 9 ", " ten ", " 10 ")
+	conjunctionReplacer = strings.NewReplacer(", and ", " ", " and ", " ", ", ", " ")
+	meridiemReplacer    = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
+
 	bareNumberPattern    = regexp.MustCompile(`^\d+$`)
 	ambiguousDatePattern = regexp.MustCompile(`^\d\d?(/\d\d?(/\d+)?|[.-]\d\d?[.-]\d{4})( .*)?$`)
 )
@@ -53,16 +63,32 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 	if text = normalizeText(text); text == "yesterday" {
 		return day, true
 	}
-	for text = strings.TrimSuffix(text, "ago"); text != ""; isAge = true {
+	return sumDurationTerms(strings.TrimSuffix(text, "ago"))
+}
+
+// ParseDuration is time.ParseDuration with days, weeks and words, as in "7d" or "2 weeks".
+func ParseDuration(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err == nil {
+		return duration, nil
+	}
+	if duration, isValid := sumDurationTerms(normalizeText(text)); isValid && duration < maxAge {
+		return duration, nil
+	}
+	return 0, errkind.Invalid.Errorf(`%q is not a duration such as "30s", "48h" or "7d"`, text)
+}
+
+func sumDurationTerms(text string) (sum time.Duration, isValid bool) {
+	for text = numberWordReplacer.Replace(" " + conjunctionReplacer.Replace(text))[1:]; text != ""; isValid = true {
 		term := ageTermPattern.FindStringSubmatch(text)
 		if term == nil || ageUnits[term[2]] == 0 {
 			return 0, false
 		}
 		count, _ := strconv.ParseFloat(term[1], 64) // an overflow gives +Inf
-		age = time.Duration(min(float64(age)+count*float64(ageUnits[term[2]]), float64(maxAge)))
+		sum = time.Duration(min(float64(sum)+count*float64(ageUnits[term[2]]), float64(maxAge)))
 		text = text[len(term[0]):]
 	}
-	return age, isAge
+	return sum, isValid
 }
 
 // AddTimeZone rewrites a WHEN that is a calendar time in RFC 3339, so that it keeps the time zone of now when a peer
@@ -75,11 +101,14 @@ func AddTimeZone(when string, now time.Time) (string, error) {
 	return timestamp.Format(time.RFC3339Nano), err
 }
 
-// parseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00" or
-// "monday noon". now supplies the default date and time zone. The default time of day is 00:00. A duration before the
+// parseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00",
+// "last monday noon" or the output of date. now supplies the default date and time zone. The default time of day is 00:00. A duration before the
 // present is not a calendar time, and neither is "yesterday" alone.
 func parseTime(text string, now time.Time) (time.Time, error) {
-	text = normalizeText(text)
+	text, err := rewriteNamedMonth(meridiemReplacer.Replace(normalizeText(text)), now)
+	if err != nil {
+		return time.Time{}, err
+	}
 	match := timePattern.FindStringSubmatch(text)
 	switch {
 	case bareNumberPattern.MatchString(text):
@@ -88,6 +117,9 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, errkind.Invalid.Errorf("the order of day and month is ambiguous: write the date as YYYY-MM-DD")
 	case match == nil || text == "" || text == "yesterday":
 		return time.Time{}, errNotTime
+	}
+	if match[4] == "gmt" {
+		match[3], match[4] = "z", ""
 	}
 	if match[3] != "" {
 		zone, err := parseField("UTC offset", strings.Replace(match[3], "utc", "z", 1), "Z07:00", "Z0700", "Z07")
@@ -104,7 +136,7 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, err
 	}
 	wallClock := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), time.UTC)
-	return resolveWallClock(wallClock, now.Location())
+	return resolveWallClock(wallClock, now.Location(), match[4])
 }
 
 func parseField(name, text string, layouts ...string) (time.Time, error) {
@@ -116,7 +148,7 @@ func parseField(name, text string, layouts ...string) (time.Time, error) {
 	return time.Time{}, errkind.Invalid.Errorf("%q is not a valid %s", text, name)
 }
 
-// parseDate takes the name of a weekday for the latest such day, today included.
+// parseDate takes the name of a weekday for the latest such day, today included unless "last" precedes it.
 func parseDate(text string, now time.Time) (time.Time, error) {
 	today := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.UTC)
 	switch text {
@@ -124,6 +156,10 @@ func parseDate(text string, now time.Time) (time.Time, error) {
 		return today, nil
 	case "yesterday":
 		return today.Add(-day), nil
+	}
+	text, isBeforeToday := strings.CutPrefix(text, "last ")
+	if isBeforeToday {
+		today = today.Add(-day)
 	}
 	for dayCount := range 7 {
 		if date := today.AddDate(0, 0, -dayCount); strings.EqualFold(date.Weekday().String(), text) {
@@ -134,17 +170,20 @@ func parseDate(text string, now time.Time) (time.Time, error) {
 }
 
 // resolveWallClock returns the one timestamp at which the clocks of location show the fields of wallClock, which is in
-// UTC. At a daylight saving transition time.Date would silently pick one of two.
-func resolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
+// UTC. At a daylight saving transition time.Date would silently pick one of two. abbreviation, if not empty, must be that of
+// location at that time: the same letters name different zones elsewhere.
+func resolveWallClock(wallClock time.Time, location *time.Location, abbreviation string) (time.Time, error) {
 	var moments []time.Time
 	for _, distance := range []time.Duration{-day, day} {
 		_, offset := wallClock.Add(distance).In(location).Zone()
 		timestamp := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
-		if _, actualOffset := timestamp.Zone(); actualOffset == offset {
+		if name, actualOffset := timestamp.Zone(); actualOffset == offset && (abbreviation == "" || strings.EqualFold(name, abbreviation)) {
 			moments = append(moments, timestamp)
 		}
 	}
 	switch {
+	case len(moments) == 0 && abbreviation != "":
+		return time.Time{}, errkind.Invalid.Errorf("%s is not this machine's time zone at that time: write a UTC offset such as -0800 instead", strings.ToUpper(abbreviation))
 	case len(moments) == 0:
 		return time.Time{}, errkind.Invalid.Errorf("that local time does not exist, because a daylight saving change skipped it")
 	case len(moments) == 2 && !moments[0].Equal(moments[1]):

@@ -133,8 +133,12 @@ func readConfig(path string) (*Config, error) {
 }
 
 func decodeConfig(text []byte) (*Config, error) {
+	text, err := DecodeText(text)
+	if err != nil {
+		return nil, err
+	}
 	var config Config
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if config.FormatVersion != configFormatVersion && (err == nil || config.FormatVersion != 0) {
 		return nil, fmt.Errorf("format_version is %d, and this release reads only version %d", config.FormatVersion, configFormatVersion)
 	}

@@ -6,9 +6,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -44,6 +47,17 @@ func TestLoadConfigResolvesPathsAndSurvivesSave(t *testing.T) {
 	saved, err := LoadConfig(path)
 	require.NoError(t, err)
 	require.Equal(t, config, saved)
+}
+
+func TestLoadConfigAcceptsWhatEditorsWrite(t *testing.T) {
+	text := strings.ReplaceAll(peerConfigText+"\nrepair_grace_period = \"1d 12h\"\n", "\n", "\r\n")
+	for _, fileEncoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		encoded, err := fileEncoding.NewEncoder().String(text)
+		require.NoError(t, err)
+		config, _, err := loadConfigText(t, encoded)
+		require.NoError(t, err)
+		require.Equal(t, Duration(36*time.Hour), config.Peer.RepairGracePeriod)
+	}
 }
 
 func TestLoadConfigNamesEachMistake(t *testing.T) {

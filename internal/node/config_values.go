@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
 )
 
 // ByteSize is a number of bytes whose text has a unit, such as "200GiB". It is also a command-line flag.
@@ -46,12 +47,9 @@ type Duration time.Duration
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	duration, err := time.ParseDuration(string(text))
-	if err != nil {
-		return errkind.Invalid.Errorf("%q is not a duration such as \"30s\" or \"48h\"", text)
-	}
+	duration, err := history.ParseDuration(string(text))
 	*d = Duration(duration)
-	return nil
+	return err
 }
 
 // MarshalText implements encoding.TextMarshaler.
