@@ -105,3 +105,25 @@ func BenchmarkWritePatterns(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkReadCachedRange(b *testing.B) {
+	for _, size := range []int{MaxInlineSize, 16 * BlockSize} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			store, blocks := newTestStore()
+			content := writeFile(b, store, blocks, Content{}, modelExtent{0, generateBytes(1, size)})
+			store.getter = unverifiedBlocks{blocks}
+			for b.Loop() {
+				if _, err := store.ReadSlices(b.Context(), content, 4<<10, 4<<10); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// unverifiedBlocks does not hash the block that it returns, like a memory cache.
+type unverifiedBlocks struct{ *memoryBlocks }
+
+func (u unverifiedBlocks) Get(_ context.Context, hash id.Hash) ([]byte, error) {
+	return u.blocks[hash], nil
+}

@@ -37,6 +37,9 @@ func (s *Store) ReadSlices(ctx context.Context, content Content, offset int64, l
 	if err != nil || end == offset {
 		return nil, err
 	}
+	if content.file == nil {
+		return [][]byte{content.inline[offset:end]}, nil
+	}
 	extents, err := s.locateRange(ctx, content, offset, end)
 	if err != nil {
 		return nil, err
