@@ -15,13 +15,14 @@ import (
 type memoryBlocks struct {
 	mu                 sync.Mutex
 	blocks             map[id.Hash][]byte
+	refusedBlocks      map[id.Hash][]byte // of the Put calls that failed
 	getCount, putCount int
 	storedBytes        int // of distinct blocks
 	failingPutCount    int // the number of next Put calls that fail
 }
 
 func newTestStore() (*Store, *memoryBlocks) {
-	blocks := &memoryBlocks{blocks: map[id.Hash][]byte{}}
+	blocks := &memoryBlocks{blocks: map[id.Hash][]byte{}, refusedBlocks: map[id.Hash][]byte{}}
 	return NewStore(blocks, 16<<20), blocks
 }
 
@@ -59,6 +60,7 @@ func (m *memoryBlocks) Put(_ context.Context, data []byte) (id.Hash, error) {
 	defer m.mu.Unlock()
 	if m.failingPutCount > 0 {
 		m.failingPutCount--
+		m.refusedBlocks[hash] = data
 		return id.Hash{}, errkind.NoSpace
 	}
 	m.putCount++

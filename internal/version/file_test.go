@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 type modelExtent struct {
@@ -311,4 +312,18 @@ func TestCopyOfShortBlockKeepsFollowingBytes(t *testing.T) {
 	content, err := editor.Flush(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, NewInlineContent([]byte("a\x00yz")), content)
+}
+
+func TestBufferOfFailedPutIsNotReused(t *testing.T) {
+	store, blocks := newTestStore()
+	editor := store.NewFileEditor(Content{}, blocks)
+	require.NoError(t, editor.WriteAt(t.Context(), generateBytes(1, 2*MaxInlineSize), 0))
+	blocks.failPuts(1)
+	_, err := editor.Flush(t.Context())
+	require.ErrorIs(t, err, errkind.NoSpace)
+	require.NoError(t, editor.WriteAt(t.Context(), generateBytes(2, 100), 0))
+	require.Len(t, blocks.refusedBlocks, 1)
+	for hash, data := range blocks.refusedBlocks {
+		require.Equal(t, hash, id.HashBlock(data))
+	}
 }

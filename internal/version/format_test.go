@@ -145,3 +145,22 @@ func TestFileDataIsNeverARoot(t *testing.T) {
 		require.ErrorIs(t, err, errkind.NotFound)
 	}
 }
+
+func TestDecoderRefusesInvalidPatches(t *testing.T) {
+	source := padHex("e1", 32)
+	for name, body := range map[string]string{
+		"no items":               "00 00",
+		"no extents":             "00 01 00 00",
+		"empty extent":           "00 01 00 01 00 00 00 04" + source + "00",
+		"extent past its source": "00 01 00 01 00 02 00 04" + source + "03",
+		"extent past any block":  "00 01 00 01 ffffff01 02 00 04" + source + "00",
+		"unknown source":         "00 01 00 01 00 02 01 00",
+		"source listed twice":    "00 01 00 02 00 01 00 04" + source + "00 00 01 01 04" + source + "00",
+		"child without blocks":   "01 01 00 00 01" + source,
+	} {
+		block, err := hex.DecodeString(strings.ReplaceAll("504d4c50 02"+body, " ", ""))
+		require.NoError(t, err)
+		_, err = decodePatchNode(block)
+		require.ErrorIs(t, err, errkind.Corrupt, name)
+	}
+}

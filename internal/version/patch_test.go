@@ -264,3 +264,19 @@ func TestMissingPatchBlockIsUnavailable(t *testing.T) {
 		return true
 	}}))
 }
+
+func TestTruncationLeavesNoBytesPastTheEnd(t *testing.T) {
+	f := newPatchedFile(t, 6, defaultBlockShift, 2*BlockSize)
+	f.expected = f.expected[:len(f.expected)-100]
+	f.commitEdit(func(e *FileEditor) { require.NoError(t, e.Truncate(t.Context(), int64(len(f.expected)))) })
+	require.True(t, f.content.Equal(writeFile(t, f.store, f.blocks, Content{}, modelExtent{0, f.expected})))
+}
+
+func TestComparisonDistinguishesRangesOfOneSource(t *testing.T) {
+	f := newPatchedFile(t, 7, defaultBlockShift, BlockSize)
+	a := writeFile(t, f.store, f.blocks, f.content, modelExtent{10, []byte("ab")})
+	b := writeFile(t, f.store, f.blocks, f.content, modelExtent{11, []byte("ab")})
+	isEqual, err := f.store.IsRangeEqual(t.Context(), a, b, 11, 1)
+	require.NoError(t, err)
+	require.False(t, isEqual)
+}
