@@ -166,5 +166,9 @@ func isSmallDirectory(node Node) bool {
 }
 
 func hasDataBlocks(node Node) bool {
-	return node.Exists() && node.Root.Kind == version.KindFile && node.Root.Content.Size > version.MaxInlineSize
+	if !node.Exists() || node.Root.Kind != version.KindFile {
+		return false
+	}
+	_, isInline := node.Root.Content.GetInline()
+	return !isInline
 }

@@ -60,7 +60,7 @@ func NewStore(getter Getter, cacheBytes int64) *Store {
 }
 
 // AllowPatchesIf makes editors store small writes as patches, in format version 2, while isAllowed returns true. By
-// default they store whole blocks, which takes up to 80 times the space for appends, but which every release can read;
+// default they store whole blocks, which takes about 80 times the space for appends, but which every release can read;
 // see journal/small-writes.md. Call it before the Store is used.
 func (s *Store) AllowPatchesIf(isAllowed func() bool) { s.allowsPatches = isAllowed }
 

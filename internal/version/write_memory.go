@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"weak"
+
+	"github.com/pumalo/pumalo/internal/errkind"
 )
 
 const (
@@ -137,7 +139,10 @@ func (m *writeMemory) spillEditor(ctx context.Context, e *FileEditor) {
 	account.cancelSpill()
 	account.cancelSpill = nil
 	m.spillCount--
-	if err == nil || account.bytes == 0 {
+	if errkind.Of(err) == errkind.Canceled { // the Putter is closed, so the editor is about to be closed or is garbage
+		m.setUsageLocked(e, 0)
+		return
+	} else if err == nil || account.bytes == 0 {
 		m.setUsageLocked(e, account.bytes)
 		return
 	}

@@ -163,6 +163,12 @@ func TestFailedAndDroppedEditorsDoNotBlockOthers(t *testing.T) {
 	})
 }
 
+func TestEditorWithClosedPutterFailsNoOtherWrite(t *testing.T) {
+	store, blocks, abandoned := newFullStore(t, &gatedPutter{err: errkind.Canceled})
+	defer abandoned.Close()
+	writeFile(t, store, blocks, Content{}, modelExtent{0, []byte{1}})
+}
+
 func TestClosedEditorRefusesCalls(t *testing.T) {
 	store, blocks := newTestStore()
 	editor := store.NewFileEditor(Content{}, blocks)
