@@ -13,7 +13,7 @@ func init() { registerCommand(groupCluster, newPeerCommand) }
 
 func newPeerCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "peer", Short: "Run or drain this workstation's peer, or accept the loss of others", Example: "  pumalo peer drain"}
-	command.AddCommand(newRunCommand(env, rpc.RolePeer), newAcceptLossCommand(env), &cobra.Command{
+	command.AddCommand(newRunCommand(env, rpc.RolePeer), newAcceptLossCommand(env), newBlockMountPointCommand(), newPeerUnmountCommand(), &cobra.Command{
 		Use:   "drain",
 		Short: "Move this peer's blocks to other peers",
 		Long: `Move every block that this peer stores to other peers, so that it can leave without any block ever having fewer than

@@ -11,9 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
-	"github.com/pumalo/pumalo/internal/pinnedmount"
 )
 
 // stopTimeout is how long a process gets after SIGTERM, and again after SIGKILL.
@@ -23,6 +21,7 @@ const stopTimeout = node.ShutdownTimeout + 5*time.Second
 func (c *Cluster) Down(ctx context.Context) error {
 	// Peers stop first, so that they can release their locks and pins in the ring.
 	err := c.Stop(ctx, c.GetPeers()...)
+	err = errors.Join(err, c.forEachNode(c.GetPeers(), func(peer *Node) error { return node.ReleaseMountPoints(peer.config) }))
 	err = errors.Join(err, c.Stop(ctx, c.GetRingMembers()...))
 	for _, member := range c.GetRingMembers() {
 		if err == nil {
@@ -32,24 +31,18 @@ func (c *Cluster) Down(ctx context.Context) error {
 	return err
 }
 
-// Stop ends nodes gracefully, also if they are paused, and removes their mounts, also those of killed processes.
+// Stop ends nodes gracefully, also if they are paused. Their mounts stay until Down, and fail every call.
 func (c *Cluster) Stop(ctx context.Context, nodes ...*Node) error {
 	return c.forEachNode(nodes, func(described *Node) error {
 		err := described.endProcess(ctx, syscall.SIGTERM)
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = described.endProcess(ctx, syscall.SIGKILL)
 		}
-		if err == nil && described.Mount != "" {
-			err = mount.DetachIfDead(described.Mount)
-		}
-		if err == nil && described.Socket != "" {
-			err = pinnedmount.DetachAll(described.Socket)
-		}
 		return err
 	})
 }
 
-// Kill ends nodes as a crash would. Their mounts stay until the next start or stop.
+// Kill ends nodes as a crash would.
 func (c *Cluster) Kill(ctx context.Context, nodes ...*Node) error {
 	return c.forEachNode(nodes, func(described *Node) error { return described.endProcess(ctx, syscall.SIGKILL) })
 }

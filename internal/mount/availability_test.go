@@ -21,3 +21,12 @@ func TestCheckAvailableRefusesRootWithoutTheMountCapability(t *testing.T) {
 	require.NoError(t, unix.Capset(&header, &capabilities[0]))
 	require.ErrorContains(t, CheckAvailable(), "CAP_SYS_ADMIN")
 }
+
+func TestCheckKernelRelease(t *testing.T) {
+	for _, release := range []string{"5.14.0-427.el9.x86_64", "6.1.0-18-amd64", "10.0"} {
+		require.NoError(t, checkKernelRelease(release))
+	}
+	for _, release := range []string{"5.13.19", "5.4.0-150-generic", "4.18.0-553.el8_10.x86_64", ""} {
+		require.ErrorContains(t, checkKernelRelease(release), "Linux 5.14 or later")
+	}
+}

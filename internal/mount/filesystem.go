@@ -25,12 +25,11 @@ type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 	Config
 
-	tree     *tree.Tree
-	kernel   *fusechannel.Channel
-	inodes   inodeTable
-	threads  *otter.Cache[fuse.Caller, *thread]
-	bases    baseRegistry
-	capacity capacityCache
+	tree    *tree.Tree
+	kernel  *fusechannel.Channel
+	inodes  inodeTable
+	threads *otter.Cache[fuse.Caller, *thread]
+	bases   baseRegistry
 
 	files       handleTable[fileHandle]
 	directories handleTable[directoryHandle]

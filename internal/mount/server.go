@@ -10,25 +10,25 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/activity"
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
-const maxBackgroundRequests = 256
+const (
+	maxBackgroundRequests = 256
+	// stopTimeout leaves the rest of node.ShutdownTimeout to the services that stop afterwards.
+	stopTimeout = 10 * time.Second
+)
 
 // FileSystemType is the type of a mount in the kernel's mount table.
 const FileSystemType = "fuse.pumalo"
@@ -70,9 +70,7 @@ type Config struct {
 
 // Server is a mounted file system.
 type Server struct {
-	fs        *fileSystem
-	directory string
-	stopped   <-chan struct{}
+	fs *fileSystem
 }
 
 // Mount mounts the tree at config.Directory, replacing the mount of a dead daemon there. A mount by root is open
@@ -83,13 +81,15 @@ func Mount(config Config) (*Server, error) {
 	if err := CheckAvailable(); err != nil {
 		return nil, err
 	}
-	if err := DetachIfDead(config.Directory); err != nil {
-		return nil, err
+	if config.PinnedIndex == 0 {
+		if err := checkCallersVisible(config.Directory); err != nil {
+			return nil, err
+		}
 	}
 	fs := newFileSystem(config)
 	channel := fusechannel.New(fs, newMountOptions(config))
 	fs.kernel = channel
-	if err := channel.Mount(config.Directory); err != nil {
+	if err := replaceDeadMount(config.Directory, channel.Mount); err != nil {
 		return nil, err
 	}
 	if fs.isPinned() {
@@ -99,7 +99,7 @@ func Mount(config Config) (*Server, error) {
 			unpin()
 		}()
 	}
-	return &Server{fs: fs, directory: config.Directory, stopped: channel.Done()}, nil
+	return &Server{fs}, nil
 }
 
 func newMountOptions(config Config) fuse.MountOptions {
@@ -122,51 +122,14 @@ func newMountOptions(config Config) fuse.MountOptions {
 	return options
 }
 
-// Close unmounts the file system. Descriptors that are still open keep working while the process lives.
+// Close keeps the unsaved writes, and makes every later call fail with ENOTCONN. The mount stays in place, so that its
+// mount point does not become an empty directory; ReleaseMountPoint removes it.
 func (s *Server) Close() error {
-	select {
-	case <-s.stopped:
-		return nil
-	default:
-		return errors.Join(s.fs.stop(context.Background()), Detach(s.directory))
-	}
+	s.fs.kernel.Stop()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	return s.fs.stop(ctx)
 }
 
 // Wait returns once the file system is unmounted and its last descriptor is closed.
-func (s *Server) Wait() { <-s.stopped }
-
-// Detach unmounts directory even if it is in use or its daemon is dead.
-func Detach(directory string) error { return fusechannel.Detach(directory) }
-
-// CheckAvailable returns the reason for which this user cannot mount, or nil.
-func CheckAvailable() error {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if errors.Is(err, unix.EACCES) {
-		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); run as root, or ask root to give the device its usual mode, 0666", err)
-	} else if err != nil {
-		return errkind.Unsupported.Errorf("FUSE is unavailable (%w); load the fuse kernel module, or give the container that device", err)
-	}
-	device.Close()
-	if _, err := exec.LookPath(fusechannel.MountHelper); err != nil && os.Geteuid() != 0 {
-		return errkind.Unsupported.Errorf("users other than root need the program %s to mount; install the package fuse3", fusechannel.MountHelper)
-	}
-	var capabilities [2]unix.CapUserData
-	err = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
-	if err == nil && os.Geteuid() == 0 && capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
-		return errkind.Unsupported.Errorf("root needs the capability CAP_SYS_ADMIN to mount; give it to the container or service")
-	}
-	return nil
-}
-
-// DetachIfDead removes the mounts at directory whose daemon has ended.
-func DetachIfDead(directory string) error {
-	for {
-		// A request that was waiting when the daemon ended fails with ECONNABORTED, and a later one with ENOTCONN.
-		if err := unix.Statfs(directory, new(unix.Statfs_t)); !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
-			return nil
-		}
-		if err := Detach(directory); err != nil {
-			return err
-		}
-	}
-}
+func (s *Server) Wait() { <-s.fs.kernel.Done() }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/loglimit"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
@@ -53,11 +54,14 @@ type process struct {
 
 // Run starts the node, serves until ctx ends, and then stops it gracefully. It writes JSON log records to logOutput.
 func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
+	if err := BlockMountPoint(config); err != nil {
+		return err
+	}
 	credentials, err := loadCredentials(config)
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel})).With("node", credentials.Name)
+	logger := slog.New(loglimit.NewHandler(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel}))).With("node", credentials.Name)
 	slog.SetDefault(logger)
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 

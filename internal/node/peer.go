@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/capacity"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
@@ -43,6 +43,7 @@ type peer struct {
 	archive   *archive.Service
 	namespace *namespace.Namespace
 	collector *gc.Collector
+	capacity  *capacity.Service
 }
 
 // start never waits for a ring majority.
@@ -61,6 +62,7 @@ func (p *peer) start(ctx context.Context) error {
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
+	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
 	apiConfig := localapi.Config{
 		Namespace:   p.namespace,
 		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
@@ -127,7 +129,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
-	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.getCapacity,
+	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
 		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
@@ -151,10 +153,6 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return nil
 	}
 
-	// The mount point of a killed peer exists but cannot be examined.
-	if err := os.MkdirAll(settings.Mount, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
 	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
 	mounted, err := mount.Mount(mountConfig)
 	if err != nil {
@@ -173,7 +171,7 @@ func (p *peer) getRetention(ctx context.Context) (time.Duration, error) {
 	return p.ring.GetRetention(), nil
 }
 
-func (p *peer) getCapacity(ctx context.Context) (totalBytes, freeBytes int64, err error) {
+func (p *peer) measureCapacity(ctx context.Context) (totalBytes, freeBytes int64, err error) {
 	status, err := p.getClusterStatus(ctx)
 	return (status.UsedBytes + status.FreeBytes) / replication.CopyCount, status.FreeBytes / replication.CopyCount, err
 }

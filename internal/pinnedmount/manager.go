@@ -1,7 +1,7 @@
 // Package pinnedmount mounts read-only trees as of one commit, where a workstation's users ask for them.
 //
 // The kernel's mount table is the only lasting state: a mount's source names its peer's socket and its commit index,
-// from which a peer that was killed restores it.
+// from which a restarted peer restores it.
 package pinnedmount
 
 import (
@@ -36,19 +36,37 @@ type servedMount struct {
 // mounts that the peer's previous process left behind.
 func Start(template mount.Config) (*Manager, error) {
 	m := &Manager{template: template, served: make(map[*mount.Server]servedMount)}
-	entries, err := listEntries(template.SocketPath)
+	stacks, err := listStacks(template.SocketPath)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, dead := range entries {
-		err := dead.detach()
-		if err == nil {
-			err = m.mountLocked(dead.Mountpoint, dead.index, 0)
-		}
-		if err != nil {
-			template.Logger.Warn("restoring a pinned mount failed", "directory", dead.Mountpoint, "error", err)
+	for directory, dead := range stacks {
+		if err := m.restoreLocked(dead); err != nil {
+			template.Logger.Warn("restoring a pinned mount failed", "directory", directory, "error", err)
 		}
 	}
 	return m, err
+}
+
+// restoreLocked replaces the dead mounts at one directory without uncovering it.
+func (m *Manager) restoreLocked(dead mountStack) error {
+	config := m.template
+	config.Directory, config.PinnedIndex = dead[0].Mountpoint, dead[0].index
+	if os.Geteuid() != 0 {
+		return m.serveLocked(config, uint32(os.Geteuid()))
+	}
+	if err := dead[1:].detach(); err != nil {
+		return err
+	}
+	root, err := dead[0].openRoot()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	ownerUID, err := findCoveredOwner(config.Directory)
+	if err != nil {
+		config.Logger.Warn("only root can remove a restored pinned mount, because its owner is unknown", "directory", config.Directory, "error", err)
+	}
+	return m.serveOnLocked(root, config, ownerUID)
 }
 
 // Mount shows the tree as of index at directory, an absolute path without symbolic links. The directory must be
@@ -84,6 +102,10 @@ func (m *Manager) mountLocked(directory string, index id.CommitIndex, callerUID 
 	if os.Geteuid() != 0 {
 		return m.serveLocked(config, ownerUID) // fusermount3 makes its own checks
 	}
+	return m.serveOnLocked(mountPoint, config, ownerUID)
+}
+
+func (m *Manager) serveOnLocked(mountPoint *os.File, config mount.Config, ownerUID uint32) error {
 	return mountByDescriptor(mountPoint, func(stagingDirectory string) error {
 		config.Directory = stagingDirectory
 		return m.serveLocked(config, ownerUID)
@@ -95,11 +117,11 @@ func (m *Manager) serveLocked(config mount.Config, ownerUID uint32) error {
 	if err != nil {
 		return err
 	}
-	mounted, err := findEntry(config.SocketPath, config.Directory)
+	mounted, err := findStack(config.SocketPath, config.Directory)
 	if err != nil {
-		return errors.Join(err, server.Close())
+		return errors.Join(err, mount.Detach(config.Directory))
 	}
-	m.served[server] = servedMount{mounted.Minor, ownerUID}
+	m.served[server] = servedMount{mounted.getTop().Minor, ownerUID}
 	go func() {
 		server.Wait()
 		m.mu.Lock()
@@ -113,30 +135,36 @@ func (m *Manager) serveLocked(config mount.Config, ownerUID uint32) error {
 func (m *Manager) Unmount(directory string, callerUID uint32) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	mounted, err := findEntry(m.template.SocketPath, directory)
+	mounted, err := findStack(m.template.SocketPath, directory)
 	if err != nil {
 		return err
 	}
+	if callerUID == 0 {
+		return mounted.detach()
+	}
 	for _, served := range m.served {
-		if served.deviceMinor == mounted.Minor && (callerUID == 0 || callerUID == served.ownerUID) {
+		if served.deviceMinor == mounted.getTop().Minor && callerUID == served.ownerUID {
 			return mounted.detach()
 		}
 	}
 	return errkind.NotPermitted.Errorf("the mount at %q does not belong to uid %d", directory, callerUID)
 }
 
-// Close removes every pinned mount.
-func (m *Manager) Close() error {
+// Close makes every pinned mount fail with ENOTCONN. They stay in place until the next Start or DetachAll.
+func (m *Manager) Close() (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isClosed = true
-	return DetachAll(m.template.SocketPath)
+	for server := range m.served {
+		err = errors.Join(err, server.Close())
+	}
+	return err
 }
 
 // DetachAll removes the pinned mounts of the peer at socketPath, which may be dead.
 func DetachAll(socketPath string) error {
-	entries, err := listEntries(socketPath)
-	for _, mounted := range entries {
+	stacks, err := listStacks(socketPath)
+	for _, mounted := range stacks {
 		err = errors.Join(err, mounted.detach())
 	}
 	return err

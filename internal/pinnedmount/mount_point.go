@@ -6,14 +6,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount"
 )
 
@@ -92,55 +88,20 @@ func mountByDescriptor(mountPoint *os.File, mountAt func(stagingDirectory string
 	return errors.Join(err, mount.Detach(stagingDirectory))
 }
 
-// tableEntry is a pinned mount in the kernel's mount table.
-type tableEntry struct {
-	*mountinfo.Info
-	index id.CommitIndex
-}
-
-func listEntries(socketPath string) (entries []tableEntry, err error) {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.FileSystemType))
-	// Any user can give a FUSE mount any source, but the kernel records who mounted it.
-	ownOption := fmt.Sprintf(",user_id=%d,", os.Geteuid())
-	for _, info := range mounts {
-		suffix, hasSocket := strings.CutPrefix(info.Source, socketPath+"@")
-		index, err := strconv.ParseUint(suffix, 10, 64)
-		if hasSocket && err == nil && info.Root == "/" && strings.Contains(info.VFSOptions, ownOption) {
-			entries = append(entries, tableEntry{info, id.CommitIndex(index)})
-		}
-	}
-	return entries, err
-}
-
-func findEntry(socketPath, directory string) (tableEntry, error) {
-	entries, err := listEntries(socketPath)
+// findCoveredOwner returns the owner of the directory below the mounts at directory.
+func findCoveredOwner(directory string) (uint32, error) {
+	parent, err := openDirectory(filepath.Dir(directory), unix.O_PATH)
 	if err != nil {
-		return tableEntry{}, err
+		return 0, err
 	}
-	for _, entry := range entries {
-		if entry.Mountpoint == directory {
-			return entry, nil
-		}
-	}
-	return tableEntry{}, errkind.NotFound.Errorf("%q is not a pinned mount of the peer at %q", directory, socketPath)
-}
-
-func (e tableEntry) detach() error {
-	if os.Geteuid() != 0 {
-		return mount.Detach(e.Mountpoint)
-	}
-	root, err := openDirectory(e.Mountpoint, unix.O_PATH)
+	defer parent.Close()
+	// The copy of the parent's mount has no mounts on it.
+	copied, err := unix.OpenTree(int(parent.Fd()), "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
-		return err
+		return 0, os.NewSyscallError("open_tree", err)
 	}
-	defer root.Close()
-	// AT_STATX_DONT_SYNC sends no FUSE request, which a dead mount could not answer.
-	var status unix.Statx_t
-	if err := unix.Statx(int(root.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
-		return os.NewSyscallError("statx", err)
-	}
-	if int(status.Dev_major) != e.Major || int(status.Dev_minor) != e.Minor {
-		return errkind.Unavailable.Errorf("the pinned mount at %q was moved, or is covered by another mount", e.Mountpoint)
-	}
-	return os.NewSyscallError("umount", unix.Unmount(getDescriptorPath(root), unix.MNT_DETACH))
+	defer unix.Close(copied)
+	var status unix.Stat_t
+	err = unix.Fstatat(copied, filepath.Base(directory), &status, unix.AT_SYMLINK_NOFOLLOW)
+	return status.Uid, os.NewSyscallError("fstatat", err)
 }

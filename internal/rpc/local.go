@@ -13,8 +13,8 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// LocalServer serves methods to local processes on a Unix socket. Every user may connect; each Caller carries the
-// credentials that the kernel recorded for the connecting process.
+// LocalServer serves methods to local processes on a Unix socket. Every user may connect to root's, and only root
+// and its own user to any other. Each Caller carries the credentials that the kernel recorded for the connecting process.
 type LocalServer struct {
 	server     *server
 	socketPath string
@@ -31,7 +31,12 @@ func ServeLocal(socketPath string, methods *Mux) (*LocalServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", socketPath, err)
 	}
-	if err := os.Chmod(socketPath, 0o666); err != nil {
+	// Only root's server is for every user. Another user's could not act for them safely.
+	isShared, mode := os.Geteuid() == 0, os.FileMode(0o600)
+	if isShared {
+		mode = 0o666
+	}
+	if err := os.Chmod(socketPath, mode); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	metrics := newMetrics(nil)
@@ -41,6 +46,9 @@ func ServeLocal(socketPath string, methods *Mux) (*LocalServer, error) {
 			return nil, Caller{}, err
 		}
 		caller, err := getLocalCaller(established.socket.raw)
+		if err == nil && !isShared && caller.UID != 0 && int(caller.UID) != os.Geteuid() { // It connected before the Chmod.
+			err = fmt.Errorf("uid %d may not use the socket of uid %d", caller.UID, os.Geteuid())
+		}
 		return established, caller, err
 	}
 	return &LocalServer{server: startServer(listener, methods, authenticate, slog.Default(), metrics), socketPath: socketPath}, nil

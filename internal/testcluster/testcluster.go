@@ -4,12 +4,10 @@
 package testcluster
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net/http"
 	"os"
-	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -27,10 +25,6 @@ import (
 
 // Timeout is long enough for any one step of a test on a loaded machine.
 const Timeout = 2 * time.Minute
-
-const maxCrashReportLength = 8 << 10
-
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // Options describe a test's cluster. The zero value gives 3 ring members, 4 peers and no mount.
 type Options struct {
@@ -78,15 +72,12 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 func (c *Cluster) checkLogs() {
-	hasFailed := c.t.Failed()
-	for _, described := range c.Nodes {
-		log, _ := os.ReadFile(described.LogPath) // a node that never started has no log
-		if match := crashPattern.FindIndex(log); match != nil {
-			c.t.Errorf("%s crashed:\n%s", described.Name, bytes.TrimSpace(log[match[0]:min(len(log), match[0]+maxCrashReportLength)]))
-		} else if hasFailed {
+	if c.t.Failed() {
+		for _, described := range c.Nodes {
 			c.t.Logf("the log of %s ends with:\n%s", described.Name, described.ReadLogTail())
 		}
 	}
+	CheckClusterLogs(c.t, c.Directory)
 }
 
 // GetNode returns the node with the given name.
@@ -135,15 +126,7 @@ func (c *Cluster) Stop(names ...string) {
 // Restart starts nodes, after stopping those that are running, and waits until they are ready.
 func (c *Cluster) Restart(names ...string) {
 	c.t.Helper()
-	var running []string
-	for _, name := range names {
-		pid, err := c.GetNode(name).FindPID()
-		require.NoError(c.t, err)
-		if pid != 0 { // Stopping a killed peer would remove its dead mounts, from which it must recover by itself.
-			running = append(running, name)
-		}
-	}
-	c.Stop(running...)
+	c.Stop(names...)
 	require.NoError(c.t, c.Start(c.t.Context(), c.getNodes(names)...))
 }
 

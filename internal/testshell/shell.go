@@ -75,7 +75,19 @@ func (s Shell) WithUser(uid uint32, groups ...uint32) Shell {
 
 // NewCommand returns the command for script, whose process group is killed after Timeout or when the test ends.
 func (s Shell) NewCommand(script string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(s.t.Context(), s.Timeout)
+	return s.newCommand(s.t.Context(), script)
+}
+
+// Cleanup runs script when the test ends, and requires success.
+func (s Shell) Cleanup(script string) {
+	s.t.Cleanup(func() {
+		output, err := s.newCommand(context.Background(), script).CombinedOutput()
+		assert.NoError(s.t, err, "%s\n%s", script, output)
+	})
+}
+
+func (s Shell) newCommand(ctx context.Context, script string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	s.t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", "umask 022; "+script)
 	command.Dir, command.Env, command.WaitDelay = s.Directory, s.environment, s.Timeout

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
@@ -26,7 +27,7 @@ func TestPinnedMountKeepsItsTreeThroughSavesAndACrash(t *testing.T) {
 	sh.AssertOutput(`exec 3<'job 1/f'; PUMALO_SOCKET= pumalo unmount 'job 1'; ls 'job 1'; cat <&3`, "old")
 
 	sh.MustRun(`pumalo mount --at now 'job 1'`)
-	cluster.Stop("peer1")
+	require.NoError(t, cluster.Down(t.Context()))
 	assert.NotContains(t, sh.MustRun(`cat /proc/self/mountinfo`), sh.Directory)
 }
 
@@ -40,7 +41,7 @@ func TestExpiredPinnedMountReportsNoFileAsMissing(t *testing.T) {
 }
 
 func TestUserMountsOnlyOnTheirOwnDirectory(t *testing.T) {
-	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
 	user := sh.WithUser(testshell.OrdinaryUID).WithVariable("FOREIGN", sh.Directory+"/foreign")
 	sh.MustRun(`mkdir -m 777 foreign; echo public >"$A/public"; umask 077; echo secret >"$A/secret"`)
 	user.AssertFailure(`pumalo mount --at now "$FOREIGN"`, 1, "not a directory that uid 61001 owns")
@@ -54,6 +55,7 @@ func TestUserMountsOnlyOnTheirOwnDirectory(t *testing.T) {
 	assert.Contains(t, user.MustRun(`grep -F "$PWD/own" /proc/self/mountinfo`), "nosuid,nodev")
 
 	sh.MustRun(`pumalo mount --at now foreign`)
+	cluster.Restart("peer1") // The restored mounts keep their owners.
 	user.AssertFailure(`pumalo unmount "$FOREIGN"`, 1, "does not belong to uid 61001")
 	user.AssertOutput(`pumalo unmount own; ls own`, "")
 }

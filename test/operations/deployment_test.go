@@ -68,6 +68,7 @@ func (d *deployment) startNode(role, name string) {
 		if !assert.NoError(d.t, command.Wait(), "exit of %s", name) || d.t.Failed() {
 			d.t.Logf("log of %s:\n%s", name, &log)
 		}
+		testcluster.CheckLog(d.t, name, log.Bytes())
 	})
 	d.t.Cleanup(d.stoppers[name])
 }

@@ -39,7 +39,10 @@ func TestLocalClusterLifecycle(t *testing.T) {
 	}
 	program := testcluster.InstallProgram(t)
 	directory := filepath.Join(t.TempDir(), "a path, with spaces", strings.Repeat("long", 30))
-	t.Cleanup(func() { program.MustRun(t, "cluster", "down", "--dir", directory) })
+	t.Cleanup(func() {
+		program.MustRun(t, "cluster", "down", "--dir", directory)
+		testcluster.CheckClusterLogs(t, directory)
+	})
 	program.MustRun(t, "cluster", "up", "--dir", directory, "--ring", "3", "--peers", "3", "--mounts", "1")
 	nodes := readManifest(t, directory)
 	require.Len(t, nodes, 6)

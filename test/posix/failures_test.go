@@ -1,8 +1,10 @@
 package posix
 
 import (
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -81,4 +83,19 @@ func TestCtrlCEndsAWaitingCall(t *testing.T) {
 		(timeout -s INT 0.5 env --default-signal $command || echo $?) & done; wait`, "124\n124\n124")
 	cluster.Resume("ring1", "ring2", "ring3")
 	c.AssertOutput(`until mkdir -p $A/d/e; do sleep 0.1; done; cat $A/f`, "text")
+}
+
+func TestFailuresAreLoggedAtALimitedRate(t *testing.T) {
+	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.Timeout = node.Duration(2 * time.Second) }))
+	cluster.Kill("ring1", "ring2", "ring3")
+	testcluster.WaitUntil(t, func() error {
+		for range 100 {
+			_, _ = os.Stat(c.A + "/missing")
+		}
+		if failureCount := cluster.GetMetrics("peer1")["pumalo_mount_failures_total"]; failureCount < 500 {
+			return fmt.Errorf("only %g calls have failed", failureCount)
+		}
+		return nil
+	})
+	assert.Less(t, strings.Count(readFile(t, cluster.GetNode("peer1").LogPath), "a call on the mount failed"), 50)
 }

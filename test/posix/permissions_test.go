@@ -113,4 +113,5 @@ func TestOrdinaryUserMounts(t *testing.T) {
 	}
 	user.AssertOutput(`trap 'pumalo cluster down --dir c >/dev/null' EXIT; pumalo cluster up --dir c --ring 1 --peers 3 >/dev/null
 		echo text >c/mnt/peer1/f; cat c/mnt/peer2/f`, "text")
+	testcluster.CheckClusterLogs(t, user.Directory+"/c")
 }

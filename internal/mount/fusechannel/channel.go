@@ -33,6 +33,7 @@ type Channel struct {
 	deviceMutex sync.RWMutex
 	stopped     chan struct{}
 
+	isStopping atomic.Bool
 	// mountingThreadID is the thread that runs disablePollRequests, or zero.
 	mountingThreadID atomic.Uint32
 

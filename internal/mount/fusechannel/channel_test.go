@@ -26,11 +26,11 @@ const (
 // testFileSystem has one file, named "file", and passes the lookups of other names to onLookup.
 type testFileSystem struct {
 	fuse.RawFileSystem
-	channel   *Channel
-	directory string
-	content   []byte
-	readCount atomic.Int32
-	onLookup  func(channel *Channel, name string, interrupt <-chan struct{})
+	channel               *Channel
+	directory             string
+	content               []byte
+	readCount, flushCount atomic.Int32
+	onLookup              func(channel *Channel, name string, interrupt <-chan struct{})
 }
 
 func (f *testFileSystem) Lookup(interrupt <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -63,6 +63,11 @@ func (f *testFileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []by
 		return 0, fuse.EIO
 	}
 	return uint32(len(data)), fuse.OK
+}
+
+func (f *testFileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status {
+	f.flushCount.Add(1)
+	return fuse.OK
 }
 
 func mountTestFileSystem(t *testing.T, onLookup func(*Channel, string, <-chan struct{})) *testFileSystem {
@@ -182,4 +187,17 @@ func TestMountHelperReturnsTheConnection(t *testing.T) {
 	require.NoError(t, Detach(directory))
 	require.NoError(t, err)
 	require.Positive(t, length, "expected the INIT request")
+}
+
+func TestStoppedChannelPassesOnNoClose(t *testing.T) {
+	f := mountTestFileSystem(t, nil)
+	file, err := os.OpenFile(f.directory+"/file", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	f.channel.Stop()
+	flushCount := f.flushCount.Load()
+	_, err = file.Write(f.content[:1])
+	require.NoError(t, err)
+	require.ErrorIs(t, file.Close(), unix.ENOTCONN)
+	require.ErrorIs(t, f.checkMissing("other"), unix.ENOTCONN)
+	require.Equal(t, flushCount, f.flushCount.Load())
 }

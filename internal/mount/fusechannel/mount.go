@@ -41,6 +41,15 @@ func mountDevice(directory string, options *fuse.MountOptions) (int, error) {
 	return device, nil
 }
 
+// MountDead makes a mount without a daemon at directory, on which every call fails with ENOTCONN.
+func MountDead(directory string, options fuse.MountOptions) error {
+	device, err := mountDevice(directory, &options)
+	if err != nil {
+		return fmt.Errorf("mount %q: %w", directory, err)
+	}
+	return os.NewSyscallError("close", unix.Close(device))
+}
+
 // mountWithHelper runs MountHelper, which sends the descriptor back through a socket.
 func mountWithHelper(directory string, settings []string) (int, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)

@@ -31,12 +31,21 @@ const (
 
 // Opcodes of include/uapi/linux/fuse.h, which go-fuse does not export.
 const (
+	opcodeForget      = 2
 	opcodeRead        = 15
+	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeFsync       = 20
 	opcodeGetXAttr    = 22
 	opcodeListXAttr   = 23
+	opcodeFlush       = 25
+	opcodeInit        = 26
 	opcodeReadDir     = 28
+	opcodeReleaseDir  = 29
+	opcodeInterrupt   = 36
+	opcodeDestroy     = 38
 	opcodeIoctl       = 39
+	opcodeBatchForget = 42
 	opcodeReadDirPlus = 44
 )
 
@@ -131,7 +140,11 @@ func (r *reader) isBacklogged(threadID uint32) bool {
 }
 
 func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
-	switch length, status := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); {
+	length, status := 0, r.findRefusal(header)
+	if status.Ok() {
+		length, status = r.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	}
+	switch {
 	case !status.Ok():
 		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
 	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
