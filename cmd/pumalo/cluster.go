@@ -54,6 +54,7 @@ process ID, addresses, directories, socket and mount.`,
 	flags.IntVar(&layout.PeerCount, "peers", 8, "number of peers, 3 to 1000")
 	flags.IntVar(&layout.RingSize, "ring", 5, "number of ring members, 1 to 7")
 	flags.IntVar(&layout.MountCount, "mounts", 2, "number of peers that get a mount")
+	flags.IntVar(&layout.AlwaysOnCount, "always-on", 0, "number of peers, from peer1 on, that are declared always on")
 	flags.DurationVar(&layout.Retention, "retention", ring.DefaultRetention, "how long replaced versions stay readable")
 	env.addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -108,6 +109,7 @@ func restartLocalCluster(command *cobra.Command, cluster *localcluster.Cluster, 
 		{"ring", layout.RingSize, len(cluster.GetRingMembers())},
 		{"peers", layout.PeerCount, len(cluster.GetPeers())},
 		{"mounts", layout.MountCount, len(cluster.GetMounts())},
+		{"always-on", layout.AlwaysOnCount, cluster.CountAlwaysOnPeers()},
 	} {
 		if command.Flags().Changed(count.flag) && count.requested != count.actual {
 			return newUsageError("--%s is %d, but the cluster in %s was created with %d: omit the flag, or choose another --dir",

@@ -38,6 +38,7 @@ Running it again replaces an expired certificate, and leaves an existing configu
 	command.Flags().StringVar(&peer.Zone, "zone", "", "peer: name of a group of machines that may fail together, such as a room")
 	command.Flags().Var(&peer.Capacity, "capacity", "peer: disk space for the cluster's blocks (default: half of the file system)")
 	command.Flag("capacity").DefValue = "" // keeps "(default 0B)" out of the help text
+	isAlwaysOn := command.Flags().Bool("always-on", false, "peer: whether this machine stays on at night (default: its observed uptime decides)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		token, err := readToken(env.stdin, arguments[0])
 		if err != nil {
@@ -49,6 +50,9 @@ Running it again replaces an expired certificate, and leaves an existing configu
 			return err
 		}
 		if role == rpc.RolePeer {
+			if command.Flags().Changed("always-on") {
+				peer.AlwaysOn = isAlwaysOn
+			}
 			config.Peer, peer.Socket = &peer, cmp.Or(env.socketPath, client.DefaultSocketPath)
 			if peer.Socket, err = filepath.Abs(peer.Socket); err == nil && peer.Mount != "" {
 				peer.Mount, err = filepath.Abs(peer.Mount)
@@ -56,8 +60,8 @@ Running it again replaces an expired certificate, and leaves an existing configu
 			if err != nil {
 				return err
 			}
-		} else if flags := command.Flags(); flags.Changed("mount") || flags.Changed("zone") || flags.Changed("capacity") {
-			return newUsageError("--mount, --zone and --capacity configure a peer, but the token enrolls a ring member")
+		} else if flags := command.Flags(); flags.Changed("mount") || flags.Changed("zone") || flags.Changed("capacity") || flags.Changed("always-on") {
+			return newUsageError("--always-on, --mount, --zone and --capacity configure a peer, but the token enrolls a ring member")
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), env.timeout)
 		defer cancel()

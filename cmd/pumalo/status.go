@@ -37,6 +37,7 @@ peer answers, also if the report lists problems.`,
 		return env.printResult(report, func(output io.Writer) {
 			printRingStatus(output, report.Ring)
 			printLine(output, "Peers:\t%d answering, %d absent", report.PeerCount, len(report.AbsentPeers))
+			printAlwaysOn(output, report.Storage)
 			printLine(output, "Space:\t%s used, %s free, counting all %d copies", formatSize(report.UsedBytes), formatSize(report.FreeBytes), report.CopyCount)
 			printLine(output, "Archive:\t%s", formatArchive(report.Storage))
 			printLine(output, "Buckets:\t%d, of which %d under-replicated, %d unreachable, %d recreated, %d moving\n",
@@ -72,12 +73,22 @@ func printRingStatus(output io.Writer, ring health.Ring) {
 	printLine(output, "")
 }
 
+func printAlwaysOn(output io.Writer, storage health.Storage) {
+	if storage.AlwaysOnPeerCount == 0 {
+		printLine(output, "Always on:\tno peer; set always_on on the machines that run at night")
+	} else {
+		printLine(output, "Always on:\t%d of the peers, with a copy of %d buckets", storage.AlwaysOnPeerCount, storage.BucketCount-storage.BucketsWithoutAlwaysOn)
+	}
+}
+
 func printPeers(output io.Writer, storage health.Storage) {
 	printLine(output, "  PEER\tSTATE\tADDRESS\tZONE\tBUCKETS\tUSED\tFREE\tUPTIME")
 	for _, peer := range storage.Peers {
 		state := "serving"
 		if peer.IsDraining {
 			state = "draining"
+		} else if peer.IsAlwaysOn {
+			state = "always-on"
 		}
 		printLine(output, "  %s\t%s\t%s\t%s\t%d\t%s\t%s\t%s", formatName(peer.Name), state, formatName(peer.Address), formatName(cmp.Or(peer.Zone, "-")),
 			peer.BucketCount, formatSize(peer.UsedBytes), formatSize(peer.FreeBytes), time.Duration(peer.UptimeSeconds)*time.Second)

@@ -68,3 +68,19 @@ func SyncAndEvict(file vfs.File) error {
 	}
 	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
+
+// ReplaceFile is Write for a file of fileSystem. It uses the temporary name path + ".new".
+func ReplaceFile(fileSystem vfs.FS, path string, data []byte) error {
+	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}

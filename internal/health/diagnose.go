@@ -122,10 +122,19 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 		problems.add(Critical, recoverBlocks,
 			"%d of the %d buckets were recreated while all of their holders were absent, so their older blocks may be unavailable.", s.RecreatedBuckets, s.BucketCount)
 	}
-	if s.UnderReplicatedBuckets > 0 {
+	if count := s.UnderReplicatedBuckets - s.DeferredBuckets; count > 0 {
 		problems.add(Warning, "Repair starts after repair_grace_period (a minute by default), if enough peers have space. "+
 			"Avoid stopping more peers until the count is 0.",
-			"%d of the %d buckets have fewer than %d complete copies.", s.UnderReplicatedBuckets, s.BucketCount, s.CopyCount)
+			"%d of the %d buckets have fewer than %d complete copies.", count, s.BucketCount, s.CopyCount)
+	}
+	if s.DeferredBuckets > 0 {
+		problems.add(Warning, "That is normal at night. They are repaired after four days, or after `pumalo peer accept-loss`.",
+			"Many peers are off. %d of the %d buckets wait for them, and are kept by an always-on peer and the archive.", s.DeferredBuckets, s.BucketCount)
+	}
+	if s.AlwaysOnPeerCount > 0 && s.BucketsWithoutAlwaysOn > 0 {
+		problems.add(Warning, "If the count does not fall, the always-on peers are too few or too full. At least a tenth of the peers "+
+			"should have always_on = true, with space for one copy of all data.",
+			"%d of the %d buckets have no copy on an always-on peer, so they may be unreadable while the workstations are off.", s.BucketsWithoutAlwaysOn, s.BucketCount)
 	}
 	if !s.IsComplete {
 		problems.add(Warning, "Run `pumalo status` again in a minute.", "A peer stopped answering recently, so the counts may be incomplete.")

@@ -36,6 +36,8 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.UnreachableBuckets, r.Ring.Members[0].Problem = 1, "is slow" }, Critical, "absent peers: ws9"},
 		{func(r *Report) { r.RecreatedBuckets = 2 }, Critical, "may be unavailable.Start the absent peers: ws9"},
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
+		{func(r *Report) { r.UnderReplicatedBuckets, r.DeferredBuckets = 2, 2 }, Warning, "2 of the 16 buckets wait"},
+		{func(r *Report) { r.AlwaysOnPeerCount, r.BucketsWithoutAlwaysOn = 1, 2 }, Warning, "too few or too full"},
 		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},
 		{func(r *Report) { r.CertificateExpiry = time.Now() }, Warning, "not been renewed"},

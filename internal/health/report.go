@@ -47,6 +47,10 @@ type Storage struct {
 	UnreachableBuckets     int `json:"unreachable_buckets"`
 	RecreatedBuckets       int `json:"recreated_buckets"` // their holders all began after the former ones had gone
 	MovingBuckets          int `json:"moving_buckets"`
+	DeferredBuckets        int `json:"deferred_buckets"` // the under-replicated ones that wait for their absent holders
+
+	AlwaysOnPeerCount      int `json:"always_on_peer_count"`
+	BucketsWithoutAlwaysOn int `json:"buckets_without_always_on"` // no always-on peer has a complete copy
 
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
@@ -72,6 +76,7 @@ type Peer struct {
 	FreeBytes     int64   `json:"free_bytes"`
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	IsDraining    bool    `json:"is_draining"`
+	IsAlwaysOn    bool    `json:"is_always_on"`
 }
 
 // Severity tells how urgent a Problem is.

@@ -129,6 +129,16 @@ func (c *Cluster) GetRingMembers() []*Node { return c.selectNodes(rpc.RoleRing) 
 // GetPeers returns peer1, peer2 and so on. The peers with mounts come first.
 func (c *Cluster) GetPeers() []*Node { return c.selectNodes(rpc.RolePeer) }
 
+// CountAlwaysOnPeers returns the number of peers that are declared always on.
+func (c *Cluster) CountAlwaysOnPeers() (count int) {
+	for _, peer := range c.GetPeers() {
+		if setting := peer.config.Peer.AlwaysOn; setting != nil && *setting {
+			count++
+		}
+	}
+	return count
+}
+
 // GetMounts returns the mount points of peer1, peer2 and so on.
 func (c *Cluster) GetMounts() (mounts []string) {
 	for _, described := range c.Nodes {

@@ -38,6 +38,7 @@ const (
 type Layout struct {
 	RingSize, PeerCount, MountCount int
 	Retention                       time.Duration // zero: ring.DefaultRetention
+	AlwaysOnCount                   int           // the first peers are declared always on
 
 	// Configure, if not nil, may change each node's configuration before it is saved. It is called for one node at a
 	// time, ring members first, and before RingMembers is filled in from their Address fields.
@@ -53,6 +54,8 @@ func (l Layout) Validate() error {
 		return errkind.Invalid.Errorf("the peer count is %d, expected %d (one for each copy of a block) to %d", l.PeerCount, minPeerCount, maxPeerCount)
 	case l.MountCount < 0 || l.MountCount > l.PeerCount:
 		return errkind.Invalid.Errorf("the mount count is %d, expected 0 to the peer count %d", l.MountCount, l.PeerCount)
+	case l.AlwaysOnCount < 0 || l.AlwaysOnCount > l.PeerCount:
+		return errkind.Invalid.Errorf("the always-on count is %d, expected 0 to the peer count %d", l.AlwaysOnCount, l.PeerCount)
 	}
 	return nil
 }
@@ -155,6 +158,9 @@ func (l Layout) prepareNode(directory string, role rpc.Role, number int, address
 		}
 	} else {
 		config.Peer = &node.PeerConfig{Socket: "peer.sock", MemoryCache: getMemoryCacheShare(l.PeerCount)}
+		if number <= l.AlwaysOnCount {
+			config.Peer.AlwaysOn = new(true)
+		}
 		if number <= l.MountCount {
 			config.Peer.Mount, config.Peer.MemoryCache = filepath.Join("..", mountsDirectoryName, name), getMemoryCacheShare(l.MountCount)
 		}

@@ -49,6 +49,9 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	}
 	addGauge("peers", "Peers that answer.", float64(report.PeerCount))
 	addGauge("under_replicated_buckets", "Buckets with fewer than three complete copies.", float64(report.UnderReplicatedBuckets))
+	addGauge("deferred_buckets", "Under-replicated buckets that have an always-on copy, and wait for their absent holders.", float64(report.DeferredBuckets))
+	addGauge("always_on_peers", "Always-on peers that answer.", float64(report.AlwaysOnPeerCount))
+	addGauge("buckets_without_always_on", "Buckets of which no always-on peer has a complete copy.", float64(report.BucketsWithoutAlwaysOn))
 	addGauge("unreachable_buckets", "Buckets of which no holder answers.", float64(report.UnreachableBuckets))
 	addGauge("recreated_buckets", "Buckets that were recreated while all of their holders were absent, and may lack blocks.", float64(report.RecreatedBuckets))
 	addGauge("used_bytes", "Bytes of all copies of all blocks.", float64(report.UsedBytes))

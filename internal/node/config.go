@@ -51,8 +51,9 @@ type PeerConfig struct {
 	Socket string `toml:"socket"`
 	Mount  string `toml:"mount,omitempty"`
 
-	Zone    string `toml:"zone,omitempty"`
-	Machine string `toml:"machine,omitempty"`
+	Zone     string `toml:"zone,omitempty"`
+	Machine  string `toml:"machine,omitempty"`
+	AlwaysOn *bool  `toml:"always_on,omitempty"` // nil: the observed uptime decides
 
 	Capacity    ByteSize `toml:"capacity,omitempty"`
 	MemoryCache ByteSize `toml:"memory_cache,omitempty"`

@@ -108,7 +108,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: fetch.HotBlockPolicy(settings.HotBlocks),
-		PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}

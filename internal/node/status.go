@@ -63,6 +63,7 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
 		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
 		RecreatedBuckets: status.RecreatedBucketCount, MovingBuckets: status.MovingBucketCount,
+		DeferredBuckets: status.DeferredBucketCount, BucketsWithoutAlwaysOn: status.WithoutAlwaysOnBucketCount,
 		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{},
 	}
 	hasAnswered := map[string]bool{}
@@ -74,7 +75,10 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		hasAnswered[contact.Name] = true
 		storage.Peers = append(storage.Peers, health.Peer{Name: contact.Name, Address: contact.Address, Zone: contact.Zone, Machine: contact.Machine,
 			BucketCount: answer.BucketCount, UsedBytes: answer.UsedBytes, FreeBytes: answer.FreeBytes,
-			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining})
+			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining, IsAlwaysOn: answer.IsAlwaysOn})
+		if answer.IsAlwaysOn {
+			storage.AlwaysOnPeerCount++
+		}
 	}
 	for _, enrolled := range enrolledNodes {
 		if enrolled.Role == rpc.RolePeer && !hasAnswered[enrolled.Name] {

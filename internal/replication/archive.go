@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/repair"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -16,10 +17,7 @@ import (
 type Archive interface {
 	// Reconstruct returns verified blocks, and nil for each that it cannot decode. It returns within 5 seconds.
 	Reconstruct(ctx context.Context, hashes []id.Hash) [][]byte
-	// IsActive reports whether new blocks are archived. It must not block.
-	IsActive() bool
-	// IsShortage reports whether many of the usual peers are absent, as at night. It must not block.
-	IsShortage() bool
+	repair.Archive
 }
 
 // noArchive is the Archive of a Service that has not been given one.

@@ -41,6 +41,9 @@ type Config struct {
 	// Set it on a peer with a mount.
 	PreloadLocations bool
 
+	// AlwaysOn declares whether this peer stays on at night. If it is nil, the observed uptime decides.
+	AlwaysOn *bool
+
 	// RepairGracePeriod is how long a bucket with two complete members waits for the third to return before another is
 	// recruited. The default is one minute. A bucket with one complete member does not wait.
 	RepairGracePeriod time.Duration

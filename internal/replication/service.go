@@ -15,12 +15,14 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
@@ -41,6 +43,9 @@ const (
 	DefaultBucketBits = bucket.DefaultBits
 	// MaxBucketBits limits Config.BucketBits.
 	MaxBucketBits = bucket.MaxBits
+
+	// directoryRefreshInterval limits how often stale bucket locations also refresh the list of always-on peers.
+	directoryRefreshInterval = 10 * time.Second
 )
 
 // Service is one peer's part in replication. It implements storage.Blocks and version.Getter, and is safe for
@@ -56,6 +61,8 @@ type Service struct {
 	peers      *peers.Table
 	locator    *locator.Locator
 	holdings   *holdings.Table
+	tracker    *alwayson.Tracker
+	directory  *alwayson.Directory
 	replicas   *replicas.Service
 	fetcher    *fetch.Client
 	uploader   *upload.Uploader
@@ -75,7 +82,9 @@ func New(config Config) (s *Service, err error) {
 		return nil, err
 	}
 	metrics := promauto.With(prometheus.WrapRegistererWithPrefix("pumalo_replication_", config.Metrics))
-	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits), peers: peers.NewTable(config.Transport, config.Overlay, config.AllowSameMachine)}
+	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits)}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.peers = peers.NewTable(s.lifetime, config.Transport, config.Overlay, config.AllowSameMachine)
 	s.SetArchive(noArchive{})
 	s.locator = locator.New(config.Overlay, s.peers, s.layout, metrics)
 	s.holdings, err = holdings.Open(holdings.Config{
@@ -83,16 +92,20 @@ func New(config Config) (s *Service, err error) {
 		Logger: config.Logger, Metrics: metrics,
 	})
 	if err != nil {
+		s.endLifetime()
 		return nil, err
 	}
-	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.directory = alwayson.NewDirectory(config.Overlay, s.peers)
+	s.tracker = alwayson.NewTracker(alwayson.Config{
+		Setting: config.AlwaysOn, Self: s.peers.Self, Overlay: config.Overlay, FS: config.FS, Path: config.FS.PathJoin(config.Directory, "uptime"), Logger: config.Logger,
+	})
 	s.replicas = replicas.New(replicas.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Locator: s.locator, Holdings: s.holdings,
 		Store: config.Store, Metrics: metrics,
 	})
 	s.placer = placement.New(placement.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
-		Holdings: s.holdings, Logger: config.Logger, Metrics: metrics, RepairGracePeriod: config.RepairGracePeriod,
+		Holdings: s.holdings, AlwaysOn: s.directory, Logger: config.Logger, Metrics: metrics, RepairGracePeriod: config.RepairGracePeriod,
 	})
 	pending := new(upload.PendingBlocks)
 	s.fetcher = fetch.New(fetch.Config{
@@ -104,10 +117,8 @@ func New(config Config) (s *Service, err error) {
 	})
 	s.uploader = upload.New(upload.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator, Replicas: s.replicas,
-		Cache: config.Cache, Pending: pending, Metrics: metrics, GetBlock: s.fetcher.Get,
-		ResolveMembers: func(ctx context.Context, buckets []bucket.Number) error {
-			return s.placer.ResolveMembers(ctx, buckets, false)
-		},
+		Cache: config.Cache, AlwaysOn: s.directory, Pending: pending, Metrics: metrics, GetBlock: s.fetcher.Get,
+		ResolveMembers: s.placer.ResolveMembers,
 	})
 	s.copier = reconcile.New(reconcile.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Holdings: s.holdings, Replicas: s.replicas,
@@ -117,6 +128,7 @@ func New(config Config) (s *Service, err error) {
 	s.maintainer = repair.New(repair.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Locator: s.locator, Holdings: s.holdings,
 		Placer: s.placer, Copier: s.copier, Logger: config.Logger, RepairGracePeriod: config.RepairGracePeriod,
+		GetArchive: func() repair.Archive { return s.getArchive() },
 	})
 	s.reporter = clusterstatus.New(clusterstatus.Config{Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Holdings: s.holdings, Placer: s.placer})
 	return s, nil
@@ -125,10 +137,15 @@ func New(config Config) (s *Service, err error) {
 // Start begins the background work, and returns once this peer's buckets are published. If ctx ends first, it fails,
 // and publishing continues in the background.
 func (s *Service) Start(ctx context.Context) error {
-	s.loops.Go(func() { s.locator.RunRefreshLoop(s.lifetime, s.placer.LoadLocations, s.config.Logger) })
+	refreshDirectory := func(ctx context.Context) { s.directory.Refresh(ctx, directoryRefreshInterval) }
+	s.loops.Go(func() {
+		s.locator.RunRefreshLoop(s.lifetime, s.placer.LoadLocations, refreshDirectory, s.config.Logger)
+	})
 	s.loops.Go(func() { s.holdings.RunSaveLoop(s.lifetime) })
 	s.loops.Go(s.maintainer.RunRounds)
 	s.loops.Go(s.placer.RunRebalanceLoop)
+	s.loops.Go(s.placer.RunAlwaysOnLoop)
+	s.loops.Go(func() { s.tracker.RunLoop(s.lifetime) })
 	if s.config.PreloadLocations {
 		s.loops.Go(s.placer.PreloadLocations)
 	}

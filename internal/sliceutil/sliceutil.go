@@ -1,6 +1,8 @@
 // Package sliceutil has the slice functions that the standard library lacks.
 package sliceutil
 
+import "math/rand/v2"
+
 // Map returns the result of convert for each of items.
 func Map[From, To any](items []From, convert func(From) To) []To {
 	converted := make([]To, len(items))
@@ -19,4 +21,9 @@ func Filter[Item any](items []Item, shouldKeep func(Item) bool) []Item {
 		}
 	}
 	return kept
+}
+
+// Sample returns a new slice of up to count random items.
+func Sample[Item any](items []Item, count int) []Item {
+	return Map(rand.Perm(len(items))[:min(count, len(items))], func(index int) Item { return items[index] })
 }

@@ -48,7 +48,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Saves keep waiting for read leases to expire. Check that the ring members reach port 7410 of every peer."}
       - alert: PumaloRepairStalled
-        expr: min(pumalo_cluster_under_replicated_buckets) > 0
+        expr: min(pumalo_cluster_under_replicated_buckets - pumalo_cluster_deferred_buckets) > 0
         for: 2h
         labels: {severity: warning}
         annotations: {summary: "Repair does not keep up. Check the peers' free space and how many are off."}

@@ -49,6 +49,7 @@ type PeerStatus struct {
 	CapacityBytes int64
 	Uptime        time.Duration
 	IsDraining    bool
+	IsAlwaysOn    bool
 }
 
 // ClusterStatus describes the reachable peers and their buckets.
@@ -64,6 +65,10 @@ type ClusterStatus struct {
 	BucketCount int
 	// UnderReplicatedBucketCount buckets have a reachable holder, but fewer than CopyCount complete members.
 	UnderReplicatedBucketCount int
+	// DeferredBucketCount of those have an always-on member and are archived, and wait for their absent members.
+	DeferredBucketCount int
+	// WithoutAlwaysOnBucketCount buckets have no complete member that is always on.
+	WithoutAlwaysOnBucketCount int
 	// UnreachableBucketCount buckets have no reachable holder.
 	UnreachableBucketCount int
 	// RecreatedBucketCount buckets have reachable holders, but only ones that began after all members had gone, so
@@ -112,8 +117,8 @@ type replySummary struct {
 }
 
 type bucketSummary struct {
-	completeMembers               []*peers.Peer
-	isMoving, hasContinuousMember bool
+	completeMembers                           []*peers.Peer
+	isMoving, hasContinuousMember, isDeferred bool
 }
 
 func (s *bucketSummary) isUnreachable() bool { return len(s.completeMembers) == 0 && !s.isMoving }
@@ -128,6 +133,7 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 		return err
 	}
 	sender := c.config.Peers.GetPeer(reply.Contact)
+	sender.IsAlwaysOn.Store(message.GetLoad().GetIsAlwaysOn())
 	for index, b := range buckets {
 		counted := &c.buckets[b]
 		if c.status.BucketCount = len(c.buckets); index < len(message.CompleteBuckets) {
@@ -138,13 +144,16 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 		if _, isDiscontinuous := slices.BinarySearch(message.DiscontinuousBuckets, uint32(b)); !isDiscontinuous {
 			counted.hasContinuousMember = true
 		}
+		if _, isDeferred := slices.BinarySearch(message.DeferredBuckets, uint32(b)); isDeferred {
+			counted.isDeferred = true
+		}
 	}
 	load := message.GetLoad()
 	c.isClusterInitialized = c.isClusterInitialized || load.GetIsClusterInitialized()
 	c.status.Peers = append(c.status.Peers, PeerStatus{
 		Contact: reply.Contact, BucketCount: int(load.GetBucketCount()), BlockCount: load.GetBlockCount(), UsedBytes: load.GetLiveBytes(),
 		FreeBytes: load.GetFreeBytes(), CapacityBytes: load.GetCapacityBytes(), Uptime: time.Duration(load.GetUptimeSeconds()) * time.Second,
-		IsDraining: load.GetIsDraining(),
+		IsDraining: load.GetIsDraining(), IsAlwaysOn: load.GetIsAlwaysOn(),
 	})
 	c.status.UsedBytes += load.GetLiveBytes()
 	c.status.FreeBytes += load.GetFreeBytes()
@@ -158,6 +167,9 @@ func (c *replySummary) buildStatus() ClusterStatus {
 	copysets := map[peers.SetKey]struct{}{}
 	for _, counted := range c.buckets[:status.BucketCount] {
 		members := counted.completeMembers
+		if !peers.HasAlwaysOn(members) {
+			status.WithoutAlwaysOnBucketCount++
+		}
 		if counted.isUnreachable() {
 			status.UnreachableBucketCount++
 			continue
@@ -166,7 +178,9 @@ func (c *replySummary) buildStatus() ClusterStatus {
 			status.RecreatedBucketCount++
 		}
 		if c.config.Peers.CountCopies(members) < bucket.CopyCount {
-			status.UnderReplicatedBucketCount++
+			if status.UnderReplicatedBucketCount++; counted.isDeferred {
+				status.DeferredBucketCount++
+			}
 		}
 		if counted.isMoving {
 			status.MovingBucketCount++
@@ -198,6 +212,7 @@ func (r *Reporter) handleStatus(context.Context, []byte) []byte {
 		DiscontinuousBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool {
 			return held.State != bucket.None && !held.IsContinuous
 		})),
+		DeferredBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && held.IsRepairDeferred })),
 	}
 	payload, _ := reply.MarshalVT() // cannot fail
 	return payload

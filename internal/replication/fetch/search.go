@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,15 +29,39 @@ const (
 // fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks the archive and every
 // peer.
 func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
+	var withHolder, withoutHolder []*fetch
+	for _, f := range fetches {
+		locations := c.Locator.GetLocations(c.Layout.GetBucket(f.hash))
+		if locations == nil || slices.ContainsFunc(locations, func(holder locator.Location) bool { return !c.Peers.IsDown(holder.Peer) }) {
+			withHolder = append(withHolder, f)
+		} else {
+			withoutHolder = append(withoutHolder, f)
+			c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
+		}
+	}
+	if len(withoutHolder) == 0 {
+		c.runFetchGroup(ctx, withHolder, false)
+		return
+	}
+	var running sync.WaitGroup
+	running.Go(func() { c.runFetchGroup(ctx, withHolder, false) })
+	c.runFetchGroup(ctx, withoutHolder, true)
+	running.Wait()
+}
+
+// runFetchGroup asks the archive first if areHoldersDown.
+func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHoldersDown bool) {
 	if len(fetches) == 0 {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The caller may reuse its slice while the monitor still runs.
-	group := &fetchGroup{client: c, fetches: slices.Clone(fetches), startTime: c.Peers.GetUptime(), cancel: cancel, reconstructLock: semaphore.NewWeighted(1)}
+	group := &fetchGroup{client: c, fetches: fetches, startTime: c.Peers.GetUptime(), cancel: cancel, reconstructLock: semaphore.NewWeighted(1)}
 	defer time.AfterFunc(stallDelay, func() { group.monitorStall(ctx) }).Stop()
-	c.fetchFromHolders(ctx, fetches)
+	if areHoldersDown && group.reconstructLock.TryAcquire(1) {
+		group.reconstructBlocks(ctx)
+	}
+	c.fetchFromHolders(ctx, selectUnfinished(fetches))
 	for len(selectUnfinished(fetches)) > 0 && c.Lifetime.Err() == nil && group.reconstructLock.Acquire(ctx, 1) == nil {
 		group.reconstructBlocks(ctx)
 		for batch := range slices.Chunk(selectUnfinished(fetches), replicationpb.MaxHashesPerRequest) {

@@ -127,6 +127,9 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 			mode = replicationpb.ModeServeHot
 		}
 		target := f.takeNextTarget(mode, func(holder locator.Location) (rank int) {
+			if c.Peers.IsDown(holder.Peer) {
+				rank += 16
+			}
 			if holder.ReadBackoff.IsActive(now) {
 				rank += 8
 			}

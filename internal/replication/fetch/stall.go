@@ -26,7 +26,7 @@ const (
 	liveRequestAge = 6 * time.Second
 )
 
-// fetchGroup is the fetches of one call of fetchFromPeers.
+// fetchGroup is fetches that start together, and share a timeout.
 type fetchGroup struct {
 	client    *Client
 	fetches   []*fetch

@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -66,29 +64,13 @@ func (t *Table) RunSaveLoop(ctx context.Context) {
 	for isOpen := true; isOpen; {
 		isOpen = t.saveSignal.Wait(ctx)
 		delay := minimumSaveInterval
-		if err := t.saveMemberships(); err != nil {
+		if err := atomicfile.ReplaceFile(t.FS, t.getMembershipPath(), t.getSavedState().encode(t.Layout)); err != nil {
 			t.Logger.Warn("cannot write the bucket state file", "path", t.getMembershipPath(), "error", err)
 			t.saveSignal.Notify()
 			delay = saveRetryInterval
 		}
 		goroutine.Sleep(ctx, delay)
 	}
-}
-
-func (t *Table) saveMemberships() error {
-	path := t.getMembershipPath()
-	file, err := t.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(t.getSavedState().encode(t.Layout))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := t.FS.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(t.FS, t.Directory)
 }
 
 func (t *Table) getSavedState() savedState {

@@ -43,6 +43,7 @@ type Holding struct {
 type SurveyResult struct {
 	Members, CompleteMembers []*peers.Peer // the reachable ones; the slices are immutable
 	IsSettled                bool          // there are exactly CopyCount members, all complete and staying
+	IsRepairDeferred         bool          // there are fewer, and the absent ones are expected to return
 }
 
 // Config holds the dependencies of a Table.
@@ -288,6 +289,6 @@ func (t *Table) GetLoad() *replicationpb.Load {
 		Contact: t.Peers.Self.Encoded, BucketCount: uint32(counts[bucket.Joining] + counts[bucket.Complete]), BucketBits: uint32(t.Layout.Bits),
 		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
 		UptimeSeconds: int64(t.Peers.GetUptime().Seconds()), IsDraining: isDraining, IsClusterInitialized: t.IsClusterInitialized(),
-		IsCatchingUp: counts[bucket.Joining] > 0,
+		IsCatchingUp: counts[bucket.Joining] > 0, IsAlwaysOn: t.Peers.Self.IsAlwaysOn.Load(),
 	}
 }

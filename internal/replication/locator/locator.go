@@ -24,7 +24,11 @@ const (
 	// BulkLoadMissCount buckets without cached locations show that a peer is in use, and make it locate all buckets.
 	BulkLoadMissCount = 8
 
-	refreshInterval = time.Second
+	// The pause between two refreshes doubles while they find the same members, as they do all night for buckets whose
+	// members are switched off.
+	minimumRefreshInterval = time.Second
+	maximumRefreshInterval = 8 * time.Second
+
 	// LoadTimeout limits locating or creating all buckets.
 	LoadTimeout = 20 * time.Second
 
@@ -160,23 +164,46 @@ func (l *Locator) locateBuckets(ctx context.Context, buckets []bucket.Number, lo
 	return located, nil
 }
 
-// RunRefreshLoop refreshes stale locations until ctx ends. It calls loadAll after BulkLoadMissCount misses.
-func (l *Locator) RunRefreshLoop(ctx context.Context, loadAll func(context.Context) error, logger *slog.Logger) {
-	for l.refreshSignal.Wait(ctx) {
-		if err := l.refreshLocations(ctx, loadAll); err != nil {
+// RunRefreshLoop refreshes stale locations until ctx ends. It calls loadAll after BulkLoadMissCount misses, and
+// otherwise afterRefresh.
+func (l *Locator) RunRefreshLoop(ctx context.Context, loadAll func(context.Context) error, afterRefresh func(context.Context), logger *slog.Logger) {
+	for interval := minimumRefreshInterval; l.refreshSignal.Wait(ctx); goroutine.Sleep(ctx, interval) {
+		refreshCtx, cancel := context.WithTimeout(ctx, LoadTimeout)
+		var hasChanged bool
+		var err error
+		if l.missCount.Load() >= BulkLoadMissCount {
+			hasChanged, err = true, loadAll(refreshCtx)
+			l.missCount.Store(0)
+		} else {
+			hasChanged, err = l.refreshStale(refreshCtx)
+			afterRefresh(refreshCtx)
+		}
+		cancel()
+		if err != nil {
 			logger.Debug("cannot refresh the cached bucket locations", "error", err)
 		}
-		goroutine.Sleep(ctx, refreshInterval)
+		if interval = min(2*interval, maximumRefreshInterval); hasChanged || err != nil {
+			interval = minimumRefreshInterval
+		}
 	}
 }
 
-func (l *Locator) refreshLocations(ctx context.Context, loadAll func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, LoadTimeout)
+// refreshStale reports whether some bucket has other members than were cached.
+func (l *Locator) refreshStale(ctx context.Context) (hasChanged bool, err error) {
+	stale := l.takeStale()
+	previousKeys := sliceutil.Map(stale, l.getMemberSetKey)
+	_, err = l.LocateAtRoots(ctx, stale)
+	return !slices.Equal(previousKeys, sliceutil.Map(stale, l.getMemberSetKey)), err
+}
+
+// SetPublished publishes or withdraws key, under which other peers find this one. After an error or OverlayTimeout,
+// the overlay retries by itself.
+func SetPublished(ctx context.Context, node *overlay.Node, key overlay.ID, isPublished bool) {
+	ctx, cancel := context.WithTimeout(ctx, OverlayTimeout)
 	defer cancel()
-	if l.missCount.Load() >= BulkLoadMissCount {
-		defer l.missCount.Store(0)
-		return loadAll(ctx)
+	if isPublished {
+		_ = node.Publish(ctx, []overlay.Publication{{Key: key}})
+	} else {
+		_ = node.Unpublish(ctx, []overlay.ID{key})
 	}
-	_, err := l.LocateAtRoots(ctx, l.takeStale())
-	return err
 }

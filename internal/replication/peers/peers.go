@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/subtle"
-	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -32,12 +31,18 @@ type Peer struct {
 	ReadBackoff, WriteBackoff Backoff
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
+	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
+	AlwaysOnRetryTime atomic.Int64
+
+	isDown        atomic.Bool
+	nextProbeTime atomic.Int64 // an uptime
 }
 
 // Table has the Peer of each contact that is in use. It is safe for concurrent use.
 type Table struct {
 	Self *Peer
 
+	lifetime         context.Context
 	transport        rpc.Transport
 	overlay          *overlay.Node
 	allowSameMachine bool
@@ -51,8 +56,8 @@ type Table struct {
 }
 
 // NewTable returns an empty table. With allowSameMachine, peers with equal Contact.Machine count as distinct copies.
-func NewTable(transport rpc.Transport, node *overlay.Node, allowSameMachine bool) *Table {
-	t := &Table{transport: transport, overlay: node, allowSameMachine: allowSameMachine, startTime: time.Now(), byContact: new(sync.Map)}
+func NewTable(lifetime context.Context, transport rpc.Transport, node *overlay.Node, allowSameMachine bool) *Table {
+	t := &Table{lifetime: lifetime, transport: transport, overlay: node, allowSameMachine: allowSameMachine, startTime: time.Now(), byContact: new(sync.Map)}
 	t.Self = t.GetPeer(node.Self())
 	return t
 }
@@ -104,20 +109,13 @@ func (t *Table) CountCopies(holders []*Peer) int {
 	return count
 }
 
-// CallPeer calls target, and records a transport failure.
-func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message) error {
-	err := t.transport.Call(ctx, target.Address, method, request, response)
-	if errors.Is(err, rpc.ErrTransport) && ctx.Err() == nil {
-		now := t.GetUptime()
-		target.ReadBackoff.RecordFailure(now)
-		target.WriteBackoff.RecordFailure(now)
-		t.overlay.ReportFailure(target.Address)
-	}
-	return err
-}
-
 // GetUptime is the monotonic clock of this peer's replication.
 func (t *Table) GetUptime() time.Duration { return time.Since(t.startTime) }
+
+// HasAlwaysOn reports whether one of holders is always on.
+func HasAlwaysOn(holders []*Peer) bool {
+	return slices.ContainsFunc(holders, func(holder *Peer) bool { return holder.IsAlwaysOn.Load() })
+}
 
 // Compare orders peers by node ID.
 func Compare(a, b *Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) }

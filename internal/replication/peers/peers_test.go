@@ -17,7 +17,7 @@ func TestTableEvictsOnlyPeersThatAreNotInUse(t *testing.T) {
 	endpoint := simnet.New(1).NewEndpoint("self", rpc.RolePeer)
 	node := overlay.New(overlay.Config{Transport: endpoint})
 	defer node.Close()
-	table := NewTable(endpoint, node, false)
+	table := NewTable(t.Context(), endpoint, node, false)
 	inUse := table.GetPeer(overlay.Contact{Name: "in use"})
 	for index := range 5 * retainedPeerCount {
 		table.GetPeer(overlay.Contact{Name: fmt.Sprint(index)})

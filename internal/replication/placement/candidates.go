@@ -43,17 +43,20 @@ func (c *candidate) getCost(addedCount int) float64 {
 }
 
 func (p *Placer) handleGetLoad(context.Context, *rpc.Caller, *replicationpb.Empty) (*replicationpb.Load, error) {
-	return p.Holdings.GetLoad(), nil
+	return p.getLoad(), nil
 }
 
 // sampleNeighbors returns up to count random overlay neighbors, in as many zones and on as many machines as possible.
 func (p *Placer) sampleNeighbors(count int) []*peers.Peer {
 	neighbors := p.Overlay.GetNeighbors()
-	var inNewZone, onNewMachine, others []*peers.Peer
+	var inNewZone, onNewMachine, others, down []*peers.Peer
 	hasZone, hasMachine := map[string]bool{}, map[string]bool{}
 	for _, index := range rand.Perm(len(neighbors)) {
 		neighbor := p.Peers.GetPeer(neighbors[index])
 		switch {
+		case p.Peers.IsDown(neighbor):
+			down = append(down, neighbor)
+			continue
 		case !hasZone[neighbor.Zone]:
 			inNewZone = append(inNewZone, neighbor)
 		case !hasMachine[neighbor.Machine]:
@@ -63,20 +66,26 @@ func (p *Placer) sampleNeighbors(count int) []*peers.Peer {
 		}
 		hasZone[neighbor.Zone], hasMachine[neighbor.Machine] = true, true
 	}
-	return slices.Concat(inNewZone, onNewMachine, others)[:min(count, len(neighbors))]
+	return slices.Concat(inNewZone, onNewMachine, others, down)[:min(count, len(neighbors))]
 }
 
 // sampleCandidates returns the loads of included and of some neighbors, without those that cannot take buckets.
 func (p *Placer) sampleCandidates(ctx context.Context, neighborCount int, included []*peers.Peer) []*candidate {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	sampled := slices.DeleteFunc(p.sampleNeighbors(neighborCount), func(other *peers.Peer) bool { return slices.Contains(included, other) })
-	candidates := sliceutil.Map(append(sampled, included...), func(other *peers.Peer) *candidate { return &candidate{Peer: other} })
+	sampled := p.sampleNeighbors(neighborCount)
+	for _, other := range included {
+		if !slices.Contains(sampled, other) {
+			sampled = append(sampled, other)
+		}
+	}
+	candidates := sliceutil.Map(sampled, func(other *peers.Peer) *candidate { return &candidate{Peer: other} })
 	goroutine.RunInParallel(candidates, func(c *candidate) {
 		if c.Peer == p.Peers.Self {
-			c.load = p.Holdings.GetLoad()
+			c.load = p.getLoad()
 		} else if load := new(replicationpb.Load); p.Peers.CallPeer(ctx, c.Peer, replicationpb.GetLoadMethod, &replicationpb.Empty{}, load) == nil {
 			c.load = load
+			c.IsAlwaysOn.Store(load.IsAlwaysOn)
 			p.Holdings.ObserveInitialization(load.IsClusterInitialized)
 		}
 	})

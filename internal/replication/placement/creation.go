@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -112,7 +113,7 @@ func (p *Placer) RecreateBuckets(ctx context.Context, buckets []bucket.Number) e
 
 // sampleFirstMembers returns enough candidates for a bucket without members.
 func (p *Placer) sampleFirstMembers(ctx context.Context) ([]*candidate, error) {
-	candidates := p.sampleCandidates(ctx, candidateSampleSize, []*peers.Peer{p.Peers.Self})
+	candidates := p.sampleCandidates(ctx, candidateSampleSize, append(p.sampleAlwaysOnPeers(ctx), p.Peers.Self))
 	if count := p.Peers.CountCopies(sliceutil.Map(candidates, func(c *candidate) *peers.Peer { return c.Peer })); count < bucket.CopyCount {
 		return nil, errkind.Unavailable.Errorf("%d peers on distinct machines are reachable, and %d are required", count, bucket.CopyCount)
 	}
@@ -160,18 +161,31 @@ func (p *Placer) estimatePeerCount() int {
 // LoadLocations locates every bucket, so that later reads and writes go directly to the holders. In a new cluster, it
 // first has the buckets' roots recruit their members. It runs by itself once a peer is in use.
 func (p *Placer) LoadLocations(ctx context.Context) error {
+	p.AlwaysOn.Refresh(ctx, directoryMaxAge)
 	buckets := p.Layout.ListBuckets()
 	if _, err := p.Locator.Locate(ctx, buckets); err != nil {
 		return err
 	}
-	err := p.ResolveMembers(ctx, buckets, true)
+	err := p.resolveAtRoots(ctx, buckets, true)
 	p.Holdings.ObserveInitialization(!slices.ContainsFunc(buckets, p.Locator.IsVacant))
 	return err
 }
 
-// ResolveMembers asks the roots about those of buckets whose cached locations have too few members, and has the roots create
+// ResolveMembers finds the members of b for a write, or has it created.
+func (p *Placer) ResolveMembers(ctx context.Context, b bucket.Number) error {
+	var refreshing sync.WaitGroup
+	defer refreshing.Wait()
+	refreshing.Go(func() { p.AlwaysOn.Refresh(ctx, maximumAlwaysOnInterval) }) // a peer's first write must know its always-on members
+	if p.Locator.IsVacant(b) {
+		// Unlike a creation, this lookup is hedged against dead hops. After a failure, the roots are asked next.
+		_, _ = p.Locator.Locate(ctx, []bucket.Number{b})
+	}
+	return p.resolveAtRoots(ctx, []bucket.Number{b}, false)
+}
+
+// resolveAtRoots asks the roots about those of buckets whose cached locations have too few members, and has the roots create
 // those without any.
-func (p *Placer) ResolveMembers(ctx context.Context, buckets []bucket.Number, onlyInNewCluster bool) error {
+func (p *Placer) resolveAtRoots(ctx context.Context, buckets []bucket.Number, onlyInNewCluster bool) error {
 	buckets = sliceutil.Filter(buckets, func(b bucket.Number) bool { return locator.CountMembers(p.Locator.GetLocations(b)) < bucket.CopyCount })
 	vacant := sliceutil.Filter(buckets, p.Locator.IsVacant)
 	createErr := p.routeCreation(ctx, vacant, onlyInNewCluster)

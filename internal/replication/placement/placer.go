@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/locator"
@@ -29,6 +30,7 @@ type Config struct {
 	Peers     *peers.Table
 	Locator   *locator.Locator
 	Holdings  *holdings.Table
+	AlwaysOn  *alwayson.Directory
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -70,13 +69,13 @@ func (p *Placer) RunRebalanceLoop() {
 		}
 		if isUnderloaded != isAdvertised {
 			isAdvertised = isUnderloaded
-			p.advertiseUnderload(isUnderloaded)
+			locator.SetPublished(p.Lifetime, p.Overlay, underloadedKey, isUnderloaded)
 		}
 	}
 }
 
 func (p *Placer) isUnderloaded(candidates []*candidate) bool {
-	own := p.Holdings.GetLoad()
+	own := p.getLoad()
 	var bucketCount, usableBytes float64
 	for _, c := range candidates {
 		bucketCount, usableBytes = bucketCount+float64(c.load.BucketCount), usableBytes+getUsableBytes(c.load)
@@ -84,30 +83,20 @@ func (p *Placer) isUnderloaded(candidates []*candidate) bool {
 	return !own.IsDraining && float64(own.BucketCount) < math.Floor(bucketCount*getUsableBytes(own)/max(usableBytes, 1)/2)
 }
 
-func (p *Placer) advertiseUnderload(isUnderloaded bool) {
-	ctx, cancel := context.WithTimeout(p.Lifetime, locator.OverlayTimeout)
-	defer cancel()
-	// After an error, the overlay retries by itself.
-	if isUnderloaded {
-		_ = p.Overlay.Publish(ctx, []overlay.Publication{{Key: underloadedKey}})
-	} else {
-		_ = p.Overlay.Unpublish(ctx, []overlay.ID{underloadedKey})
-	}
-}
-
 func (p *Placer) sampleUnderloadedPeers() []*peers.Peer {
 	ctx, cancel := context.WithTimeout(p.Lifetime, locator.OverlayTimeout)
 	defer cancel()
 	locations, _ := p.Overlay.LocateAtRoots(ctx, underloadedKey) // without them, the neighbors suffice
-	indexes := rand.Perm(len(locations))[:min(len(locations), candidateSampleSize)]
-	return sliceutil.Map(indexes, func(index int) *peers.Peer { return p.Peers.GetPeer(locations[index].Contact) })
+	return sliceutil.Map(sliceutil.Sample(locations, candidateSampleSize), func(published overlay.Location) *peers.Peer {
+		return p.Peers.GetPeer(published.Contact)
+	})
 }
 
 // rebalanceWithAny moves one group of buckets to or from the candidate whose load differs most from this peer's.
 func (p *Placer) rebalanceWithAny(candidates []*candidate) (hasMoved bool) {
 	ctx, cancel := context.WithTimeout(p.Lifetime, 2*assignTimeout)
 	defer cancel()
-	own := p.Holdings.GetLoad()
+	own := p.getLoad()
 	getLimit := func(c *candidate) int { return max(getMoveLimit(own, c.load), getMoveLimit(c.load, own)) }
 	slices.SortFunc(candidates, func(a, b *candidate) int { return getLimit(b) - getLimit(a) })
 	return slices.ContainsFunc(candidates, func(c *candidate) bool {
@@ -141,14 +130,16 @@ func (p *Placer) moveBuckets(ctx context.Context, recipient candidate) (hasMoved
 		return false
 	}
 	defer p.placementLock.Release(1)
-	own := p.Holdings.GetLoad()
+	own := p.getLoad()
 	if !p.isMoveDue(own, recipient.load) {
 		return false
 	}
 	limit, share := getMoveLimit(own, recipient.load), p.getShare()
-	isNearlyFull := own.FreeBytes < own.LiveBytes/8
 	for _, group := range p.groupSettledBuckets() {
-		for len(group.Buckets) > limit && (len(group.Buckets) > share || isNearlyFull) {
+		if own.IsAlwaysOn && !recipient.load.IsAlwaysOn && !peers.HasAlwaysOn(group.Members) && !isOverloaded(own) {
+			continue
+		}
+		for len(group.Buckets) > limit && (len(group.Buckets) > share || isNearlyFull(own)) {
 			group.halve()
 		}
 		if len(group.Buckets) > limit || p.chooseCandidate(*group, []*candidate{&recipient}) == nil ||

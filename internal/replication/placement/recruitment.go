@@ -51,7 +51,8 @@ func (p *Placer) recruitMembers(ctx context.Context, r Recruitment, candidates [
 	return nil
 }
 
-// chooseCandidate returns the least loaded eligible candidate, in a zone without a member if there is one.
+// chooseCandidate returns the least loaded eligible candidate. It prefers an always-on peer if r has none, and then a
+// zone without a member.
 func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candidate {
 	eligible := sliceutil.Filter(candidates, func(c *candidate) bool {
 		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.RequiredBytes &&
@@ -59,6 +60,11 @@ func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candid
 	})
 	if len(eligible) == 0 {
 		return nil
+	}
+	if !peers.HasAlwaysOn(r.Members) {
+		if alwaysOn := sliceutil.Filter(eligible, func(c *candidate) bool { return c.hasAlwaysOnSpace(r) }); len(alwaysOn) > 0 {
+			eligible = alwaysOn
+		}
 	}
 	return slices.MinFunc(eligible, func(a, b *candidate) int {
 		return cmp.Or(countInZone(r.Members, a.Zone)-countInZone(r.Members, b.Zone), cmp.Compare(a.getCost(len(r.Buckets)), b.getCost(len(r.Buckets))))
@@ -133,7 +139,7 @@ func (p *Placer) handleAssign(ctx context.Context, _ *rpc.Caller, request *repli
 	if isAccepted {
 		err = p.Holdings.SyncPublications(ctx, buckets)
 	}
-	return &replicationpb.AssignResponse{IsAccepted: isAccepted, Load: p.Holdings.GetLoad()}, err
+	return &replicationpb.AssignResponse{IsAccepted: isAccepted, Load: p.getLoad()}, err
 }
 
 // RunRecruitments brings each of recruitments to CopyCount members, as far as peers with space are found.
@@ -141,7 +147,11 @@ func (p *Placer) RunRecruitments(recruitments []*Recruitment) {
 	if len(recruitments) == 0 {
 		return
 	}
-	candidates := p.sampleCandidates(p.Lifetime, candidateSampleSize, p.sampleUnderloadedPeers())
+	included := p.sampleUnderloadedPeers()
+	if slices.ContainsFunc(recruitments, func(r *Recruitment) bool { return !peers.HasAlwaysOn(r.Members) }) {
+		included = append(included, p.sampleAlwaysOnPeers(p.Lifetime)...)
+	}
+	candidates := p.sampleCandidates(p.Lifetime, candidateSampleSize, included)
 	for _, r := range recruitments {
 		// The buckets stay together, which keeps the number of member sets constant, unless no peer has space for all.
 		for len(r.Buckets) > 1 && p.Peers.CountCopies(r.Members) < bucket.CopyCount && p.chooseCandidate(*r, candidates) == nil {

@@ -51,6 +51,7 @@ type Config struct {
 	Copier    *reconcile.Copier
 	Logger    *slog.Logger
 
+	GetArchive        func() Archive
 	RepairGracePeriod time.Duration
 }
 
@@ -92,9 +93,10 @@ func (m *Maintainer) runRound() {
 	}
 	m.discoverPartners(buckets)
 	views := m.surveyBuckets(buckets)
-	plan := newRoundPlan(&m.Config)
+	plan := newRoundPlan(&m.Config, views)
 	for _, view := range views {
 		plan.planBucket(view, m.histories[view.bucket])
+		m.recordSurvey(view)
 	}
 	m.Copier.ScheduleTransfers(plan.transfers)
 	m.Placer.RunRecruitments(slices.Collect(maps.Values(plan.recruitments)))

@@ -34,14 +34,17 @@ type roundPlan struct {
 	isDraining      bool
 	hasSurplusSpace bool
 
+	isArchiveActive, isShortage, suspectsShortage bool
+
 	transfers    []reconcile.Transfer
 	recruitments map[recruitmentKey]*placement.Recruitment
 }
 
-func newRoundPlan(config *Config) *roundPlan {
-	load := config.Holdings.GetLoad()
+func newRoundPlan(config *Config, views []*bucketView) *roundPlan {
+	load, archive := config.Holdings.GetLoad(), config.GetArchive()
 	return &roundPlan{
 		Config: config, now: config.Peers.GetUptime(), isDraining: load.IsDraining, hasSurplusSpace: load.FreeBytes > load.LiveBytes/3,
+		isArchiveActive: archive.IsActive(), isShortage: archive.IsShortage(), suspectsShortage: suspectsShortage(views, config.Peers.Self),
 		recruitments: map[recruitmentKey]*placement.Recruitment{},
 	}
 }
@@ -54,6 +57,7 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		history.nextLocateTime, history.locateInterval = 0, 0
 	}
 	age := p.now - history.changeTime
+	view.isRepairDeferred = hasDeficit && p.shouldDeferRepair(view, age)
 	if slices.ContainsFunc(view.members, func(member memberView) bool { return member.isContinuous && member.digest == view.self.digest }) {
 		p.Holdings.MarkContinuous(view.bucket)
 	}
@@ -74,7 +78,7 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	default:
 		p.planReconciliation(view, history)
 	}
-	if hasDeficit && p.shouldRecruit(view, age) {
+	if hasDeficit && !view.isRepairDeferred && p.shouldRecruit(view, age) {
 		p.addRecruitment(view, staying, false)
 	}
 }
@@ -108,10 +112,15 @@ func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
 	}
 }
 
-// shouldResign reports whether enough older members are complete without this peer.
+// shouldResign reports whether enough older members are complete without this peer. The oldest always-on member counts
+// as the oldest of all.
 func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
+	members := view.members
+	if index := slices.IndexFunc(members, func(member memberView) bool { return member.state != bucket.Leaving && member.IsAlwaysOn.Load() }); index > 0 {
+		members = slices.Concat(members[index:index+1], members[:index], members[index+1:])
+	}
 	var older []*peers.Peer
-	for _, member := range view.members {
+	for _, member := range members {
 		if member.Peer == p.Peers.Self {
 			break
 		}
@@ -162,7 +171,7 @@ func (p *roundPlan) addPull(view *bucketView, sources []*peers.Peer) {
 func (p *roundPlan) shouldRecruit(view *bucketView, age time.Duration) bool {
 	complete := view.listCompleteMembers()
 	delay := p.RepairGracePeriod
-	if isRestarting := p.Holdings.IsRestarted && p.now < delay; len(complete) <= 1 && !isRestarting {
+	if isRestarting := p.Holdings.IsRestarted && p.now < delay; len(complete) <= 1 && !isRestarting && !p.isProtected(view) {
 		delay = min(delay, urgentRepairDelay)
 	}
 	return len(complete) > 0 && complete[0] == p.Peers.Self && age >= delay

@@ -56,16 +56,20 @@ func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {
 		})
 		// A node that restarted in another zone answers under both of its contacts.
 		view.members = slices.CompactFunc(view.members, func(a, b memberView) bool { return a.ID == b.ID })
-		removed := view.nonMembers
-		if m.Peers.CountCopies(view.listMembers()) >= bucket.CopyCount {
-			removed = append(removed, view.unreachable...) // a member that returns introduces itself
-		}
-		m.Holdings.RecordSurvey(view.bucket, holdings.SurveyResult{
-			Members: view.listMembers(), CompleteMembers: view.listCompleteMembers(),
-			IsSettled: len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
-		}, removed)
 	}
 	return views
+}
+
+func (m *Maintainer) recordSurvey(view *bucketView) {
+	removed := view.nonMembers
+	if m.Peers.CountCopies(view.listMembers()) >= bucket.CopyCount {
+		removed = append(removed, view.unreachable...) // a member that returns introduces itself
+	}
+	m.Holdings.RecordSurvey(view.bucket, holdings.SurveyResult{
+		Members: view.listMembers(), CompleteMembers: view.listCompleteMembers(),
+		IsSettled:        len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
+		IsRepairDeferred: view.isRepairDeferred,
+	}, removed)
 }
 
 func (m *Maintainer) surveyPartner(partner *peers.Peer, views []*bucketView) (*replicationpb.SurveyResponse, error) {
@@ -83,6 +87,7 @@ func (m *Maintainer) surveyPartner(partner *peers.Peer, views []*bucketView) (*r
 		return nil, errkind.Invalid.Errorf("peer %s did not describe each of %d buckets", partner.Name, count)
 	}
 	m.Holdings.ObserveInitialization(response.IsClusterInitialized)
+	partner.IsAlwaysOn.Store(response.IsAlwaysOn)
 	return &response, nil
 }
 
@@ -104,7 +109,7 @@ func (m *Maintainer) handleSurvey(_ context.Context, _ *rpc.Caller, request *rep
 	}
 	response := &replicationpb.SurveyResponse{States: make([]byte, count), Digests: make([]uint64, count), MemberSince: make([]int64, count)}
 	m.Holdings.ObserveInitialization(request.IsClusterInitialized)
-	response.IsClusterInitialized = m.Holdings.IsClusterInitialized()
+	response.IsClusterInitialized, response.IsAlwaysOn = m.Holdings.IsClusterInitialized(), m.Peers.Self.IsAlwaysOn.Load()
 	for index, b := range buckets {
 		held := m.Holdings.GetHolding(b)
 		response.States[index], response.Digests[index], response.MemberSince[index] = byte(held.State), held.Digest, held.MemberSince

@@ -24,6 +24,8 @@ type bucketView struct {
 	members     []memberView // the reachable members, possibly with this peer, from the oldest to the newest
 	unreachable []*peers.Peer
 	nonMembers  []*peers.Peer
+
+	isRepairDeferred bool // set by the plan
 }
 
 func (v *bucketView) selectMembers(isSelected func(memberView) bool) []*peers.Peer {

@@ -65,7 +65,9 @@ func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block) (is
 		return s.StoreLocally(ctx, blocks)
 	}
 	var response replicationpb.StoreResponse
-	err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, encodeStoreRequest(target, blocks), &response)
+	if err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, encodeStoreRequest(target, blocks), &response); err == nil {
+		target.IsAlwaysOn.Store(response.IsAlwaysOn)
+	}
 	return response.IsSubstitute, err
 }
 
@@ -88,8 +90,11 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 	if err != nil {
 		return nil, err
 	}
-	isSubstitute, err := s.StoreLocally(ctx, blocks)
-	return &replicationpb.StoreResponse{IsSubstitute: isSubstitute}, err
+	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
+	if len(blocks) > 0 { // an empty request is a probe
+		response.IsSubstitute, err = s.StoreLocally(ctx, blocks)
+	}
+	return response, err
 }
 
 // decodeStoreRequest returns verified blocks, which alias request.

@@ -7,12 +7,11 @@
 package replicationpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -257,6 +256,7 @@ func (x *StoreRequest) GetBlocks() []*Block {
 type StoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsSubstitute  bool                   `protobuf:"varint,1,opt,name=is_substitute,json=isSubstitute,proto3" json:"is_substitute,omitempty"` // the target is not a member of some block's bucket
+	IsAlwaysOn    bool                   `protobuf:"varint,2,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +294,13 @@ func (*StoreResponse) Descriptor() ([]byte, []int) {
 func (x *StoreResponse) GetIsSubstitute() bool {
 	if x != nil {
 		return x.IsSubstitute
+	}
+	return false
+}
+
+func (x *StoreResponse) GetIsAlwaysOn() bool {
+	if x != nil {
+		return x.IsAlwaysOn
 	}
 	return false
 }
@@ -672,6 +679,8 @@ type Load struct {
 	IsClusterInitialized bool                   `protobuf:"varint,9,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
 	BucketBits           uint32                 `protobuf:"varint,10,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	IsCatchingUp         bool                   `protobuf:"varint,11,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // it has a joining bucket
+	IsAlwaysOn           bool                   `protobuf:"varint,12,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
+	AlwaysOnBucketLimit  uint32                 `protobuf:"varint,13,opt,name=always_on_bucket_limit,json=alwaysOnBucketLimit,proto3" json:"always_on_bucket_limit,omitempty"` // up to which bucket_count it is preferred for being always on
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -781,6 +790,20 @@ func (x *Load) GetIsCatchingUp() bool {
 		return x.IsCatchingUp
 	}
 	return false
+}
+
+func (x *Load) GetIsAlwaysOn() bool {
+	if x != nil {
+		return x.IsAlwaysOn
+	}
+	return false
+}
+
+func (x *Load) GetAlwaysOnBucketLimit() uint32 {
+	if x != nil {
+		return x.AlwaysOnBucketLimit
+	}
+	return 0
 }
 
 type AssignRequest struct {
@@ -925,6 +948,7 @@ type StatusReply struct {
 	CompleteBuckets      []uint32               `protobuf:"varint,2,rep,packed,name=complete_buckets,json=completeBuckets,proto3" json:"complete_buckets,omitempty"`
 	MovingBuckets        []uint32               `protobuf:"varint,3,rep,packed,name=moving_buckets,json=movingBuckets,proto3" json:"moving_buckets,omitempty"`                      // partial, joining or leaving
 	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of the above of which it is not a continuous member, ascending
+	DeferredBuckets      []uint32               `protobuf:"varint,5,rep,packed,name=deferred_buckets,json=deferredBuckets,proto3" json:"deferred_buckets,omitempty"`                // those whose repair it leaves until the absent members return
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -983,6 +1007,13 @@ func (x *StatusReply) GetMovingBuckets() []uint32 {
 func (x *StatusReply) GetDiscontinuousBuckets() []uint32 {
 	if x != nil {
 		return x.DiscontinuousBuckets
+	}
+	return nil
+}
+
+func (x *StatusReply) GetDeferredBuckets() []uint32 {
+	if x != nil {
+		return x.DeferredBuckets
 	}
 	return nil
 }
@@ -1115,6 +1146,7 @@ type SurveyResponse struct {
 	MemberSince          []int64                `protobuf:"varint,3,rep,packed,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
 	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of which it is a member, but not a continuous one
 	IsClusterInitialized bool                   `protobuf:"varint,5,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
+	IsAlwaysOn           bool                   `protobuf:"varint,6,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1180,6 +1212,13 @@ func (x *SurveyResponse) GetDiscontinuousBuckets() []uint32 {
 func (x *SurveyResponse) GetIsClusterInitialized() bool {
 	if x != nil {
 		return x.IsClusterInitialized
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetIsAlwaysOn() bool {
+	if x != nil {
+		return x.IsAlwaysOn
 	}
 	return false
 }
@@ -1370,9 +1409,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"useReserve\"Y\n" +
 	"\fStoreRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\"4\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.pumalo.replication.BlockR\x06blocks\"V\n" +
 	"\rStoreResponse\x12#\n" +
-	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\"o\n" +
+	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
+	"\fis_always_on\x18\x02 \x01(\bR\n" +
+	"isAlwaysOn\"o\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
@@ -1398,7 +1439,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"are_stored\x18\x01 \x03(\bR\tareStored\"X\n" +
 	"\rCreateRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12-\n" +
-	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\xab\x03\n" +
+	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\x82\x04\n" +
 	"\x04Load\x125\n" +
 	"\acontact\x18\x01 \x01(\v2\x1b.pumalo.replication.ContactR\acontact\x12!\n" +
 	"\fbucket_count\x18\x02 \x01(\rR\vbucketCount\x12\x1f\n" +
@@ -1416,7 +1457,10 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\vbucket_bits\x18\n" +
 	" \x01(\rR\n" +
 	"bucketBits\x12$\n" +
-	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\"\xdc\x01\n" +
+	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\x12 \n" +
+	"\fis_always_on\x18\f \x01(\bR\n" +
+	"isAlwaysOn\x123\n" +
+	"\x16always_on_bucket_limit\x18\r \x01(\rR\x13alwaysOnBucketLimit\"\xdc\x01\n" +
 	"\rAssignRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x125\n" +
@@ -1427,12 +1471,13 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eAssignResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12,\n" +
-	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xc2\x01\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xed\x01\n" +
 	"\vStatusReply\x12,\n" +
 	"\x04load\x18\x01 \x01(\v2\x18.pumalo.replication.LoadR\x04load\x12)\n" +
 	"\x10complete_buckets\x18\x02 \x03(\rR\x0fcompleteBuckets\x12%\n" +
 	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBuckets\x123\n" +
-	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\"-\n" +
+	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\x12)\n" +
+	"\x10deferred_buckets\x18\x05 \x03(\rR\x0fdeferredBuckets\"-\n" +
 	"\x11AcceptLossRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\"\xc4\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
@@ -1440,13 +1485,15 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06sender\x18\x02 \x01(\v2\x1b.pumalo.replication.ContactR\x06sender\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x16\n" +
 	"\x06states\x18\x04 \x01(\fR\x06states\x124\n" +
-	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\xd0\x01\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\xf2\x01\n" +
 	"\x0eSurveyResponse\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12!\n" +
 	"\fmember_since\x18\x03 \x03(\x03R\vmemberSince\x123\n" +
 	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\x124\n" +
-	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"9\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\x12 \n" +
+	"\fis_always_on\x18\x06 \x01(\bR\n" +
+	"isAlwaysOn\"9\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\x06R\x06prefix\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"y\n" +

@@ -2,9 +2,7 @@ package upload
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -25,12 +24,20 @@ const (
 	// maxTargetCount limits the peers to which one round of attempts sends a block.
 	maxTargetCount = 16
 
-	// unansweredHedgeDelay is how long a block waits for its first copy before it is sent to substitutes.
-	unansweredHedgeDelay = 5 * time.Second
+	resolveTimeout = 5 * time.Second
+
+	// alwaysOnRetryDelay is how long no save waits for an always-on peer that was full or timed out.
+	alwaysOnRetryDelay = 30 * time.Second
 )
 
 // minimumStoreHedgeDelays is how long, by lane, the other copies may take at least after one is synced.
 var minimumStoreHedgeDelays = [laneCount]time.Duration{smallLane: 30 * time.Millisecond, largeLane: 500 * time.Millisecond}
+
+// unansweredHedgeDelays is how long, by lane, a block waits for its first copy before it is sent to substitutes.
+var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
+
+// alwaysOnTimeouts is how long, by lane, a block with three copies waits for an always-on one.
+var alwaysOnTimeouts = [laneCount]time.Duration{smallLane: time.Second, largeLane: 3 * time.Second}
 
 type copyStatus byte
 
@@ -45,6 +52,8 @@ type copyAttempt struct {
 	target *peers.Peer
 	status copyStatus
 }
+
+func (a copyAttempt) isPending() bool { return a.status <= copyLate }
 
 // outgoingBlock is the state machine that obtains three synced copies of one block. It has no goroutine: the senders
 // and its timer drive it.
@@ -62,6 +71,9 @@ type outgoingBlock struct {
 	syncedCount int
 	hedgeTimer  *time.Timer
 	lastError   error // of the current round; errkind.NoSpace takes precedence
+
+	needsAlwaysOn    bool
+	alwaysOnDeadline time.Duration // zero until three copies are synced
 }
 
 func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
@@ -84,16 +96,17 @@ func (b *outgoingBlock) start() {
 
 func (b *outgoingBlock) resolveAndStartRound() {
 	uploader := b.upload.uploader
-	ctx, cancel := context.WithTimeout(uploader.Lifetime, unansweredHedgeDelay)
+	ctx, cancel := context.WithTimeout(uploader.Lifetime, resolveTimeout)
 	defer cancel()
-	b.startRound(uploader.ResolveMembers(ctx, []bucket.Number{b.bucket})) // without members, substitutes take the block
+	b.startRound(uploader.ResolveMembers(ctx, b.bucket)) // without members, substitutes take the block
 }
 
 func (b *outgoingBlock) startRound(resolveErr error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.attempts, b.lastError = make([]copyAttempt, 0, bucket.CopyCount), resolveErr
-	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelay, b.hedgeLateCopies)
+	b.syncedCount, b.needsAlwaysOn = 0, b.upload.uploader.needsAlwaysOnCopy(b.bucket)
+	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelays[b.lane], b.hedgeLateCopies)
 	b.advanceLocked()
 }
 
@@ -116,6 +129,9 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
 	if err != nil {
 		if attempt.status = copyFailed; !errors.Is(b.lastError, errkind.NoSpace) {
 			b.lastError = err
+		}
+		if errors.Is(err, errkind.NoSpace) {
+			target.AlwaysOnRetryTime.Store(int64(uploader.Peers.GetUptime() + alwaysOnRetryDelay))
 		}
 	} else {
 		if attempt.status == copyInFlight {
@@ -152,25 +168,37 @@ func (b *outgoingBlock) hedgeLateCopies() {
 // advanceLocked finishes the block, or sends it to further peers until three copies are synced or on time.
 func (b *outgoingBlock) advanceLocked() {
 	uploader := b.upload.uploader
-	counted := make([]*peers.Peer, 0, maxTargetCount)
-	counted = b.appendTargetsLocked(counted, copySynced)
-	syncedCount := uploader.Peers.CountCopies(counted)
-	if syncedCount >= bucket.CopyCount {
+	synced := b.appendTargetsLocked(make([]*peers.Peer, 0, maxTargetCount), copySynced)
+	syncedCount := uploader.Peers.CountCopies(synced)
+	isDurable := syncedCount >= bucket.CopyCount
+	if isDurable && (!b.needsAlwaysOn || peers.HasAlwaysOn(synced)) {
 		b.finishLocked(nil)
 		return
 	}
-	counted = b.appendTargetsLocked(counted, copyInFlight)
-	for uploader.Peers.CountCopies(counted) < bucket.CopyCount && len(b.attempts) < maxTargetCount {
-		target := b.chooseTargetLocked(counted)
-		if target == nil {
-			break
-		}
-		counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target})
-		uploader.enqueueBlock(target, b)
-	}
-	if !slices.ContainsFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.status <= copyLate }) {
+	b.sendToFurtherTargetsLocked(b.appendTargetsLocked(synced, copyInFlight))
+	if isDurable {
+		b.waitForAlwaysOnCopyLocked()
+	} else if !slices.ContainsFunc(b.attempts, copyAttempt.isPending) {
 		b.endRoundLocked(syncedCount)
 	}
+}
+
+// waitForAlwaysOnCopyLocked finishes a block that has three copies, unless an always-on one may still arrive in time.
+func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
+	now := b.upload.uploader.Peers.GetUptime()
+	pending := sliceutil.Filter(b.attempts, func(attempt copyAttempt) bool { return attempt.isPending() && attempt.target.IsAlwaysOn.Load() })
+	if b.alwaysOnDeadline == 0 {
+		b.alwaysOnDeadline = now + alwaysOnTimeouts[b.lane]
+	}
+	if len(pending) > 0 && now < b.alwaysOnDeadline {
+		b.hedgeTimer.Reset(min(max(minimumStoreHedgeDelays[b.lane], now-b.startTime), b.alwaysOnDeadline-now))
+		return
+	}
+	for _, attempt := range pending {
+		attempt.target.AlwaysOnRetryTime.Store(int64(now + alwaysOnRetryDelay))
+	}
+	b.upload.uploader.missedAlwaysOnCopies.Inc()
+	b.finishLocked(nil)
 }
 
 // endRoundLocked fails the block or schedules another round, after every attempt has ended.
@@ -212,46 +240,4 @@ func (b *outgoingBlock) appendTargetsLocked(targets []*peers.Peer, status copySt
 		}
 	}
 	return targets
-}
-
-// chooseTargetLocked returns an untried peer that is independent of counted, or nil. Peers in backoff come last.
-func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer) *peers.Peer {
-	uploader := b.upload.uploader
-	now := uploader.Peers.GetUptime()
-	for _, allowsBackoff := range []bool{false, true} {
-		target := uploader.chooseWriteTarget(b.bucket, func(p *peers.Peer) bool {
-			return b.findAttemptLocked(p) < 0 && uploader.Peers.IsIndependent(p, counted) && (allowsBackoff || !p.WriteBackoff.IsActive(now))
-		})
-		if target != nil {
-			return target
-		}
-	}
-	return nil
-}
-
-// chooseWriteTarget returns an eligible member of b, else a substitute, else nil. A substitute is a peer that already
-// publishes b, or else the neighbor nearest to its key, so that different writers tend to choose the same one.
-func (uploader *Uploader) chooseWriteTarget(b bucket.Number, isEligible func(*peers.Peer) bool) *peers.Peer {
-	var substitute *peers.Peer
-	for _, holder := range uploader.Locator.GetLocations(b) {
-		if !isEligible(holder.Peer) {
-			continue
-		}
-		if holder.State.IsMember() {
-			return holder.Peer
-		}
-		substitute = holder.Peer
-	}
-	uploader.Locator.MarkStale(b)
-	if substitute != nil {
-		return substitute
-	}
-	key, leastDistance := b.GetKey(), uint64(math.MaxUint64)
-	for _, contact := range append(uploader.Overlay.GetNeighbors(), uploader.Peers.Self.Contact) {
-		distance := binary.BigEndian.Uint64(contact.ID[:]) ^ binary.BigEndian.Uint64(key[:])
-		if distance <= leastDistance && isEligible(uploader.Peers.GetPeer(contact)) {
-			substitute, leastDistance = uploader.Peers.GetPeer(contact), distance
-		}
-	}
-	return substitute
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
@@ -26,13 +27,14 @@ type Config struct {
 	Overlay  *overlay.Node
 	Peers    *peers.Table
 	Locator  *locator.Locator
+	AlwaysOn *alwayson.Directory
 	Replicas *replicas.Service
 	Cache    *blockcache.Cache
 	Pending  *PendingBlocks
 	Metrics  promauto.Factory
 
-	// ResolveMembers refreshes the locations of buckets, and has those without a member created.
-	ResolveMembers func(ctx context.Context, buckets []bucket.Number) error
+	// ResolveMembers refreshes the locations of a bucket, and has it created if it has no member.
+	ResolveMembers func(ctx context.Context, b bucket.Number) error
 	// GetBlock reads a block, which Reconfirm then stores again.
 	GetBlock func(ctx context.Context, hash id.Hash) ([]byte, error)
 }
@@ -44,7 +46,8 @@ type Uploader struct {
 	openUploads    sync.Map            // set of the *Upload that have a block
 	storeLatencies [laneCount]peers.LatencyEstimator
 	lanes          laneTable
-	uploadedBytes  prometheus.Counter
+
+	uploadedBytes, missedAlwaysOnCopies prometheus.Counter
 }
 
 // New returns an Uploader.
@@ -53,6 +56,9 @@ func New(config Config) *Uploader {
 		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}},
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
+		}),
+		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged without the always-on copy that their bucket has.",
 		}),
 	}
 }

@@ -1,0 +1,65 @@
+package peers
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// probeInterval is the least time between two probes of one peer, and the timeout of each.
+const probeInterval = 5 * time.Second
+
+// CallPeer calls target, and records whether it is down.
+func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message) error {
+	err := t.transport.Call(ctx, target.Address, method, request, response)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		t.startProbe(target) // a hedge that wins must not hide a silent peer
+	case errors.Is(err, rpc.ErrTransport):
+		t.markDown(target)
+	case target.isDown.Load():
+		target.isDown.Store(false)
+	}
+	return err
+}
+
+// IsDown reports whether the last call to target failed in the transport. If so, it has target probed from time to
+// time, so that no read or write has to find out whether it has returned.
+func (t *Table) IsDown(target *Peer) bool {
+	isDown := target.isDown.Load()
+	if isDown {
+		t.startProbe(target)
+	}
+	return isDown
+}
+
+func (t *Table) markDown(target *Peer) {
+	now := t.GetUptime()
+	if !target.isDown.Swap(true) {
+		target.nextProbeTime.Store(int64(now + minimumBackoff)) // a single broken connection is soon forgotten
+	}
+	target.ReadBackoff.RecordFailure(now)
+	target.WriteBackoff.RecordFailure(now)
+	t.overlay.ReportFailure(target.Address)
+}
+
+// startProbe sends target an empty store request, if one is due. That uses the connection that blocks use.
+func (t *Table) startProbe(target *Peer) {
+	now, dueTime := t.GetUptime(), target.nextProbeTime.Load()
+	if int64(now) < dueTime || t.lifetime.Err() != nil || !target.nextProbeTime.CompareAndSwap(dueTime, int64(now+probeInterval)) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(t.lifetime, probeInterval)
+		defer cancel()
+		err := t.transport.Call(ctx, target.Address, replicationpb.StoreMethod, &replicationpb.StoreRequest{Target: target.ID[:]}, &replicationpb.StoreResponse{})
+		if err == nil {
+			target.isDown.Store(false)
+		} else if t.lifetime.Err() == nil {
+			t.markDown(target)
+		}
+	}()
+}

@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+// When the workstations switch off for the night, a bucket that has an always-on member and is archived waits for its
+// other members. See journal/always-on-peers.md.
+
+const (
+	// A peer that misses at least minimumAbsentCount of its partners, and a third of them, suspects a shortage. It then
+	// gives the archive shortageDetectionTime to count the peers.
+	minimumAbsentCount    = 2
+	shortageDetectionTime = 5 * time.Minute
+)
+
+// Archive is what repair needs to know of the erasure-coded copies. Its methods do not block.
+type Archive interface {
+	// IsActive reports whether new blocks are archived.
+	IsActive() bool
+	// IsShortage reports whether many of the usual peers are absent, as at night.
+	IsShortage() bool
+}
+
+// suspectsShortage reports whether many of the partners in views are unreachable.
+func suspectsShortage(views []*bucketView, self *peers.Peer) bool {
+	isAbsent := map[*peers.Peer]bool{}
+	for _, view := range views {
+		for _, member := range view.members {
+			isAbsent[member.Peer] = false
+		}
+		for _, partner := range view.unreachable {
+			isAbsent[partner] = true
+		}
+	}
+	delete(isAbsent, self)
+	absentCount := 0
+	for _, isPartnerAbsent := range isAbsent {
+		if isPartnerAbsent {
+			absentCount++
+		}
+	}
+	return absentCount >= minimumAbsentCount && 3*absentCount >= len(isAbsent)
+}
+
+// isProtected reports whether the bucket outlasts the absence of all members that are not always on.
+func (p *roundPlan) isProtected(view *bucketView) bool {
+	return p.isArchiveActive && peers.HasAlwaysOn(view.listSuccessors())
+}
+
+// shouldDeferRepair reports whether a deficit of the given age waits for the absent members.
+func (p *roundPlan) shouldDeferRepair(view *bucketView, age time.Duration) bool {
+	return p.isProtected(view) && (p.isShortage || p.suspectsShortage && age < shortageDetectionTime)
+}

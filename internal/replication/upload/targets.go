@@ -1,0 +1,144 @@
+package upload
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+// This file chooses the peers to which a block is sent.
+
+const (
+	// maxAlwaysOnAttemptCount limits the peers that a block tries for its always-on copy.
+	maxAlwaysOnAttemptCount = 4
+
+	// A block that has missed massFailureCount peers suspects that many have failed. It then prefers always-on
+	// substitutes and, if it is small, has spareCopyCount more copies in flight than it needs.
+	massFailureCount = 2
+	spareCopyCount   = 2
+)
+
+// sendToFurtherTargetsLocked brings the synced and timely copies to CopyCount, of which one is always on if the block
+// needs that. counted has those copies.
+func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
+	uploader := b.upload.uploader
+	trySend := func(target *peers.Peer) bool {
+		if target != nil {
+			counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target})
+			uploader.enqueueBlock(target, b)
+		}
+		return target != nil
+	}
+	if b.needsAlwaysOn && !peers.HasAlwaysOn(counted) {
+		trySend(b.chooseAlwaysOnTargetLocked(counted))
+	}
+	lateCount := b.countAttemptsLocked(func(attempt copyAttempt) bool { return attempt.status == copyLate })
+	targetCount := bucket.CopyCount
+	if lateCount >= massFailureCount && b.lane == smallLane && b.syncedCount < bucket.CopyCount {
+		targetCount += spareCopyCount
+	}
+	for uploader.Peers.CountCopies(counted) < targetCount && len(b.attempts) < maxTargetCount {
+		if !trySend(b.chooseTargetLocked(counted, lateCount >= massFailureCount)) {
+			return
+		}
+	}
+}
+
+func (b *outgoingBlock) countAttemptsLocked(isCounted func(copyAttempt) bool) (count int) {
+	for _, attempt := range b.attempts {
+		if isCounted(attempt) {
+			count++
+		}
+	}
+	return count
+}
+
+// isUsableLocked reports whether a copy on target would be new, and independent of counted.
+func (b *outgoingBlock) isUsableLocked(target *peers.Peer, counted []*peers.Peer) bool {
+	return b.findAttemptLocked(target) < 0 && b.upload.uploader.Peers.IsIndependent(target, counted)
+}
+
+// chooseTargetLocked returns an untried peer that is independent of counted, or nil. Peers that are down or in backoff
+// come last.
+func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer, prefersAlwaysOn bool) *peers.Peer {
+	uploader := b.upload.uploader
+	now := uploader.Peers.GetUptime()
+	isUsable := func(target *peers.Peer) bool { return b.isUsableLocked(target, counted) }
+	isUp := func(target *peers.Peer) bool { return isUsable(target) && !uploader.Peers.IsDown(target) }
+	isPrompt := func(target *peers.Peer) bool { return isUp(target) && !target.WriteBackoff.IsActive(now) }
+	if prefersAlwaysOn {
+		if target := uploader.chooseWriteTarget(b.bucket, func(target *peers.Peer) bool { return target.IsAlwaysOn.Load() && isPrompt(target) }); target != nil {
+			return target
+		}
+	}
+	for _, isEligible := range []func(*peers.Peer) bool{isPrompt, isUp, isUsable} {
+		if target := uploader.chooseWriteTarget(b.bucket, isEligible); target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// chooseAlwaysOnTargetLocked returns an untried always-on peer that is not down, full or stalled, or nil.
+func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers.Peer {
+	uploader := b.upload.uploader
+	if b.countAttemptsLocked(func(attempt copyAttempt) bool { return attempt.target.IsAlwaysOn.Load() }) >= maxAlwaysOnAttemptCount {
+		return nil
+	}
+	now := uploader.Peers.GetUptime()
+	isUp := func(target *peers.Peer) bool {
+		return target.IsAlwaysOn.Load() && int64(now) >= target.AlwaysOnRetryTime.Load() && b.isUsableLocked(target, counted) && !uploader.Peers.IsDown(target)
+	}
+	isPrompt := func(target *peers.Peer) bool { return isUp(target) && !target.WriteBackoff.IsActive(now) }
+	for _, isEligible := range []func(*peers.Peer) bool{isPrompt, isUp} {
+		if target := uploader.chooseWriteTarget(b.bucket, isEligible); target != nil {
+			return target
+		}
+	}
+	return findNearest(b.bucket, uploader.AlwaysOn.ListPeers(), isUp)
+}
+
+// needsAlwaysOnCopy reports whether b has an always-on member. Without one, such a copy would be handed over at once.
+func (uploader *Uploader) needsAlwaysOnCopy(b bucket.Number) bool {
+	return uploader.Locator.IsVacant(b) || slices.ContainsFunc(uploader.Locator.GetLocations(b), func(holder locator.Location) bool {
+		return holder.State.IsMember() && holder.IsAlwaysOn.Load()
+	})
+}
+
+// chooseWriteTarget returns an eligible member of b, else a substitute, else nil. A substitute is a peer that already
+// publishes b, or else a neighbor.
+func (uploader *Uploader) chooseWriteTarget(b bucket.Number, isEligible func(*peers.Peer) bool) *peers.Peer {
+	var substitute *peers.Peer
+	for _, holder := range uploader.Locator.GetLocations(b) {
+		if !isEligible(holder.Peer) {
+			continue
+		}
+		if holder.State.IsMember() {
+			return holder.Peer
+		}
+		substitute = holder.Peer
+	}
+	uploader.Locator.MarkStale(b)
+	if substitute != nil {
+		return substitute
+	}
+	return findNearest(b, append(sliceutil.Map(uploader.Overlay.GetNeighbors(), uploader.Peers.GetPeer), uploader.Peers.Self), isEligible)
+}
+
+// findNearest returns the eligible candidate nearest to the key of b, so that different writers tend to choose the
+// same one, or nil.
+func findNearest(b bucket.Number, candidates []*peers.Peer, isEligible func(*peers.Peer) bool) (nearest *peers.Peer) {
+	key, leastDistance := b.GetKey(), uint64(math.MaxUint64)
+	for _, candidate := range candidates {
+		distance := binary.BigEndian.Uint64(candidate.ID[:]) ^ binary.BigEndian.Uint64(key[:])
+		if distance <= leastDistance && isEligible(candidate) {
+			nearest, leastDistance = candidate, distance
+		}
+	}
+	return nearest
+}
