@@ -141,12 +141,6 @@ func (n *Node) callMember(ctx context.Context, target *member, method *rpc.Metho
 	defer cancel()
 	watchdog := time.AfterFunc(stallInterval, func() {
 		defer cancel()
-		// If target is dead, its backups may be too, and finding that out one by one would take three probe timeouts.
-		defer time.AfterFunc(stallInterval, func() {
-			for _, backup := range n.table.listUnheardBackups(target) {
-				n.startProbe(backup)
-			}
-		}).Stop()
 		for delay := stallInterval; n.table.isHeardWithin(target, delay) || n.verifyMember(callCtx, target); delay = min(2*delay, time.Second) {
 			if !goroutine.Sleep(callCtx, delay) {
 				return

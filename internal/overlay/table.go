@@ -54,7 +54,6 @@ type table struct {
 	backpointers map[ID]backpointer
 	dead         []*member // former entries, oldest first; probed slowly, so that a partition heals
 	probeQueue   []*member
-	sweepTime    time.Time // when all entries were last queued
 }
 
 func newTable(self *member, probeSignal, routeSignal goroutine.Signal) *table {

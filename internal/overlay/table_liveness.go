@@ -12,11 +12,6 @@ const (
 	deadTimeout      = 15 * time.Second
 
 	maxProbeQueueLength = 256
-
-	// With massFailureCount suspects, probably many more entries have failed. All are then probed, at most once in each
-	// sweepInterval.
-	massFailureCount = 3
-	sweepInterval    = time.Minute
 )
 
 func (t *table) queueProbe(target *member) {
@@ -52,41 +47,6 @@ func (t *table) queueProbeByAddress(address string) {
 func (t *table) queueRowProbesLocked(nodeID ID) {
 	for _, primary := range t.listPrimariesLocked(countSharedDigits(t.self.ID, nodeID)) {
 		t.queueProbeLocked(primary)
-	}
-}
-
-// listUnheardBackups returns the other usable entries in the slot of target that have not answered lately, unless
-// target itself has.
-func (t *table) listUnheardBackups(target *member) (backups []*member) {
-	if t.isHeardWithin(target, 2*stallInterval) {
-		return nil
-	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for _, entry := range t.getSlotLocked(target.ID) {
-		if entry.ID != target.ID && entry.state != suspect && time.Since(entry.lastHeard) > attestationAge {
-			backups = append(backups, entry.member)
-		}
-	}
-	return backups
-}
-
-// sweepAfterMassFailureLocked queues every entry that has not answered lately, if many are suspect.
-func (t *table) sweepAfterMassFailureLocked() {
-	suspectCount := 0
-	for entry := range t.iterateEntriesLocked() {
-		if entry.state == suspect {
-			suspectCount++
-		}
-	}
-	if suspectCount < massFailureCount || time.Since(t.sweepTime) < sweepInterval {
-		return
-	}
-	t.sweepTime = time.Now()
-	for entry := range t.iterateEntriesLocked() {
-		if entry.state != suspect && time.Since(entry.lastHeard) > attestationAge {
-			t.queueProbeLocked(entry.member)
-		}
 	}
 }
 
@@ -207,7 +167,6 @@ func (t *table) recordFailure(target *member, isReplaced bool) {
 			// The other nodes with this slot either know a replacement or have yet to notice the failure.
 			t.queueRowProbesLocked(target.ID)
 		}
-		t.sweepAfterMassFailureLocked()
 		if isReplaced || entry.failureCount >= deadFailureCount && time.Since(entry.lastAttested) >= deadTimeout {
 			t.declareDeadLocked(target)
 		}

@@ -53,7 +53,8 @@ type copyAttempt struct {
 	status copyStatus
 }
 
-func (a copyAttempt) isPending() bool { return a.status <= copyLate }
+func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
+func (a copyAttempt) isPending() bool  { return a.status <= copyLate }
 
 // outgoingBlock is the state machine that obtains three synced copies of one block. It has no goroutine: the senders
 // and its timer drive it.
@@ -186,7 +187,7 @@ func (b *outgoingBlock) advanceLocked() {
 // waitForAlwaysOnCopyLocked finishes a block that has three copies, unless an always-on one may still arrive in time.
 func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
 	now := b.upload.uploader.Peers.GetUptime()
-	pending := sliceutil.Filter(b.attempts, func(attempt copyAttempt) bool { return attempt.isPending() && attempt.target.IsAlwaysOn.Load() })
+	pending := sliceutil.Filter(b.attempts, func(attempt copyAttempt) bool { return attempt.isPending() && attempt.isAlwaysOn() })
 	if b.alwaysOnDeadline == 0 {
 		b.alwaysOnDeadline = now + alwaysOnTimeouts[b.lane]
 	}

@@ -13,15 +13,8 @@ import (
 
 // This file chooses the peers to which a block is sent.
 
-const (
-	// maxAlwaysOnAttemptCount limits the peers that a block tries for its always-on copy.
-	maxAlwaysOnAttemptCount = 4
-
-	// A block that has missed massFailureCount peers suspects that many have failed. It then prefers always-on
-	// substitutes and, if it is small, has spareCopyCount more copies in flight than it needs.
-	massFailureCount = 2
-	spareCopyCount   = 2
-)
+// maxAlwaysOnAttemptCount limits the peers that a block tries for its always-on copy.
+const maxAlwaysOnAttemptCount = 4
 
 // sendToFurtherTargetsLocked brings the synced and timely copies to CopyCount, of which one is always on if the block
 // needs that. counted has those copies.
@@ -37,25 +30,11 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	if b.needsAlwaysOn && !peers.HasAlwaysOn(counted) {
 		trySend(b.chooseAlwaysOnTargetLocked(counted))
 	}
-	lateCount := b.countAttemptsLocked(func(attempt copyAttempt) bool { return attempt.status == copyLate })
-	targetCount := bucket.CopyCount
-	if lateCount >= massFailureCount && b.lane == smallLane && b.syncedCount < bucket.CopyCount {
-		targetCount += spareCopyCount
-	}
-	for uploader.Peers.CountCopies(counted) < targetCount && len(b.attempts) < maxTargetCount {
-		if !trySend(b.chooseTargetLocked(counted, lateCount >= massFailureCount)) {
+	for uploader.Peers.CountCopies(counted) < bucket.CopyCount && len(b.attempts) < maxTargetCount {
+		if !trySend(b.chooseTargetLocked(counted)) {
 			return
 		}
 	}
-}
-
-func (b *outgoingBlock) countAttemptsLocked(isCounted func(copyAttempt) bool) (count int) {
-	for _, attempt := range b.attempts {
-		if isCounted(attempt) {
-			count++
-		}
-	}
-	return count
 }
 
 // isUsableLocked reports whether a copy on target would be new, and independent of counted.
@@ -65,17 +44,12 @@ func (b *outgoingBlock) isUsableLocked(target *peers.Peer, counted []*peers.Peer
 
 // chooseTargetLocked returns an untried peer that is independent of counted, or nil. Peers that are down or in backoff
 // come last.
-func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer, prefersAlwaysOn bool) *peers.Peer {
+func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer) *peers.Peer {
 	uploader := b.upload.uploader
 	now := uploader.Peers.GetUptime()
 	isUsable := func(target *peers.Peer) bool { return b.isUsableLocked(target, counted) }
 	isUp := func(target *peers.Peer) bool { return isUsable(target) && !uploader.Peers.IsDown(target) }
 	isPrompt := func(target *peers.Peer) bool { return isUp(target) && !target.WriteBackoff.IsActive(now) }
-	if prefersAlwaysOn {
-		if target := uploader.chooseWriteTarget(b.bucket, func(target *peers.Peer) bool { return target.IsAlwaysOn.Load() && isPrompt(target) }); target != nil {
-			return target
-		}
-	}
 	for _, isEligible := range []func(*peers.Peer) bool{isPrompt, isUp, isUsable} {
 		if target := uploader.chooseWriteTarget(b.bucket, isEligible); target != nil {
 			return target
@@ -87,7 +61,7 @@ func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer, prefersAlwaysO
 // chooseAlwaysOnTargetLocked returns an untried always-on peer that is not down, full or stalled, or nil.
 func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers.Peer {
 	uploader := b.upload.uploader
-	if b.countAttemptsLocked(func(attempt copyAttempt) bool { return attempt.target.IsAlwaysOn.Load() }) >= maxAlwaysOnAttemptCount {
+	if len(sliceutil.Filter(b.attempts, copyAttempt.isAlwaysOn)) >= maxAlwaysOnAttemptCount {
 		return nil
 	}
 	now := uploader.Peers.GetUptime()
