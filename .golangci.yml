@@ -156,6 +156,20 @@ linters:
             - github.com/pumalo/pumalo/internal/retention
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/version
+        openfile:
+          files: ["**/internal/openfile/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/filelock
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/storage
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
         mount:
           files: ["**/internal/{mount,pinnedmount}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -168,6 +182,7 @@ linters:
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/mount
             - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/openfile
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/ring/lease

@@ -7,20 +7,24 @@ import (
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
-// Conflict is a save that was refused as stale. Its bytes are kept for the retention period.
+// Conflict is content that was not saved, or that may have been overwritten unread. Its bytes are kept for the
+// retention period.
 type Conflict struct {
+	// Reason is "stale", "lock_lost", "killed", "stopped", "failed" or "overwritten"; see `pumalo conflicts --help`.
+	Reason       string
 	Path         string
 	Time         time.Time
-	VersionID    VersionID // holds the refused bytes, which only their author and root may read
+	VersionID    VersionID // holds the bytes
 	Size         int64
 	Author, Host string
 
-	// The version that was current at the refusal, and who saved it. Zero if the file had been deleted.
+	// The version that was current instead, and who saved it. They are zero if there was none. An overwritten file has
+	// only the author and host.
 	WinnerVersionID          VersionID
 	WinnerAuthor, WinnerHost string
 }
 
-// ListConflicts returns the calling user's refused saves from every workstation, newest first. Root gets everyone's.
+// ListConflicts returns the calling user's conflicts from every workstation, newest first. Root gets everyone's.
 func (c *Client) ListConflicts(ctx context.Context) ([]Conflict, error) {
 	var response localapipb.ConflictList
 	if err := c.callRead(ctx, localapipb.ListConflictsMethod, &localapipb.Empty{}, &response); err != nil {
@@ -29,7 +33,7 @@ func (c *Client) ListConflicts(ctx context.Context) ([]Conflict, error) {
 	conflicts := make([]Conflict, len(response.Conflicts))
 	for index, message := range response.Conflicts {
 		conflicts[index] = Conflict{
-			Path: string(message.Path), Time: time.Unix(0, message.UnixNano), Size: message.Size,
+			Reason: message.Reason, Path: string(message.Path), Time: time.Unix(0, message.UnixNano), Size: message.Size,
 			Author: string(message.Author), Host: string(message.Host),
 			WinnerAuthor: string(message.WinnerAuthor), WinnerHost: string(message.WinnerHost),
 		}
@@ -48,18 +52,20 @@ type SaveRules struct {
 	// DescriptorOnlyPatterns name files whose saves are checked only against the version that the descriptor opened.
 	// They take precedence.
 	DescriptorOnlyPatterns []string
+	// LogPatterns name files whose sequential writes are appends, as if they were opened with O_APPEND.
+	LogPatterns []string
 }
 
 // GetSaveRules returns the cluster's current rules.
 func (c *Client) GetSaveRules(ctx context.Context) (SaveRules, error) {
 	var response localapipb.SaveRules
 	err := c.callRead(ctx, localapipb.GetSaveRulesMethod, &localapipb.Empty{}, &response)
-	return SaveRules{response.ScenePatterns, response.DescriptorOnlyPatterns}, err
+	return SaveRules{response.ScenePatterns, response.DescriptorOnlyPatterns, response.LogPatterns}, err
 }
 
 // SetSaveRules replaces the cluster's rules, which reach every mount within ten seconds. The caller must be root or
 // the user that runs the peer.
 func (c *Client) SetSaveRules(ctx context.Context, rules SaveRules) error {
-	request := &localapipb.SaveRules{ScenePatterns: rules.ScenePatterns, DescriptorOnlyPatterns: rules.DescriptorOnlyPatterns}
+	request := &localapipb.SaveRules{ScenePatterns: rules.ScenePatterns, DescriptorOnlyPatterns: rules.DescriptorOnlyPatterns, LogPatterns: rules.LogPatterns}
 	return c.callWrite(ctx, localapipb.SetSaveRulesMethod, request, &localapipb.Empty{})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"io"
 	"strings"
 	"time"
@@ -13,17 +14,18 @@ import (
 func init() { registerCommand(groupHistory, newConflictsCommand) }
 
 type conflictJSON struct {
+	Reason    string              `json:"reason"`
 	Path      jsonName            `json:"path"`
 	Time      time.Time           `json:"time"`
 	VersionID string              `json:"version_id"`
 	Size      int64               `json:"size"`
 	Author    jsonName            `json:"author"`
 	Host      jsonName            `json:"host"`
-	Winner    *conflictWinnerJSON `json:"winner"` // null if the file had been deleted
+	Winner    *conflictWinnerJSON `json:"winner"` // null if nobody saved instead
 }
 
 type conflictWinnerJSON struct {
-	VersionID string   `json:"version_id"`
+	VersionID string   `json:"version_id,omitempty"`
 	Author    jsonName `json:"author"`
 	Host      jsonName `json:"host"`
 }
@@ -31,11 +33,18 @@ type conflictWinnerJSON struct {
 func newConflictsCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "conflicts [PATH]",
-		Short: "List refused saves, and the versions that hold their bytes",
-		Long: `Conflicts lists your saves that were refused because someone else had saved or deleted the file first, newest
-first and from every workstation. With PATH it lists those at or below that path. Root sees every user's.
+		Short: "List saves that were refused or not finished, and the versions that hold their bytes",
+		Long: `Conflicts lists your work that is not in its file, newest first and from every workstation. With PATH it lists
+that at or below that path. Root sees every user's. The reasons are:
 
-The refused bytes are kept for the retention period, and only their author and root can read them.`,
+  stale        Someone else had saved or deleted the file first.
+  lock_lost    The program held a lock that had expired.
+  killed       The program died of a signal while it saved.
+  stopped      The peer was stopped while the program saved.
+  failed       The cluster did not confirm the save. It may have arrived all the same.
+  overwritten  A program that had read an older version replaced this one, perhaps unread. Both authors see it.
+
+The bytes are kept for the retention period. Those that were never saved are readable only by their author and root.`,
 		Example: `  pumalo conflicts
   pumalo get --version "$(pumalo conflicts /shots/010 --json | jq -r '.[0].version_id')" recovered.blend`,
 		Args: requireArguments(0, 1),
@@ -63,29 +72,47 @@ The refused bytes are kept for the retention period, and only their author and r
 
 func newConflictJSON(conflict client.Conflict) conflictJSON {
 	result := conflictJSON{
-		Path: jsonName(conflict.Path), Time: conflict.Time, VersionID: conflict.VersionID.String(), Size: conflict.Size,
+		Reason: conflict.Reason, Path: jsonName(conflict.Path), Time: conflict.Time, VersionID: conflict.VersionID.String(), Size: conflict.Size,
 		Author: jsonName(conflict.Author), Host: jsonName(conflict.Host),
 	}
-	if !conflict.WinnerVersionID.IsZero() {
-		result.Winner = &conflictWinnerJSON{conflict.WinnerVersionID.String(), jsonName(conflict.WinnerAuthor), jsonName(conflict.WinnerHost)}
+	if conflict.WinnerHost != "" {
+		result.Winner = &conflictWinnerJSON{Author: jsonName(conflict.WinnerAuthor), Host: jsonName(conflict.WinnerHost)}
+		if !conflict.WinnerVersionID.IsZero() {
+			result.Winner.VersionID = conflict.WinnerVersionID.String()
+		}
 	}
 	return result
 }
 
+// conflictDescriptions has each reason but "stale".
+var conflictDescriptions = map[string]struct{ label, cause string }{
+	"lock_lost":   {"Refused", "the program held a lock that had expired"},
+	"killed":      {"Unsaved", "the program died of a signal"},
+	"stopped":     {"Unsaved", "the peer was stopped"},
+	"failed":      {"Unsaved", "the cluster did not confirm the save"},
+	"overwritten": {"Replaced", "whose program may not have read it"},
+}
+
 func printConflicts(output io.Writer, conflicts []conflictJSON) {
 	if len(conflicts) == 0 {
-		printLine(output, "No refused saves.")
+		printLine(output, "No conflicts.")
 	}
 	for index, conflict := range conflicts {
 		if index > 0 {
 			printLine(output, "")
 		}
 		printLine(output, "%s", formatName(string(conflict.Path)))
-		printLine(output, "  Refused:\t%s, %s from %s on %s",
+		description := conflictDescriptions[conflict.Reason]
+		printLine(output, "  %s:\t%s, %s from %s on %s", cmp.Or(description.label, "Refused"),
 			formatTime(conflict.Time), formatSize(conflict.Size), formatName(string(conflict.Author)), formatName(string(conflict.Host)))
-		if winner := conflict.Winner; winner != nil {
+		switch winner := conflict.Winner; {
+		case winner != nil && winner.VersionID == "":
+			printLine(output, "  By:\t%s on %s, %s", formatName(string(winner.Author)), formatName(string(winner.Host)), description.cause)
+		case winner != nil:
 			printLine(output, "  Winner:\t%s on %s, with version %s", formatName(string(winner.Author)), formatName(string(winner.Host)), winner.VersionID)
-		} else {
+		case description.cause != "":
+			printLine(output, "  Cause:\t%s", description.cause)
+		default:
 			printLine(output, "  Winner:\tnone; the file had been deleted or replaced")
 		}
 		printLine(output, "  Recover:\tpumalo get --version %s LOCAL", conflict.VersionID)

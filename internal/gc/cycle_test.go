@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 )
@@ -23,7 +24,7 @@ func TestAutomaticCyclesDeleteOnlyExpiredVersions(t *testing.T) {
 		identity := id.NewIdentity()
 		inSnapshot, open, replaced, current := f.saveFile(identity, 1), f.saveFile(identity, 2), f.saveFile(identity, 3), f.saveFile(identity, 4)
 		f.writeRecord(pointer.RecordWrite{Key: "snapshot", PinnedIndex: inSnapshot.Pointer.Index})
-		file := f.Namespaces[1].OpenFile(open.Node)
+		unpin := f.Namespaces[1].PinOpenVersion(&namespace.OpenVersion{GetVersion: func() id.Version { return open.Pointer.Version }})
 		time.Sleep(testRetention - time.Second)
 		f.requireStored(replaced.hashes)
 
@@ -31,7 +32,7 @@ func TestAutomaticCyclesDeleteOnlyExpiredVersions(t *testing.T) {
 		f.requireDeleted(replaced.hashes)
 		f.requireStored(slices.Concat(inSnapshot.hashes, open.hashes))
 
-		file.Close()
+		unpin()
 		f.writeRecord(pointer.RecordWrite{Key: "snapshot", Action: pointer.DeleteRecord})
 		time.Sleep(testRetention / 2)
 		f.requireDeleted(slices.Concat(inSnapshot.hashes, open.hashes))

@@ -16,12 +16,12 @@ func init() {
 }
 
 func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.ConflictList, error) {
-	saves, err := s.Namespace.ListRefusedSaves(ctx, s.getCredentials(caller))
-	slices.SortFunc(saves, func(a, b namespace.RefusedSave) int { return b.Time.Compare(a.Time) })
+	saves, err := s.Namespace.ListConflicts(ctx, s.getCredentials(caller))
+	slices.SortFunc(saves, func(a, b namespace.Conflict) int { return b.Time.Compare(a.Time) })
 	response := &localapipb.ConflictList{}
 	for _, save := range saves {
 		response.Conflicts = append(response.Conflicts, &localapipb.Conflict{
-			Path: []byte(save.Path), UnixNano: save.Time.UnixNano(), Version: save.Version[:], Size: save.Size,
+			Reason: string(save.Reason), Path: []byte(save.Path), UnixNano: save.Time.UnixNano(), Version: save.Version[:], Size: save.Size,
 			Author: []byte(save.Author.User), Host: []byte(save.Author.Host),
 			WinnerVersion: save.WinnerVersion[:], WinnerAuthor: []byte(save.Winner.User), WinnerHost: []byte(save.Winner.Host),
 		})
@@ -34,13 +34,13 @@ func (s *Server) handleGetSaveRules(ctx context.Context, _ *rpc.Caller, _ *local
 	if err != nil {
 		return nil, err
 	}
-	return &localapipb.SaveRules{ScenePatterns: rules.ScenePatterns, DescriptorOnlyPatterns: rules.DescriptorOnlyPatterns}, nil
+	return &localapipb.SaveRules{ScenePatterns: rules.ScenePatterns, DescriptorOnlyPatterns: rules.DescriptorOnlyPatterns, LogPatterns: rules.LogPatterns}, nil
 }
 
 func (s *Server) handleSetSaveRules(ctx context.Context, caller *rpc.Caller, request *localapipb.SaveRules) (*localapipb.Empty, error) {
 	if err := requireAdministrator(caller); err != nil {
 		return nil, err
 	}
-	rules := namespace.SaveRules{ScenePatterns: request.ScenePatterns, DescriptorOnlyPatterns: request.DescriptorOnlyPatterns}
+	rules := namespace.SaveRules{ScenePatterns: request.ScenePatterns, DescriptorOnlyPatterns: request.DescriptorOnlyPatterns, LogPatterns: request.LogPatterns}
 	return &localapipb.Empty{}, s.Namespace.SetSaveRules(ctx, rules)
 }

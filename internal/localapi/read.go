@@ -65,11 +65,11 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 // pinnedFile keeps an open version from garbage collection. Reads name the version rather than this handle, so
 // that they continue after the peer restarts.
 type pinnedFile struct {
-	*namespace.File
+	unpin     func()
 	versionID id.Version
 }
 
-func (f pinnedFile) release() { f.Close() }
+func (f pinnedFile) release() { f.unpin() }
 
 func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
 	target, err := expandControlPath(request.Target)
@@ -94,7 +94,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 		}
 	}
 	if size := node.Root.Content.Size; size > int64(min(request.MaxInlineSize, localapipb.MaxChunkSize)) {
-		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.OpenImmutableFile(node), node.Pointer.Version})
+		response.Handle, err = s.handles.add(caller, pinnedFile{s.Namespace.PinPastVersion(node.Pointer.Version), node.Pointer.Version})
 	} else {
 		s.recordActivity(activity.Read, request.Target.GetPath(), size)
 		response.Data = make([]byte, size)

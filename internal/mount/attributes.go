@@ -6,7 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -18,7 +18,7 @@ const (
 	directorySize   = 4096
 )
 
-func newAttributes(state namespace.FileState, inodeNumber uint64) fuse.Attr {
+func newAttributes(state openfile.State, inodeNumber uint64) fuse.Attr {
 	root := state.Node.Root
 	attributes := fuse.Attr{
 		Ino: inodeNumber, Size: uint64(state.Size), Mode: root.Kind.GetTypeBits() | root.Mode, Nlink: root.LinkCount,
@@ -26,7 +26,7 @@ func newAttributes(state namespace.FileState, inodeNumber uint64) fuse.Attr {
 	}
 	allocatedBytes := root.Content.GetAllocatedBytes()
 	accessTime, modifyTime, changeTime := root.AccessTime, root.ModifyTime, root.ChangeTime
-	if state.IsDirty || state.IsPrivate {
+	if state.HasUnsavedContent {
 		allocatedBytes = state.Size
 		accessTime, modifyTime, changeTime = overrideTime(accessTime, state.AccessTime), overrideTime(modifyTime, state.ModifyTime), overrideTime(changeTime, state.ChangeTime)
 	}
@@ -49,7 +49,7 @@ func overrideTime(committed, uncommitted time.Time) time.Time {
 }
 
 // readState returns what the request's inode shows: a file's own version, or the current one of a directory.
-func (r *request) readState() (state namespace.FileState, err error) {
+func (r *request) readState() (state openfile.State, err error) {
 	if r.inode.isFile() {
 		return r.getFileState(r.inode)
 	}
@@ -57,7 +57,7 @@ func (r *request) readState() (state namespace.FileState, err error) {
 		if !directory.Exists() {
 			return errkind.NotFound
 		}
-		state = newFileState(directory)
+		state = openfile.NewState(directory)
 		return nil
 	})
 	return state, err
@@ -73,7 +73,11 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 		if r.inode.kind == currentDirectory {
 			return r.getDirectoryAttributes(out)
 		}
-		state, err := r.readState()
+		readState := r.readState
+		if r.inode.kind == currentFile {
+			readState = func() (openfile.State, error) { return r.getCurrentFileState(input) }
+		}
+		state, err := readState()
 		if err == nil {
 			r.replyWithAttributes(state, out)
 		}
@@ -81,16 +85,18 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 	})
 }
 
-func (r *request) replyWithAttributes(state namespace.FileState, out *fuse.AttrOut) {
+func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {
 	inodeNumber := r.inode.identity.InodeNumber()
-	if r.inode.checkWritable() != nil {
+	switch {
+	case r.inode.kind == currentFile:
+		inodeNumber = state.InodeNumber
+		out.SetTimeout(getFileAttributeTimeout(state))
+	case r.inode.kind != currentDirectory:
 		inodeNumber = r.fs.getPastInodeNumber(state.Node, r.inode.view)
+		out.SetTimeout(unlimitedTimeout)
 	}
 	out.Attr = newAttributes(state, inodeNumber)
 	r.inode.past.adjustAttributes(&out.Attr)
-	if r.inode.kind != currentDirectory {
-		out.SetTimeout(unlimitedTimeout)
-	}
 	if r.inode.isCurrentRoot() {
 		r.fs.rootAttributes.Store(new(out.Attr))
 	}

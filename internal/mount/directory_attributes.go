@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -42,7 +43,7 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		// Only a descriptor or working directory still reaches it. With this mode, a creation fails with ENOENT.
 		out.Attr = fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o777}
 	default:
-		out.Attr = newAttributes(newFileState(directory), inodeNumber)
+		out.Attr = newAttributes(openfile.NewState(directory), inodeNumber)
 		if r.inode.isCurrentRoot() {
 			fs.rootAttributes.Store(new(out.Attr))
 		}

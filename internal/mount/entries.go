@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/activity"
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -28,7 +28,7 @@ func (r *request) create(name string, node namespace.NewNode) (tree.Node, error)
 	if err := r.beginChange(); err != nil {
 		return tree.Node{}, err
 	}
-	return r.fs.Namespace.Create(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, node)
+	return r.fs.openFiles.Create(r, r.getCaller(), r.getName(name), node)
 }
 
 func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHeader, name string, node namespace.NewNode, out *fuse.EntryOut) fuse.Status {
@@ -37,15 +37,13 @@ func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHead
 		if err != nil {
 			return err
 		}
-		return r.replyWithNewEntry(name, created, out)
+		return r.replyWithCurrentEntry(name, created, out)
 	})
 }
 
-// replyWithNewEntry also drops the caller's base for name, which belonged to an earlier file.
-func (r *request) replyWithNewEntry(name string, node tree.Node, out *fuse.EntryOut) error {
-	r.getThread().getBases().delete(dentry{r.inode, name}.getKey())
-	_, err := r.replyWithCurrentEntry(name, node, out)
-	return err
+// getName returns name in the request's directory.
+func (r *request) getName(name string) openfile.Name {
+	return r.fs.inodes.getName(dentry{r.inode, name})
 }
 
 // Mkdir implements fuse.RawFileSystem.
@@ -75,14 +73,11 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.kind != currentFile {
 			return syscall.EXDEV
 		}
-		if err := r.saveOpenFiles(source.identity); err != nil {
-			return err
-		}
-		linked, err := fs.Namespace.Link(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name}, source.identity)
+		linked, err := fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.identity)
 		if err != nil {
 			return err
 		}
-		return r.replyWithNewEntry(name, linked, out)
+		return r.replyWithCurrentEntry(name, linked, out)
 	})
 }
 
@@ -92,20 +87,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		check, err := r.newBaseCheck()
-		if err != nil {
-			return err
-		}
-		removed := dentry{r.inode, name}
-		outcome, err := fs.Namespace.Unlink(r, r.getCredentials(), check.getRemovedEntry(r.getBaseKey(removed)))
-		switch errkind.Of(err) {
-		case errkind.None:
-			fs.Namespace.MarkUnlinked(outcome.Target)
-			check.recordRemoval(removed.getKey())
-		case errkind.Stale:
-			return r.keepRefusedScene(err, check.bases, removed)
-		}
-		return err
+		return fs.openFiles.Unlink(r, r.getCaller(), r.getName(name))
 	})
 }
 
@@ -115,7 +97,11 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		_, err := fs.Namespace.RemoveDirectory(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
+		credentials, err := fs.openFiles.GetFencedCredentials(r.getCaller())
+		if err != nil {
+			return err
+		}
+		_, err = fs.Namespace.RemoveDirectory(r, credentials, namespace.Entry{Directory: r.inode.identity, Name: name})
 		if err == nil {
 			fs.inodes.dropCachedEntry(dentry{r.inode, name})
 		}
@@ -134,40 +120,11 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
 			return err
 		}
-		err := r.saveOpenFiles(fs.inodes.findIdentity(source))
-		if err == nil && mode == namespace.RenameExchange {
-			err = r.saveOpenFiles(fs.inodes.findIdentity(target))
+		inodes := &fs.inodes
+		err := fs.openFiles.Rename(r, r.getCaller(), inodes.getName(source), inodes.getName(target), inodes.findIdentity(source), inodes.findIdentity(target), mode)
+		if err == nil {
+			inodes.move(source, target, mode == namespace.RenameExchange)
 		}
-		if err != nil {
-			return err
-		}
-		return r.rename(source, target, mode)
+		return err
 	})
-}
-
-func (r *request) rename(source, target dentry, mode namespace.RenameMode) error {
-	check, err := r.newBaseCheck()
-	if err != nil {
-		return err
-	}
-	sourceEntry, targetEntry := check.getRemovedEntry(r.getBaseKey(source)), check.getReplacedEntry(r.getBaseKey(target))
-	outcome, err := r.fs.Namespace.Rename(r, r.getCredentials(), sourceEntry, targetEntry, mode)
-	switch isRefused := errkind.Of(err) == errkind.Stale; {
-	case isRefused && targetEntry.Base != namespace.Base{}:
-		return r.keepRefusedFile(err, source.getKey(), target)
-	case isRefused:
-		return r.keepRefusedScene(err, check.bases, source)
-	case err != nil:
-		return err
-	}
-	r.fs.Namespace.MarkUnlinked(outcome.Target)
-	isExchange := mode == namespace.RenameExchange
-	if isExchange {
-		check.recordPlacement(source.getKey(), outcome.Target)
-	} else {
-		check.recordRemoval(source.getKey())
-	}
-	check.recordPlacement(target.getKey(), outcome.Node)
-	r.fs.inodes.move(source, target, isExchange)
-	return nil
 }

@@ -36,8 +36,8 @@ func init() {
 	}
 }
 
-// dropPages makes the kernel write back and forget the pages of file.
-func (fs *fileSystem) dropPages(file *inode) {
+// startExitMonitor must precede the first call that drops the pages of an open file.
+func (fs *fileSystem) startExitMonitor() {
 	fs.exitMonitorOnce.Do(func() {
 		if os.Geteuid() != 0 {
 			return // Only root can abort a connection.
@@ -48,7 +48,6 @@ func (fs *fileSystem) dropPages(file *inode) {
 			fs.Logger.Warn("starting the exit monitor failed", "error", err)
 		}
 	})
-	fs.kernel.InodeNotify(file.nodeID, 0, 0)
 }
 
 // runExitMonitor keeps the child process until the mount ends.

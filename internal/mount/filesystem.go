@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -25,13 +26,14 @@ type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 	Config
 
-	tree    *tree.Tree
-	kernel  *fusechannel.Channel
-	inodes  inodeTable
-	threads *otter.Cache[fuse.Caller, *thread]
-	bases   baseRegistry
+	tree      *tree.Tree
+	kernel    *fusechannel.Channel
+	inodes    inodeTable
+	threads   *otter.Cache[fuse.Caller, *thread]
+	openFiles *openfile.Table // nil on a pinned mount
 
-	files       handleTable[fileHandle]
+	files       handleTable[openfile.Handle]
+	pastFiles   handleTable[pastHandle]
 	directories handleTable[directoryHandle]
 
 	// rootAttributes are those that the root directory had last.
@@ -62,7 +64,12 @@ func newFileSystem(config Config) *fileSystem {
 }
 
 // stop keeps the unsaved writes at an orderly stop. The channel already refuses every request except WRITE.
-func (fs *fileSystem) stop(context.Context) error { return nil }
+func (fs *fileSystem) stop(ctx context.Context) error {
+	if fs.isPinned() {
+		return nil
+	}
+	return fs.openFiles.Stop(ctx)
+}
 
 func (fs *fileSystem) String() string { return "pumalo" }
 

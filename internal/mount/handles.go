@@ -32,14 +32,3 @@ func (t *handleTable[Handle]) remove(handleID uint64) *Handle {
 	defer delete(t.handles, handleID)
 	return t.handles[handleID]
 }
-
-func (t *handleTable[Handle]) findAll(matches func(*Handle) bool) (found []*Handle) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, handle := range t.handles {
-		if matches(handle) {
-			found = append(found, handle)
-		}
-	}
-	return found
-}

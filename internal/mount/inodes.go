@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 )
 
 // maxDepth bounds walks toward the root. Concurrent renames can briefly leave a cycle among the recorded entries.
@@ -35,13 +35,14 @@ type dentry struct {
 }
 
 // inode is the daemon's record of a kernel inode. A current directory has one for its identity, and a file has one
-// for each content version.
+// for each version that is open.
 type inode struct {
 	nodeID   uint64
 	kind     inodeKind
 	identity id.Identity
-	view     pastView // of a pastDirectory or timeLink
-	past     pastName // of a pastDirectory or pastFile
+	view     pastView       // of a pastDirectory or timeLink
+	past     pastName       // of a pastDirectory or pastFile
+	file     *openfile.File // of a currentFile, whose ID is nodeID
 
 	// These are guarded by inodeTable.mu.
 	lookupCount uint64
@@ -51,29 +52,17 @@ type inode struct {
 	directoryState
 	content contentState
 
-	// openMu orders the opens and releases of a file. It is taken before inodeTable.mu.
-	openMu    sync.Mutex
-	handles   []*fileHandle
-	wasOpened bool
 	readahead readahead
-	// hasMappedWrites reports writes from a mapping, which the kernel sends through any writable handle.
-	hasMappedWrites atomic.Bool
-	// activeMoveCount is positive while a lock replaces the content, and the kernel may still have old pages.
-	activeMoveCount atomic.Int32
 }
 
 // inodeTable has every inode that the kernel knows.
 type inodeTable struct {
 	clock runningClock
 
-	mu         sync.Mutex
-	lastNodeID uint64
-	byNodeID   map[uint64]*inode
-	// currentFiles has, for each identity, the inode with the newest content.
-	currentFiles map[id.Identity]*inode
-	pastFiles    map[pastFileKey]*inode
-	// truncations has the identity that a thread is about to truncate, for which its lookups get a new inode.
-	truncations        map[uint32]id.Identity
+	mu                 sync.Mutex
+	lastNodeID         uint64
+	byNodeID           map[uint64]*inode
+	pastFiles          map[pastFileKey]*inode
 	currentDirectories map[id.Identity]*inode
 	// pendingReplies is indexed by thread ID.
 	pendingReplies map[uint32]pendingReply
@@ -81,9 +70,7 @@ type inodeTable struct {
 
 func (t *inodeTable) initialize(root *inode) {
 	t.byNodeID = make(map[uint64]*inode)
-	t.currentFiles = make(map[id.Identity]*inode)
 	t.pastFiles = make(map[pastFileKey]*inode)
-	t.truncations = make(map[uint32]id.Identity)
 	t.currentDirectories = make(map[id.Identity]*inode)
 	t.pendingReplies = make(map[uint32]pendingReply)
 	t.addLocked(root).lookupCount = 1
@@ -135,21 +122,21 @@ func deleteValue[Value comparable](values []Value, deleted Value) []Value {
 // Forget implements fuse.RawFileSystem.
 func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	t := &fs.inodes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	forgotten := t.byNodeID[nodeID]
+	forgotten := t.get(nodeID)
 	if forgotten == nil || nodeID == fuse.FUSE_ROOT_ID {
 		return
 	}
+	if forgotten.file != nil {
+		defer forgotten.file.Forget(lookupCount)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if forgotten.lookupCount -= lookupCount; forgotten.lookupCount > 0 {
 		return
 	}
 	delete(t.byNodeID, nodeID)
 	for len(forgotten.dentries) > 0 {
 		forgotten.dentries[0].unlink(forgotten)
-	}
-	if t.currentFiles[forgotten.identity] == forgotten {
-		delete(t.currentFiles, forgotten.identity)
 	}
 	if t.currentDirectories[forgotten.identity] == forgotten {
 		delete(t.currentDirectories, forgotten.identity)

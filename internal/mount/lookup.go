@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -63,8 +64,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 			out.SetEntryTimeout(timeout)
 		}
 	}
-	_, err = r.replyWithCurrentEntry(name, child, out)
-	return err
+	return r.replyWithCurrentEntry(name, child, out)
 }
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.
@@ -123,23 +123,13 @@ func (r *request) checkDirectory(directory tree.Node, access namespace.Access) e
 	return r.getCredentials().CheckDirectory(directory, access)
 }
 
-// replyWithCurrentEntry gives the kernel an inode for node, and returns it if it is a file's.
-func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.EntryOut) (*inode, error) {
+// replyWithCurrentEntry gives the kernel an inode for node.
+func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.EntryOut) (err error) {
 	entry := dentry{r.inode, name}
-	state := newFileState(node)
 	if node.IsDirectory() {
-		out.NodeId, out.Attr = r.fs.inodes.attachCurrentDirectory(entry, node.Identity, r.caller.Pid), newAttributes(state, node.Identity.InodeNumber())
-		return nil, nil
+		out.NodeId, out.Attr = r.fs.inodes.attachCurrentDirectory(entry, node.Identity, r.caller.Pid), newAttributes(openfile.NewState(node), node.Identity.InodeNumber())
+	} else {
+		_, err = r.replyWithFileEntry(entry, node, out)
 	}
-	attached, content := r.attachCurrentFile(entry, node)
-	if content.file != nil || content.sequence != node.Root.Sequence {
-		var err error
-		if state, err = r.getFileState(attached); err != nil {
-			r.fs.Forget(attached.nodeID, 1)
-			return nil, err
-		}
-	}
-	out.NodeId, out.Attr = attached.nodeID, newAttributes(state, node.Identity.InodeNumber())
-	out.SetAttrTimeout(unlimitedTimeout)
-	return attached, nil
+	return err
 }

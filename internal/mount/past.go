@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -164,7 +165,7 @@ func (r *request) replyWithPastEntry(name string, child pastChild, view pastView
 		return
 	}
 	attached := r.fs.inodes.attachPast(dentry{r.inode, name}, child, view)
-	out.NodeId, out.Attr = attached.nodeID, newAttributes(newFileState(child.Node), r.fs.getPastInodeNumber(child.Node, view))
+	out.NodeId, out.Attr = attached.nodeID, newAttributes(openfile.NewState(child.Node), r.fs.getPastInodeNumber(child.Node, view))
 	attached.past.adjustAttributes(&out.Attr)
 	out.SetAttrTimeout(unlimitedTimeout)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -44,35 +44,28 @@ func (a *readahead) observe(offset, length int64) (start, end int64) {
 	return start, a.prefetchedEnd
 }
 
-// borrowFile returns the file of a handle. A pinned mount has no handles, so there it opens the file until release.
-func (r *request) borrowFile(handleID uint64) (file *namespace.File, release func(), err error) {
-	if !r.fs.isPinned() {
-		return r.fs.files.get(handleID).file, func() {}, nil
-	}
-	state, err := r.getFileState(r.inode)
-	if err != nil {
-		return nil, nil, err
-	}
-	file = r.fs.Namespace.OpenImmutableFile(state.Node)
-	return file, file.Close, nil
-}
-
 // Read implements fuse.RawFileSystem.
 func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = fs.serve(interrupt, &input.InHeader, "read", func(r *request) error {
-		file, release, err := r.borrowFile(input.Fh)
+		state, err := r.getFileState(r.inode)
 		if err != nil {
 			return err
 		}
-		defer release()
-		if input.Offset == 0 {
-			fs.tree.RecordFirstRead(file.GetState().Node)
+		content, offset, length := state.Node.Root.Content, int64(input.Offset), int(input.Size)
+		if offset == 0 {
+			fs.tree.RecordFirstRead(state.Node)
 		}
-		if start, end := r.inode.readahead.observe(int64(input.Offset), int64(input.Size)); start < end {
+		if start, end := r.inode.readahead.observe(offset, int64(length)); start < end {
 			// The read that needs a block reports the failure to fetch it.
-			_ = fs.tree.Versions.PrefetchRange(r, file.GetState().Node.Root.Content, start, end-start)
+			_ = fs.tree.Versions.PrefetchRange(r, content, start, end-start)
 		}
-		slices, err := file.Read(r, buffer, int64(input.Offset), int(input.Size))
+		var slices [][]byte
+		if r.inode.kind == currentFile {
+			slices, err = fs.files.get(input.Fh).Read(r, buffer, offset, length)
+		} else {
+			slices, err = fs.tree.Versions.ReadSlices(r, content, offset, length)
+			err = tree.ClassifyBlockError(err)
+		}
 		if err == nil {
 			result = fuse.ReadResultVector(slices)
 			r.recordActivity(activity.Read, result.Size())
@@ -85,16 +78,23 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(interrupt <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "lseek", func(r *request) error {
-		file, release, err := r.borrowFile(input.Fh)
-		if err != nil {
-			return err
-		}
-		defer release()
-		offset, err := file.Seek(r, int64(input.Offset), input.Whence == unix.SEEK_HOLE)
+		offset, err := r.seek(input)
 		if int64(input.Offset) < 0 || errkind.Of(err) == errkind.NotFound {
 			return syscall.ENXIO
 		}
 		out.Offset = uint64(offset)
 		return err
 	})
+}
+
+func (r *request) seek(input *fuse.LseekIn) (int64, error) {
+	offset, findHole := int64(input.Offset), input.Whence == unix.SEEK_HOLE
+	if r.inode.kind == currentFile {
+		return r.fs.files.get(input.Fh).Seek(r, offset, findHole)
+	}
+	state, err := r.getFileState(r.inode)
+	if err != nil {
+		return 0, err
+	}
+	return r.fs.tree.Versions.Seek(r, state.Node.Root.Content, offset, findHole)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 )
@@ -111,8 +112,6 @@ type thread struct {
 	processID   uint32 // zero if unknown
 	credentials namespace.Credentials
 	readTime    time.Time
-	// getBases returns the base versions of the process. It blocks during a FLUSH from execve.
-	getBases func() *baseTable
 }
 
 func (r *request) getThread() *thread {
@@ -124,10 +123,14 @@ func (r *request) getThread() *thread {
 	current := &thread{
 		processID: status.ProcessID, readTime: time.Now(),
 		credentials: *namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups),
-		getBases:    sync.OnceValue(func() *baseTable { return fs.bases.getTable(status.ProcessID) }),
 	}
 	fs.threads.Set(r.caller, current)
 	return current
 }
 
 func (r *request) getCredentials() *namespace.Credentials { return &r.getThread().credentials }
+
+func (r *request) getCaller() openfile.Caller {
+	caller := r.getThread()
+	return openfile.Caller{ThreadID: r.caller.Pid, ProcessID: caller.processID, Credentials: &caller.credentials}
+}

@@ -3,7 +3,7 @@
 // The kernel cannot hold a lease, so in the current tree it caches only what the daemon can check or what never
 // changes. Entries of files and missing names have no timeout, so each call that names one reaches the daemon. The
 // entries and attributes of directories are cached under the peer's leases (cached_entries.go, directory_attributes.go).
-// Each content version has its own kernel inode, so its pages never need invalidation (file_inodes.go). History is
+// Package openfile decides which kernel inode shows a version of a file, and when writes are saved. History is
 // immutable, and cached unless its permissions have changed (past.go).
 package mount
 
@@ -87,6 +87,12 @@ func Mount(config Config) (*Server, error) {
 		}
 	}
 	fs := newFileSystem(config)
+	if !fs.isPinned() {
+		var err error
+		if fs.openFiles, err = fs.newOpenFileTable(); err != nil {
+			return nil, err
+		}
+	}
 	channel := fusechannel.New(fs, newMountOptions(config))
 	fs.kernel = channel
 	if err := replaceDeadMount(config.Directory, channel.Mount); err != nil {
@@ -107,7 +113,7 @@ func newMountOptions(config Config) fuse.MountOptions {
 		Name: "pumalo", FsName: config.SocketPath, AllowOther: os.Geteuid() == 0, Options: []string{"default_permissions"},
 		MaxBackground:        maxBackgroundRequests,
 		EnableSymlinkCaching: true,
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH, // It would count as a stacking level under overlayfs.
 		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		// A lock can move a file to a shorter version. With explicit control, read would keep using the old size.

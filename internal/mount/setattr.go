@@ -1,12 +1,15 @@
 package mount
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/openfile"
 )
 
 // SetAttr implements fuse.RawFileSystem.
@@ -16,18 +19,15 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 			return err
 		}
 		r.recordActivity(activity.Change, 0)
-		var state namespace.FileState
+		var state openfile.State
 		attributes := fs.decodeAttributes(input)
 		switch size, setsSize := input.GetSize(); {
 		case setsSize:
-			if err := r.truncate(input, int64(size)); err != nil {
-				return err
-			}
-			state, err = r.readState()
+			state, err = r.truncate(input, int64(size))
 		case attributes == namespace.Attributes{}:
 			state, err = r.readState()
 		case r.inode.isFile():
-			state, err = r.useFile(func(handle *fileHandle) error { return handle.file.SetAttributes(r, r.getCredentials(), attributes) })
+			state, err = r.inode.file.SetAttributes(r, r.getCaller(), attributes)
 		default:
 			state, err = r.editAttributes(attributes.Apply)
 		}
@@ -65,51 +65,31 @@ func (fs *fileSystem) decodeAttributes(input *fuse.SetAttrIn) namespace.Attribut
 }
 
 // truncate is a write on a descriptor. By path it is a whole save, because no close will follow.
-func (r *request) truncate(input *fuse.SetAttrIn, size int64) error {
+func (r *request) truncate(input *fuse.SetAttrIn, size int64) (openfile.State, error) {
 	if handleID, hasHandle := input.GetFh(); hasHandle {
 		handle := r.fs.files.get(handleID)
-		defer handle.changeCount.Add(1)
-		return handle.file.Truncate(r, r.noteWriter(handle), size)
+		err := handle.Truncate(r, r.getCaller(), size)
+		return handle.GetState(), err
 	}
-	_, err := r.useFile(func(handle *fileHandle) error {
-		node := handle.file.GetState().Node
-		if err := r.getCredentials().CheckAccess(node.Root, namespace.AccessWrite); err != nil {
-			return err
-		}
-		if err := r.checkBaseOnOpen(handle, node, openIntent{writes: true, truncates: true}); err != nil {
-			return err
-		}
-		if err := handle.file.Truncate(r, handle.writer, size); err != nil {
-			return err
-		}
-		return r.save(handle)
-	})
-	return err
+	state, err := r.inode.file.TruncateByName(r, r.getCaller(), size, r.fs.inodes.newNameGetter(r.inode))
+	if errors.Is(err, openfile.ErrRepeatOpen) {
+		return state, syscall.ESTALE
+	}
+	return state, err
 }
 
 // editAttributes commits edit to the request's file or directory.
-func (r *request) editAttributes(edit namespace.AttributeEdit) (namespace.FileState, error) {
+func (r *request) editAttributes(edit namespace.AttributeEdit) (openfile.State, error) {
 	if err := r.inode.checkWritable(); err != nil {
-		return namespace.FileState{}, err
+		return openfile.State{}, err
 	}
 	if r.inode.isFile() {
-		return r.useFile(func(handle *fileHandle) error { return handle.file.EditAttributes(r, r.getCredentials(), edit) })
+		return r.inode.file.EditAttributes(r, r.getCaller(), edit)
 	}
-	node, err := r.fs.Namespace.EditAttributes(r, r.getCredentials(), r.inode.identity, edit)
-	return namespace.FileState{Node: node}, err
-}
-
-// useFile opens the request's file for the duration of use, and returns its state afterwards.
-func (r *request) useFile(use func(*fileHandle) error) (namespace.FileState, error) {
-	r.inode.openMu.Lock()
-	defer r.inode.openMu.Unlock()
-	state, err := r.getFileState(r.inode)
+	credentials, err := r.fs.openFiles.GetFencedCredentials(r.getCaller())
 	if err != nil {
-		return state, err
+		return openfile.State{}, err
 	}
-	handle := r.newFileHandle(r.inode, true)
-	r.fs.addHandle(handle, state.Node)
-	defer r.fs.removeHandle(handle)
-	err = use(handle)
-	return handle.file.GetState(), err
+	node, err := r.fs.Namespace.EditAttributes(r, credentials, r.inode.identity, edit)
+	return openfile.State{Node: node}, err
 }

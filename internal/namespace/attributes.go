@@ -39,9 +39,7 @@ func (n *Namespace) EditAttributes(ctx context.Context, credentials *Credentials
 	if err != nil {
 		return tree.Node{}, err
 	}
-	node := change.GetResult(identity)
-	n.openFiles.observe(node)
-	return node, nil
+	return change.GetResult(identity), nil
 }
 
 // Apply is the AttributeEdit of chown, chmod and utimensat.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,79 +13,136 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// A refused save is a version that no identity points to. A ring record pins it for the retention period. The ring
-// holds no names, so the path and the winner are extended attributes of that version, in name order.
+// A conflict is a version that no identity points to. A ring record pins it for the retention period. The ring holds
+// no names, so the path, the reason and the winner are extended attributes of that version, in name order.
 const (
-	conflictKeyPrefix = "conflict/"
-	pathXattr         = "pumalo.conflict.path"
-	winnerHostXattr   = "pumalo.conflict.winner-host"
-	winnerUserXattr   = "pumalo.conflict.winner-user"
+	conflictKeyPrefix       = "conflict/"
+	conflictAuthorKeyPrefix = "conflict-author/"
+	pathXattr               = "pumalo.conflict.path"
+	reasonXattr             = "pumalo.conflict.reason"
+	winnerHostXattr         = "pumalo.conflict.winner-host"
+	winnerUserXattr         = "pumalo.conflict.winner-user"
 )
 
-// RefusedSave describes content that lost to a concurrent save.
-type RefusedSave struct {
+// ConflictReason says why content is not that of its file.
+type ConflictReason string
+
+// The reasons. Their values are stored, and appear in `pumalo conflicts --json`.
+const (
+	ConflictStale       ConflictReason = "stale"       // someone else saved or deleted the file first
+	ConflictLockLost    ConflictReason = "lock_lost"   // a lock of the writer had expired
+	ConflictKilled      ConflictReason = "killed"      // the writer died of a signal
+	ConflictStopped     ConflictReason = "stopped"     // the peer stopped while the file was open
+	ConflictFailed      ConflictReason = "failed"      // the cluster did not confirm the save
+	ConflictOverwritten ConflictReason = "overwritten" // a program that may not have read the content replaced it
+)
+
+// Conflict describes content that was not saved, or that may have been overwritten unread.
+type Conflict struct {
+	Reason  ConflictReason
 	Path    string
 	Time    time.Time
-	Version id.Version // holds the refused bytes; at most its author and root may read it
+	Version id.Version // holds the content
 	Size    int64
 	Author  tree.Author
-	// WinnerVersion and Winner are zero if the file had been deleted.
+	// Winner saved instead, and is zero if nobody did. WinnerVersion is zero also for ConflictOverwritten.
 	WinnerVersion id.Version
 	Winner        tree.Author
 }
 
-// KeepRefusedSave stores the content of request, which lost to winner, and returns the version that holds it.
-func (n *Namespace) KeepRefusedSave(ctx context.Context, credentials *Credentials, request SaveRequest, winner tree.Node) (id.Version, error) {
-	retention, err := n.GetRetention(ctx)
-	if err != nil {
-		return id.Version{}, err
-	}
-	now := n.Tree.Now()
-	root := &version.Root{
-		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Parent: request.Replaces.Pointer.Version, Replaced: winner.Pointer.Version,
-		Kind: version.KindFile, Mode: 0o400, UID: credentials.UID, GID: credentials.GID, LinkCount: 1,
-		AccessTime: now, ModifyTime: now, ChangeTime: now, Author: credentials.User, Host: n.host, Content: request.Content,
-		Xattrs: []version.Xattr{{Name: pathXattr, Value: []byte(request.Path[:min(len(request.Path), MaxPathLength)])}},
-	}
+// KeepUnsavedContent lists the content of request as a conflict of its author, and returns the version that holds it.
+// winner is the version that is current instead, if any.
+func (n *Namespace) KeepUnsavedContent(ctx context.Context, credentials *Credentials, request SaveRequest, reason ConflictReason, winner tree.Node) (id.Version, error) {
+	root := n.newConflictRoot(request.Path, reason, request.Content, n.GetAuthor(credentials))
+	root.Parent, root.Replaced = request.Replaces.Pointer.Version, winner.Pointer.Version
+	root.Mode, root.UID, root.GID = 0o400, credentials.UID, credentials.GID
 	// A partial write keeps the other bytes of the file, which write permission alone must not disclose.
 	if base := request.Replaces.Root; base != nil && !credentials.CanObtainReadAccess(base) {
 		root.Mode = 0
 	}
 	if winner.Exists() {
-		root.Xattrs = append(root.Xattrs,
-			version.Xattr{Name: winnerHostXattr, Value: []byte(winner.Root.Host)},
-			version.Xattr{Name: winnerUserXattr, Value: []byte(winner.Root.Author)})
+		setWinner(root, tree.Author{User: winner.Root.Author, Host: winner.Root.Host})
 	}
-	var kept id.Version
+	return n.commitConflict(ctx, root, request, getConflictKeyPrefix(credentials.UID))
+}
+
+// RecordOverwrite lists overwritten, which was current at sourceIndex, as a conflict of its author and of the user who
+// replaces it.
+func (n *Namespace) RecordOverwrite(ctx context.Context, credentials *Credentials, path string, overwritten tree.Node, sourceIndex id.CommitIndex) error {
+	previous := overwritten.Root
+	root := n.newConflictRoot(path, ConflictOverwritten, previous.Content, tree.Author{User: previous.Author, Host: previous.Host})
+	root.Parent, root.Mode, root.UID, root.GID = overwritten.Pointer.Version, previous.Mode&0o444, previous.UID, previous.GID
+	setWinner(root, n.GetAuthor(credentials))
+	_, err := n.commitConflict(ctx, root, SaveRequest{SourceIndex: sourceIndex}, getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
+	return err
+}
+
+// DescribeKeptContent adds the result of KeepUnsavedContent to the text of refusal, and leaves its kind.
+func DescribeKeptContent(refusal error, kept id.Version, keepErr error) error {
+	if keepErr != nil {
+		return fmt.Errorf("%w; the refused content could not be kept: %v", refusal, keepErr) //nolint:errorlint // The kind stays that of refusal.
+	}
+	return fmt.Errorf("%w; the refused content is kept as version %s", refusal, kept)
+}
+
+func getConflictKeyPrefix(uid uint32) string { return fmt.Sprintf("%s%010d/", conflictKeyPrefix, uid) }
+
+// getAuthorKeyPrefix is for an author who is known only by the name that a version records.
+func getAuthorKeyPrefix(user string) string {
+	hash := id.HashBlock([]byte(user))
+	return fmt.Sprintf("%s%x/", conflictAuthorKeyPrefix, hash[:16])
+}
+
+func (n *Namespace) newConflictRoot(path string, reason ConflictReason, content version.Content, author tree.Author) *version.Root {
+	now := n.Tree.Now()
+	return &version.Root{
+		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Kind: version.KindFile, LinkCount: 1,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, Author: author.User, Host: author.Host, Content: content,
+		Xattrs: []version.Xattr{{Name: pathXattr, Value: []byte(path[:min(len(path), MaxPathLength)])}, {Name: reasonXattr, Value: []byte(reason)}},
+	}
+}
+
+func setWinner(root *version.Root, winner tree.Author) {
+	root.Xattrs = append(root.Xattrs, version.Xattr{Name: winnerHostXattr, Value: []byte(winner.Host)}, version.Xattr{Name: winnerUserXattr, Value: []byte(winner.User)})
+}
+
+// commitConflict stores root, whose blocks are those of request, and pins it under each of keyPrefixes.
+func (n *Namespace) commitConflict(ctx context.Context, root *version.Root, request SaveRequest, keyPrefixes ...string) (kept id.Version, err error) {
+	retention, err := n.GetRetention(ctx)
+	if err != nil {
+		return id.Version{}, err
+	}
 	_, _, err = n.Tree.Update(ctx, func(change *tree.Change) (err error) {
 		kept, err = n.Tree.Versions.PutRoot(ctx, change.GetUpload(), root)
 		change.RequireUpload(request.Upload)
 		change.RequireSource(request.SourceIndex)
-		change.Transaction.RecordWrites = []pointer.RecordWrite{{
-			Key: fmt.Sprintf("%s%010d/%s", conflictKeyPrefix, credentials.UID, kept), ExpectedRevision: pointer.AnyRevision,
-			TimeToLive: retention, PinnedVersions: []id.Version{kept},
-		}}
+		for _, prefix := range keyPrefixes {
+			change.Transaction.RecordWrites = append(change.Transaction.RecordWrites, pointer.RecordWrite{
+				Key: prefix + kept.String(), ExpectedRevision: pointer.AnyRevision, TimeToLive: retention, PinnedVersions: []id.Version{kept},
+			})
+		}
 		return err
 	})
 	return kept, err
 }
 
-// ListRefusedSaves returns the refused saves of the user, or of all users for root, in no particular order.
-func (n *Namespace) ListRefusedSaves(ctx context.Context, credentials *Credentials) ([]RefusedSave, error) {
-	prefix := conflictKeyPrefix
+// ListConflicts returns the conflicts of the user, or of all users for root, in no particular order.
+func (n *Namespace) ListConflicts(ctx context.Context, credentials *Credentials) ([]Conflict, error) {
+	prefixes := []string{conflictKeyPrefix}
 	if !credentials.IsRoot() {
-		prefix += fmt.Sprintf("%010d/", credentials.UID)
+		prefixes = []string{getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(credentials.User)}
 	}
-	records, err := n.Tree.Ring.ListRecords(ctx, prefix, false)
-	if err != nil {
-		return nil, err
-	}
-	saves := make([]RefusedSave, 0, len(records))
+	var conflicts []Conflict
 	var versions []id.Version
-	for _, record := range records {
-		for _, pinned := range record.PinnedVersions {
-			saves = append(saves, RefusedSave{Time: record.Time, Version: pinned})
-			versions = append(versions, pinned)
+	for _, prefix := range prefixes {
+		records, err := n.Tree.Ring.ListRecords(ctx, prefix, false)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			for _, pinned := range record.PinnedVersions {
+				conflicts, versions = append(conflicts, Conflict{Time: record.Time, Version: pinned}), append(versions, pinned)
+			}
 		}
 	}
 	roots, err := n.Tree.Versions.LoadRoots(ctx, versions)
@@ -92,20 +150,27 @@ func (n *Namespace) ListRefusedSaves(ctx context.Context, credentials *Credentia
 		return nil, tree.ClassifyBlockError(err)
 	}
 	// The kernel repeats a call that failed with ESTALE, and applications retry, so one save can be kept several times.
-	var distinct []RefusedSave
-	contents := make(map[RefusedSave][]version.Content)
+	var distinct []Conflict
+	contents := make(map[Conflict][]version.Content)
 	for index, root := range roots {
-		getText := func(name string) string {
-			value, _ := findXattr(root, name)
-			return string(value)
-		}
-		save := &saves[index]
-		save.Path, save.Size, save.Author = getText(pathXattr), root.Content.Size, tree.Author{User: root.Author, Host: root.Host}
-		save.WinnerVersion, save.Winner = root.Replaced, tree.Author{User: getText(winnerUserXattr), Host: getText(winnerHostXattr)}
-		key := RefusedSave{Path: save.Path, Size: save.Size, Author: save.Author, WinnerVersion: save.WinnerVersion}
+		key := decodeConflict(root)
 		if !slices.ContainsFunc(contents[key], root.Content.Equal) {
-			distinct, contents[key] = append(distinct, *save), append(contents[key], root.Content)
+			contents[key] = append(contents[key], root.Content)
+			key.Time, key.Version = conflicts[index].Time, conflicts[index].Version
+			distinct = append(distinct, key)
 		}
 	}
 	return distinct, nil
+}
+
+func decodeConflict(root *version.Root) Conflict {
+	getText := func(name string) string {
+		value, _ := findXattr(root, name)
+		return string(value)
+	}
+	return Conflict{
+		Reason: cmp.Or(ConflictReason(getText(reasonXattr)), ConflictStale), Path: getText(pathXattr), Size: root.Content.Size,
+		Author:        tree.Author{User: root.Author, Host: root.Host},
+		WinnerVersion: root.Replaced, Winner: tree.Author{User: getText(winnerUserXattr), Host: getText(winnerHostXattr)},
+	}
 }

@@ -18,15 +18,12 @@ func TestRefusedSaveDoesNotDiscloseAWriteOnlyFile(t *testing.T) {
 		for mode, expectedKind := range map[uint32]errkind.Kind{0o666: errkind.None, 0o622: errkind.AccessDenied} {
 			author := &namespace.Credentials{UID: 1000 + mode, GID: 1000}
 			node := createNode(t, peer, fmt.Sprint(mode), namespace.NewNode{Kind: version.KindFile, Mode: mode, Content: version.NewInlineContent([]byte("private"))})
-			file := peer.OpenFile(node)
-			defer file.Close()
-			require.NoError(t, file.Write(ctx, namespace.Writer{Credentials: author, GetPath: writer.GetPath}, []byte("P"), 0, false))
 			_, err := peer.Save(ctx, superuser, namespace.SaveRequest{Replaces: node, Content: version.NewInlineContent([]byte("newer"))})
 			require.NoError(t, err)
-			_, err = file.Save(ctx)
+			_, err = peer.Save(ctx, author, namespace.SaveRequest{Replaces: node, Content: version.NewInlineContent([]byte("Private"))})
 			require.ErrorIs(t, err, errkind.Stale)
 
-			refused, err := peer.ListRefusedSaves(ctx, author)
+			refused, err := peer.ListConflicts(ctx, author)
 			require.NoError(t, err)
 			require.Len(t, refused, 1)
 			root, err := peer.Tree.Versions.LoadRoot(ctx, refused[0].Version)

@@ -2,7 +2,6 @@ package namespace_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +18,6 @@ import (
 
 var (
 	superuser    = &namespace.Credentials{User: "root"}
-	writer       = namespace.Writer{Credentials: superuser, GetPath: func() string { return "/file" }}
 	newFile      = namespace.NewNode{Kind: version.KindFile, Mode: 0o644}
 	newDirectory = namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755}
 )
@@ -47,17 +45,4 @@ func resolveNode(t require.TestingT, peer *namespace.Namespace, path string) tre
 	location, err := peer.Resolve(context.Background(), superuser, path, false)
 	require.NoError(t, err)
 	return location.Node
-}
-
-func readAll(t *testing.T, file *namespace.File) string {
-	size := int(file.GetState().Size)
-	data, err := file.Read(t.Context(), make([]byte, size), 0, size)
-	require.NoError(t, err)
-	return string(slices.Concat(data...))
-}
-
-func readPath(t *testing.T, peer *namespace.Namespace, path string) string {
-	file := peer.OpenFile(resolveNode(t, peer, path))
-	defer file.Close()
-	return readAll(t, file)
 }

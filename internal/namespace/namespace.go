@@ -1,5 +1,5 @@
-// Package namespace gives the tree POSIX semantics: paths, permissions, directory operations, open files,
-// and the rule that a stale update is refused. The mount and the local API are adapters over it.
+// Package namespace gives the tree POSIX semantics: paths, permissions, directory operations, and updates that
+// name the content that they replace. Package openfile and the local API build on it.
 package namespace
 
 import (
@@ -45,10 +45,10 @@ type Namespace struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
-	batches   batchTable
-	openFiles openFileTable
-	rules     ruleCache
-	outage    ringOutage
+	batches      batchTable
+	openVersions openVersionTable
+	rules        ruleCache
+	outage       ringOutage
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
@@ -62,7 +62,7 @@ func New(config Config) *Namespace {
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.batches.initialize()
-	n.openFiles.initialize()
+	n.openVersions.initialize()
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)

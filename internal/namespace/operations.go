@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -81,10 +83,19 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 
 // Link gives an existing file an additional name.
 func (n *Namespace) Link(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) (tree.Node, error) {
+	outcome, err := n.execute(ctx, credentials, n.newLink(credentials, entry, file), nil)
+	return outcome.Node, err
+}
+
+// CheckLink returns the error that Link would return now, and changes nothing.
+func (n *Namespace) CheckLink(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) error {
+	return n.checkOperation(ctx, n.newLink(credentials, entry, file))
+}
+
+func (n *Namespace) newLink(credentials *Credentials, entry Entry, file id.Identity) *namespacepb.Operation {
 	operation := n.newOperation(namespacepb.Operation_KIND_LINK, credentials, entry)
 	operation.Identity = file[:]
-	outcome, err := n.execute(ctx, credentials, operation, nil)
-	return outcome.Node, err
+	return operation
 }
 
 // Unlink removes a name of anything but a directory.
@@ -102,9 +113,32 @@ func (n *Namespace) Rename(ctx context.Context, credentials *Credentials, source
 	if err := CheckName(source.Directory, source.Name); err != nil {
 		return Outcome{}, err
 	}
+	return n.execute(ctx, credentials, n.newRename(credentials, source, target, mode), nil)
+}
+
+// CheckRename returns the error that Rename would return now, and changes nothing.
+func (n *Namespace) CheckRename(ctx context.Context, credentials *Credentials, source, target Entry, mode RenameMode) error {
+	return n.checkOperation(ctx, n.newRename(credentials, source, target, mode))
+}
+
+func (n *Namespace) newRename(credentials *Credentials, source, target Entry, mode RenameMode) *namespacepb.Operation {
 	operation := n.newOperation(renameKinds[mode], credentials, target)
 	operation.SourceDirectory, operation.SourceName, operation.SourceBase = source.Directory[:], []byte(source.Name), source.Base.encode()
-	return n.execute(ctx, credentials, operation, nil)
+	return operation
+}
+
+var errChecked = errors.New("the operation was only checked")
+
+// checkOperation drafts operation and discards the draft.
+func (n *Namespace) checkOperation(ctx context.Context, operation *namespacepb.Operation) error {
+	_, _, err := n.Tree.Update(ctx, func(change *tree.Change) error {
+		_, err := applyOperation(ctx, change, operation)
+		return cmp.Or(err, errChecked)
+	})
+	if errors.Is(err, errChecked) {
+		return nil
+	}
+	return err
 }
 
 func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *namespacepb.Operation {
@@ -128,10 +162,6 @@ func (n *Namespace) execute(ctx context.Context, credentials *Credentials, opera
 		result = n.forward(ctx, operation, upload, credentials.LockSession)
 	} else {
 		n.sampleContention(directory)
-	}
-	if result.err == nil {
-		n.openFiles.observe(result.Node)
-		n.openFiles.observe(result.Target)
 	}
 	return result.Outcome, result.err
 }

@@ -49,12 +49,12 @@ func (n *Namespace) maintainPins() {
 		interval, timeToLive, err := n.getPinInterval(n.lifetime)
 		select {
 		case <-time.After(interval - time.Since(renewalTime)):
-		case <-n.openFiles.pastVersionOpened:
+		case <-n.openVersions.pastVersionOpened:
 			goroutine.Sleep(n.lifetime, min(interval, pastVersionPinDelay))
 		case <-n.lifetime.Done():
 			return
 		}
-		files := n.openFiles.listAll()
+		files := n.openVersions.listAll()
 		renewalTime = time.Now()
 		if err == nil {
 			recordCount, err = n.pinFiles(key, recordCount, files, timeToLive)
@@ -69,12 +69,12 @@ func (n *Namespace) maintainPins() {
 }
 
 // pinFiles replaces the previousCount records under key by the versions of files, and returns the new record count.
-func (n *Namespace) pinFiles(key string, previousCount int, files []*File, timeToLive time.Duration) (int, error) {
+func (n *Namespace) pinFiles(key string, previousCount int, files []*OpenVersion, timeToLive time.Duration) (int, error) {
 	ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
 	defer cancel()
 	var versions []id.Version
 	for _, file := range files {
-		if pinned := file.GetState().Node.Pointer.Version; !pinned.IsZero() {
+		if pinned := file.GetVersion(); !pinned.IsZero() {
 			versions = append(versions, pinned)
 		}
 	}
@@ -97,7 +97,9 @@ func (n *Namespace) pinFiles(key string, previousCount int, files []*File, timeT
 	}
 	var err error
 	for _, file := range files {
-		err = errors.Join(err, file.restampBlocks(ctx, n.Tree.Ring.GetEpoch()))
+		if file.RestampBlocks != nil {
+			err = errors.Join(err, file.RestampBlocks(ctx, n.Tree.Ring.GetEpoch()))
+		}
 	}
 	return recordCount, err
 }

@@ -20,7 +20,7 @@ func TestBriefContactWithTheRingRenewsPins(t *testing.T) {
 			peer := cluster.Namespaces[0]
 			node, err := peer.Create(t.Context(), &namespace.Credentials{}, namespace.Entry{Directory: id.RootIdentity, Name: "f"}, namespace.NewNode{Kind: version.KindFile})
 			require.NoError(t, err)
-			defer peer.OpenFile(node).Close()
+			defer peer.PinOpenVersion(&namespace.OpenVersion{GetVersion: func() id.Version { return node.Pointer.Version }})()
 			defer peer.PinIndex(node.Pointer.Index)()
 			time.Sleep(10 * time.Second)
 			setReachable := func(isReachable bool, duration time.Duration) {

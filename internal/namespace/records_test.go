@@ -20,7 +20,7 @@ func putRecord(t *testing.T, peer *namespace.Namespace, key string, value []byte
 func TestSaveRulesOfAnotherFormatVersionAreRefused(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
 		ctx, peer := t.Context(), cluster.Namespaces[0]
-		expected := namespace.SaveRules{ScenePatterns: []string{"*.scene"}}
+		expected := namespace.SaveRules{ScenePatterns: []string{"*.scene"}, LogPatterns: []string{}}
 		require.NoError(t, peer.SetSaveRules(ctx, expected))
 		rules, err := peer.ReadSaveRules(ctx)
 		require.NoError(t, err)

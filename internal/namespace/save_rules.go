@@ -30,6 +30,9 @@ type SaveRules struct {
 	// DescriptorOnlyPatterns name files whose saves are checked only against the version that the descriptor opened.
 	// They take precedence.
 	DescriptorOnlyPatterns []string `json:"descriptor_only_patterns"`
+	// LogPatterns name files whose sequential writes are appends, as if they were opened with O_APPEND. Scene
+	// patterns take precedence.
+	LogPatterns []string `json:"log_patterns"`
 }
 
 // saveRulesValue is the value of the ring record; see docs/formats/records.md.
@@ -46,6 +49,7 @@ const (
 	RuleDefault SaveRule = iota
 	RuleScene
 	RuleDescriptorOnly
+	RuleLog
 )
 
 var defaultSaveRules = SaveRules{
@@ -55,6 +59,7 @@ var defaultSaveRules = SaveRules{
 	},
 	// git locks its index, and deliberately overwrites a version in which another git only refreshed file times.
 	DescriptorOnlyPatterns: []string{"index"},
+	LogPatterns:            []string{"*.err", "*.log", "*.stderr", "*.stdout", "slurm-*.out"},
 }
 
 // Classify returns the rule for a file name.
@@ -69,6 +74,8 @@ func (r *SaveRules) Classify(name string) SaveRule {
 		return RuleDescriptorOnly
 	case slices.ContainsFunc(r.ScenePatterns, matches):
 		return RuleScene
+	case slices.ContainsFunc(r.LogPatterns, matches):
+		return RuleLog
 	}
 	return RuleDefault
 }
@@ -107,7 +114,8 @@ func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
 	}
 	rules := &defaultSaveRules
 	if records[0].Revision != 0 {
-		var value saveRulesValue
+		// A record without log patterns has the default ones.
+		value := saveRulesValue{SaveRules: SaveRules{LogPatterns: slices.Clone(defaultSaveRules.LogPatterns)}}
 		if err := json.Unmarshal(records[0].Value, &value); err != nil {
 			return nil, errkind.Corrupt.Errorf("decode the save rules: %w", err)
 		}
@@ -122,7 +130,7 @@ func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
 
 // SetSaveRules replaces the cluster's rules. The caller checks that the user is an administrator.
 func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
-	patterns := slices.Concat(rules.ScenePatterns, rules.DescriptorOnlyPatterns)
+	patterns := slices.Concat(rules.ScenePatterns, rules.DescriptorOnlyPatterns, rules.LogPatterns)
 	if len(patterns) > maxPatternCount {
 		return errkind.Invalid.Errorf("%d patterns were given; the limit is %d", len(patterns), maxPatternCount)
 	}
@@ -131,6 +139,7 @@ func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
 			return errkind.Invalid.Errorf("%q is not a file name pattern such as *.blend", pattern)
 		}
 	}
+	rules.LogPatterns = append([]string{}, rules.LogPatterns...) // An empty list is stored, so that it overrides the default.
 	value, err := json.Marshal(saveRulesValue{saveRulesFormatVersion, rules})
 	if err != nil {
 		return err

@@ -40,35 +40,74 @@ func ReadStatus(threadID uint32) (Status, error) {
 	return status, nil
 }
 
-// ReadStartTime returns the start time of a process in clock ticks, which distinguishes it from a later process
-// with the same ID. It blocks while the process closes its descriptors in execve.
-func ReadStartTime(processID uint32) (uint64, error) {
-	text, err := readFile(processID, "stat")
-	if err != nil {
-		return 0, err
+// The indexes of fields in a stat file, counted from the one after the command name.
+const (
+	parentIDIndex  = 1
+	startTimeIndex = 19
+	exitCodeIndex  = 49
+)
+
+// readStat returns the fields of a stat file from parentIDIndex to exitCodeIndex, at their indexes. It can block while
+// the process closes its descriptors in execve.
+func readStat(id uint32, name string) (fields [exitCodeIndex + 1]uint64, err error) {
+	text, err := readFile(id, name)
+	if errors.Is(err, unix.ESRCH) {
+		return fields, os.ErrNotExist
+	} else if err != nil {
+		return fields, err
 	}
 	// The command name, which may contain any byte, ends at the last parenthesis.
-	const startTimeIndex = 19
-	fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
-	if len(fields) <= startTimeIndex {
-		return 0, fmt.Errorf("the stat file of process %d has only %d fields after the command name", processID, len(fields))
+	words := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+	if len(words) < len(fields) {
+		return fields, fmt.Errorf("%s has only %d fields after the command name", getPath(id, name), len(words))
 	}
-	return strconv.ParseUint(fields[startTimeIndex], 10, 64)
+	for _, index := range []int{parentIDIndex, startTimeIndex, exitCodeIndex} {
+		if fields[index], err = strconv.ParseUint(words[index], 10, 64); err != nil {
+			return fields, fmt.Errorf("parse %s: %w", getPath(id, name), err)
+		}
+	}
+	return fields, nil
 }
 
-// HasExited reports whether the process that had processID at startTime is provably gone.
-func HasExited(processID uint32, startTime uint64) bool {
-	current, err := ReadStartTime(processID)
-	return errors.Is(err, os.ErrNotExist) || (err == nil && current != startTime)
+// ReadOrigin returns the parent of a process, and its start time in clock ticks, which distinguishes it from a later
+// process with the same ID. It can block while the process closes its descriptors in execve.
+func ReadOrigin(processID uint32) (parentID uint32, startTime uint64, err error) {
+	fields, err := readStat(processID, "stat")
+	return uint32(fields[parentIDIndex]), fields[startTimeIndex], err
 }
 
-// HoldsWritableDescriptor reports whether the process provably has the file with inodeNumber open for writing.
-// It may block while the process closes its descriptors in execve.
-func HoldsWritableDescriptor(processID uint32, inodeNumber uint64) bool {
-	descriptors, _ := os.ReadDir(getPath(processID, "fdinfo"))
-	for _, descriptor := range descriptors {
-		text, _ := readFile(processID, "fdinfo/"+descriptor.Name())
-		if parseField(text, "ino", 10) == inodeNumber && parseField(text, "flags", 8)&unix.O_ACCMODE != unix.O_RDONLY {
+// WasKilled reports whether the thread is exiting, or is a zombie, because of a signal. It does not block.
+func WasKilled(threadID uint32) bool {
+	// A thread gives up its memory before it closes its descriptors, and keeps it through an execve.
+	if status, err := readFile(threadID, "status"); err != nil || findField(status, "VmSize") != "" {
+		return false
+	}
+	fields, err := readStat(threadID, fmt.Sprintf("task/%d/stat", threadID))
+	return err == nil && unix.WaitStatus(fields[exitCodeIndex]).Signaled()
+}
+
+// Descriptor is an open file of a process.
+type Descriptor struct {
+	Flags  uint32
+	Offset int64
+	path   string
+}
+
+// IsOnFileSystemOf reports whether the descriptor's file and path have one device. It sends no FUSE request.
+func (d Descriptor) IsOnFileSystemOf(path string) bool {
+	var own, other unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, d.path, unix.AT_STATX_DONT_SYNC, 0, &own) == nil && unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &other) == nil &&
+		own.Dev_major == other.Dev_major && own.Dev_minor == other.Dev_minor
+}
+
+// HoldsDescriptor reports whether the process provably has a matching descriptor for the file with inodeNumber. It can
+// block while the process closes its descriptors in execve.
+func HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Descriptor) bool) bool {
+	entries, _ := os.ReadDir(getPath(processID, "fdinfo"))
+	for _, entry := range entries {
+		text, _ := readFile(processID, "fdinfo/"+entry.Name())
+		if parseField(text, "ino", 10) == inodeNumber &&
+			matches(Descriptor{uint32(parseField(text, "flags", 8)), int64(parseField("\n"+text, "pos", 10)), getPath(processID, "fd/"+entry.Name())}) {
 			return true
 		}
 	}

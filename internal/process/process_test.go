@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestReadStatusMapsThreadToProcess(t *testing.T) {
@@ -31,13 +32,13 @@ func TestProcessLifetime(t *testing.T) {
 	defer child.Process.Kill() //nolint:errcheck // The test normally ends it first.
 	processID := uint32(child.Process.Pid)
 
-	startTime, err := ReadStartTime(processID)
+	parentID, startTime, err := ReadOrigin(processID)
 	require.NoError(t, err)
-	ownStartTime, err := ReadStartTime(uint32(os.Getpid()))
+	require.EqualValues(t, os.Getpid(), parentID)
+	_, ownStartTime, err := ReadOrigin(uint32(os.Getpid()))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, startTime, ownStartTime)
-	require.False(t, HasExited(processID, startTime))
-	require.True(t, HasExited(processID, startTime-1))
+	require.False(t, WasKilled(processID))
 
 	require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
 	_, err = syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil)
@@ -48,11 +49,22 @@ func TestProcessLifetime(t *testing.T) {
 	require.True(t, status.IsTerminating)
 
 	require.NoError(t, child.Process.Kill())
+	require.NoError(t, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+	require.True(t, WasKilled(processID))
 	require.Error(t, child.Wait())
-	require.True(t, HasExited(processID, startTime))
+	_, _, err = ReadOrigin(processID)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
-func TestHoldsWritableDescriptor(t *testing.T) {
+func TestFailingExitIsNoKill(t *testing.T) {
+	child := exec.Command("sh", "-c", "exit 137")
+	require.NoError(t, child.Start())
+	require.NoError(t, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+	require.False(t, WasKilled(uint32(child.Process.Pid)))
+	require.Error(t, child.Wait())
+}
+
+func TestHoldsDescriptor(t *testing.T) {
 	writer, err := os.Create(filepath.Join(t.TempDir(), "file"))
 	require.NoError(t, err)
 	reader, err := os.Open(writer.Name())
@@ -62,7 +74,12 @@ func TestHoldsWritableDescriptor(t *testing.T) {
 	require.NoError(t, err)
 	inodeNumber := info.Sys().(*syscall.Stat_t).Ino
 
-	require.True(t, HoldsWritableDescriptor(uint32(os.Getpid()), inodeNumber))
+	_, err = writer.WriteString("data")
+	require.NoError(t, err)
+	isWriter := func(descriptor Descriptor) bool {
+		return descriptor.Flags&unix.O_ACCMODE == unix.O_RDWR && descriptor.Offset == 4 && descriptor.IsOnFileSystemOf(writer.Name()) && !descriptor.IsOnFileSystemOf("/proc")
+	}
+	require.True(t, HoldsDescriptor(uint32(os.Getpid()), inodeNumber, isWriter))
 	require.NoError(t, writer.Close())
-	require.False(t, HoldsWritableDescriptor(uint32(os.Getpid()), inodeNumber))
+	require.False(t, HoldsDescriptor(uint32(os.Getpid()), inodeNumber, isWriter))
 }

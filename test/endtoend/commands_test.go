@@ -135,7 +135,7 @@ func TestNamesAreBytes(t *testing.T) {
 
 func TestRefusedSaveIsListedAndRecovered(t *testing.T) {
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
-	sh.AssertOutput(`pumalo conflicts; pumalo conflicts --json`, "No refused saves.\n[]")
+	sh.AssertOutput(`pumalo conflicts; pumalo conflicts --json`, "No conflicts.\n[]")
 	sh.MustRun(`mkdir "$A/shot"; echo base >"$A/shot/scene"`)
 	file, err := os.OpenFile(cluster.Mounts[1]+"/shot/scene", os.O_RDWR, 0)
 	require.NoError(t, err)

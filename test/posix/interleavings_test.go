@@ -20,11 +20,11 @@ var pendingSaves = map[string]string{
 	"close of a mapping": `d = os.open(path, os.O_RDWR); m = mmap.mmap(d, 0); m[:] = b"edit"; save = lambda: os.close(d)`,
 }
 
-// winningChanges each leave $D/shot/f absent or with "winner". The command pumalo uses the socket of the mount of $D.
+// winningChanges each leave $D/shot/$NAME absent or with "winner". The command pumalo uses the socket of the mount of $D.
 var winningChanges = map[string]string{
-	"socket rename":          `pumalo mv $D/new/f $D/shot/f`,
-	"socket removal":         `pumalo rm $D/shot/f`,
-	"socket put":             `pumalo put local/f $D/shot/f --replaces $(pumalo stat --json $D/shot/f | grep -oP '"version_id": ?"\K\w+')`,
+	"socket rename":          `pumalo mv $D/new/$NAME $D/shot/$NAME`,
+	"socket removal":         `pumalo rm $D/shot/$NAME`,
+	"socket put":             `pumalo put local/$NAME $D/shot/$NAME --replaces $(pumalo stat --json $D/shot/$NAME | grep -oP '"version_id": ?"\K\w+')`,
 	"publish":                `pumalo publish local $D/shot`,
 	"import":                 `pumalo import --overwrite local $D/shot`,
 	"restore":                `pumalo restore $D/shot --at @$(cat commit_index)`,
@@ -34,45 +34,48 @@ var winningChanges = map[string]string{
 
 // winningRemoteChanges are not conflicts on the saving mount, where they act as on a local disk.
 var winningRemoteChanges = map[string]string{
-	"rename":          `mv $D/new/f $D/shot/f`,
-	"unlink":          `rm $D/shot/f`,
-	"save in place":   `cp local/f $D/shot/f`,
+	"rename":          `mv $D/new/$NAME $D/shot/$NAME`,
+	"unlink":          `rm $D/shot/$NAME`,
+	"save in place":   `cp local/$NAME $D/shot/$NAME`,
 	"replaced parent": `mv $D/shot $D/old; mv $D/new $D/shot; rm -r $D/old`,
 }
 
 func TestSaveThatLosesToAnyChangeIsRefusedAndKept(t *testing.T) {
 	cases := map[string]func(*testing.T, testshell.Case){}
-	addCases := func(mountVariable string, changes map[string]string) {
+	// The user's own commands on the saving workstation make only the save of a scene stale.
+	addCases := func(mountVariable, fileName string, changes map[string]string) {
 		for saveName, pendingSave := range pendingSaves {
 			for changeName, change := range changes {
 				if saveName == "rename" && (changeName == "unlink" || changeName == "socket removal") {
 					continue // It succeeds, because it overwrites nothing.
 				}
 				cases[fmt.Sprintf("%s after %s on %s", saveName, changeName, mountVariable)] = func(t *testing.T, c testshell.Case) {
-					checkLosingSave(t, c, pendingSave, "D=$"+mountVariable+"; "+change)
+					c.Shell = c.WithVariable("NAME", fileName)
+					checkLosingSave(t, c, pendingSave, "unset PUMALO_SOCKET; D=$"+mountVariable+"; "+change)
 				}
 			}
 		}
 	}
-	addCases("A", winningChanges)
-	addCases("B", winningChanges)
-	addCases("B", winningRemoteChanges)
+	addCases("A", "f.blend", winningChanges)
+	addCases("B", "f", winningChanges)
+	addCases("B", "f", winningRemoteChanges)
 	testshell.RunCases(t, cases)
 }
 
 func checkLosingSave(t *testing.T, c testshell.Case, pendingSave, change string) {
-	c.MustRun(`mkdir local $A/shot $A/new; printf winner | tee local/f $A/new/f >$A/shot/f
-		pumalo stat --json $A/shot/f | grep -oP '"commit_index": ?\K\d+' >commit_index; printf base >$A/shot/f`)
+	c.MustRun(`mkdir local $A/shot $A/new; printf winner | tee local/$NAME $A/new/$NAME >$A/shot/$NAME
+		pumalo stat --json $A/shot/$NAME | grep -oP '"commit_index": ?\K\d+' >commit_index; printf base >$A/shot/$NAME`)
 	c.Shell = c.WithVariable("CHANGE", change)
 	// The shell starts first, because its exec would close inherited descriptors, which writes back mapped pages.
 	runPython(t, c, `
-path = A + "/shot/f"
+name = "/shot/" + os.environ["NAME"]
+path = A + name
 shell = subprocess.Popen(["bash", "-e"], stdin=subprocess.PIPE)
 `+pendingSave+`
 shell.communicate(os.environb[b"CHANGE"])
 assert shell.returncode == 0
 assert_errno(errno.ESTALE, save)
-for mount in A, B: assert not os.path.exists(mount + "/shot/f") or read_file(mount + "/shot/f") == b"winner"`)
+for mount in A, B: assert not os.path.exists(mount + name) or read_file(mount + name) == b"winner"`)
 	assert.Equal(t, []string{"edit"}, c.ReadRefusedSaves(c.A))
 }
 

@@ -174,8 +174,9 @@ try:
         successor.write(b"winner")
 finally:
     os.kill(int(os.environ["PEER_PID"]), signal.SIGCONT)
-with open(A + "/f", "rb") as reader: fcntl.flock(reader, fcntl.LOCK_SH) # The peer learns that it has lost the first lock.
-assert_errno(errno.ESTALE, fcntl.flock, holder, fcntl.LOCK_UN)
-assert_errno(errno.ESTALE, holder.close)
+assert_errno(errno.EIO, fcntl.flock, holder, fcntl.LOCK_UN)
+with open(A + "/f", "rb") as reader: assert_errno(errno.EIO, fcntl.flock, reader, fcntl.LOCK_SH)
+assert_errno(errno.EIO, holder.close)
+with open(A + "/f", "rb") as reader: fcntl.flock(reader, fcntl.LOCK_SH)
 assert read_file(A + "/f") == b"winner"`)
 }

@@ -76,12 +76,12 @@ func TestStaleSavesAreRefused(t *testing.T) {
 			require.NoError(t, os.Rename(c.A+"/old", c.A+"/new"))
 			assert.ErrorIs(t, saveByRename(c.B+"/new/f", "refused"), unix.ESTALE)
 		},
-		"on one workstation and from another thread": func(t *testing.T, c testshell.Case) {
+		"after a read by another thread": func(t *testing.T, c testshell.Case) {
 			runPython(t, c, `
 import concurrent.futures
 write_file(A + "/f", b"original")
 concurrent.futures.ThreadPoolExecutor().submit(read_file, A + "/f").result()
-os.system("echo winner >$A/f")
+os.system("echo winner >$B/f")
 assert_errno(errno.ESTALE, write_file, A + "/f", b"refused")`)
 		},
 		"scene that the process only saved": func(t *testing.T, c testshell.Case) {

@@ -35,6 +35,7 @@ type Conflict struct {
 	WinnerVersion []byte                 `protobuf:"bytes,7,opt,name=winner_version,json=winnerVersion,proto3" json:"winner_version,omitempty"` // zero if the file had been deleted
 	WinnerAuthor  []byte                 `protobuf:"bytes,8,opt,name=winner_author,json=winnerAuthor,proto3" json:"winner_author,omitempty"`
 	WinnerHost    []byte                 `protobuf:"bytes,9,opt,name=winner_host,json=winnerHost,proto3" json:"winner_host,omitempty"`
+	Reason        string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +133,13 @@ func (x *Conflict) GetWinnerHost() []byte {
 	return nil
 }
 
+func (x *Conflict) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type ConflictList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Conflicts     []*Conflict            `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"` // newest first
@@ -180,6 +188,7 @@ type SaveRules struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	ScenePatterns          []string               `protobuf:"bytes,1,rep,name=scene_patterns,json=scenePatterns,proto3" json:"scene_patterns,omitempty"`
 	DescriptorOnlyPatterns []string               `protobuf:"bytes,2,rep,name=descriptor_only_patterns,json=descriptorOnlyPatterns,proto3" json:"descriptor_only_patterns,omitempty"`
+	LogPatterns            []string               `protobuf:"bytes,3,rep,name=log_patterns,json=logPatterns,proto3" json:"log_patterns,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -224,6 +233,13 @@ func (x *SaveRules) GetScenePatterns() []string {
 func (x *SaveRules) GetDescriptorOnlyPatterns() []string {
 	if x != nil {
 		return x.DescriptorOnlyPatterns
+	}
+	return nil
+}
+
+func (x *SaveRules) GetLogPatterns() []string {
+	if x != nil {
+		return x.LogPatterns
 	}
 	return nil
 }
@@ -569,7 +585,7 @@ var File_internal_localapi_localapipb_workstation_proto protoreflect.FileDescrip
 
 const file_internal_localapi_localapipb_workstation_proto_rawDesc = "" +
 	"\n" +
-	".internal/localapi/localapipb/workstation.proto\x12\x0fpumalo.localapi\"\x82\x02\n" +
+	".internal/localapi/localapipb/workstation.proto\x12\x0fpumalo.localapi\"\x9a\x02\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1b\n" +
 	"\tunix_nano\x18\x02 \x01(\x03R\bunixNano\x12\x18\n" +
@@ -580,12 +596,15 @@ const file_internal_localapi_localapipb_workstation_proto_rawDesc = "" +
 	"\x0ewinner_version\x18\a \x01(\fR\rwinnerVersion\x12#\n" +
 	"\rwinner_author\x18\b \x01(\fR\fwinnerAuthor\x12\x1f\n" +
 	"\vwinner_host\x18\t \x01(\fR\n" +
-	"winnerHost\"G\n" +
+	"winnerHost\x12\x16\n" +
+	"\x06reason\x18\n" +
+	" \x01(\tR\x06reason\"G\n" +
 	"\fConflictList\x127\n" +
-	"\tconflicts\x18\x01 \x03(\v2\x19.pumalo.localapi.ConflictR\tconflicts\"l\n" +
+	"\tconflicts\x18\x01 \x03(\v2\x19.pumalo.localapi.ConflictR\tconflicts\"\x8f\x01\n" +
 	"\tSaveRules\x12%\n" +
 	"\x0escene_patterns\x18\x01 \x03(\tR\rscenePatterns\x128\n" +
-	"\x18descriptor_only_patterns\x18\x02 \x03(\tR\x16descriptorOnlyPatterns\"D\n" +
+	"\x18descriptor_only_patterns\x18\x02 \x03(\tR\x16descriptorOnlyPatterns\x12!\n" +
+	"\flog_patterns\x18\x03 \x03(\tR\vlogPatterns\"D\n" +
 	"\x0fActivityRequest\x121\n" +
 	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xe3\x01\n" +
 	"\fActivityRate\x12\x12\n" +

@@ -25,8 +25,9 @@ const MaxTransferBytes = 1 << 20
 
 // Channel is the kernel connection of one mount.
 type Channel struct {
-	options  fuse.MountOptions
-	protocol *fuse.ProtocolServer
+	options      fuse.MountOptions
+	protocol     *fuse.ProtocolServer
+	capabilities atomic.Uint64
 
 	// device is /dev/fuse, non-blocking. It is closed, under deviceMutex, once every reader has ended.
 	device      int
@@ -68,6 +69,9 @@ func (c *Channel) Mount(directory string) (err error) {
 	}
 	return nil
 }
+
+// GetCapabilities returns the fuse.CAP flags that both the kernel and the options have.
+func (c *Channel) GetCapabilities() uint64 { return c.capabilities.Load() }
 
 func (c *Channel) closeDevice() {
 	c.deviceMutex.Lock()

@@ -148,6 +148,9 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 	case !status.Ok():
 		r.logReplyError(header.Opcode, r.writeMessage(fuse.OutHeader{Unique: header.Unique, Status: -int32(status)}))
 	case length > 0 && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != -int32(statusReplied):
+		if header.Opcode == opcodeInit {
+			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
+		}
 		r.logReplyError(header.Opcode, writeReply(r.device, header.Opcode, reply[:length]))
 	}
 }

@@ -77,12 +77,14 @@ func (w *workload) appendRecord(ctx context.Context, p *peer) error {
 		return errkind.NotFound
 	}
 	return w.addElement(w.appends, func(content contentID) error {
-		base := location.Node.Root.Content
-		upload, err := p.uploadData(ctx, base, binary.BigEndian.AppendUint64(nil, uint64(content)))
-		if err == nil {
-			defer upload.Close()
-			_, err = p.Save(ctx, credentials, namespace.SaveRequest{Replaces: location.Node, Content: upload.content, Upload: upload.Upload, IsAppend: true, AppendOffset: base.Size})
-		}
+		_, _, err := p.UpdateContent(ctx, credentials, namespace.ContentUpdate{Identity: location.Node.Identity, GetContent: func(change *tree.Change, current tree.Node) (appended version.Content, err error) {
+			editor := p.Tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload())
+			defer editor.Close()
+			if err = editor.WriteAt(ctx, binary.BigEndian.AppendUint64(nil, uint64(content)), editor.Size()); err == nil {
+				appended, err = editor.Flush(ctx)
+			}
+			return appended, tree.ClassifyBlockError(err)
+		}})
 		return err
 	})
 }

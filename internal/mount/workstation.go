@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"os"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
+)
+
+// workstation implements openfile.Kernel and openfile.System.
+type workstation struct{ fs *fileSystem }
+
+func (fs *fileSystem) newOpenFileTable() (*openfile.Table, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	return openfile.New(openfile.Config{
+		Namespace: fs.Namespace, Kernel: workstation{fs}, System: workstation{fs},
+		BaseLogPath: fs.SocketPath + ".bases", BootID: strings.TrimSpace(string(bootID)), Logger: fs.Logger,
+	})
+}
+
+func (w workstation) InvalidateAttributes(fileID uint64) { w.fs.kernel.InodeNotify(fileID, -1, 0) }
+
+func (w workstation) InvalidatePages(fileID uint64, offset int64) {
+	w.fs.startExitMonitor()
+	w.fs.kernel.InodeNotify(fileID, offset, 0)
+}
+
+func (w workstation) ResetPages(fileID uint64, size int64) {
+	if size > 0 {
+		w.StorePages(fileID, size-1, []byte{0})
+	}
+	w.fs.kernel.InodeNotify(fileID, 0, 0)
+}
+
+func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
+	w.fs.kernel.InodeNotifyStoreCache(fileID, offset, data)
+}
+
+func (w workstation) CanMapDirectHandles() bool {
+	return w.fs.kernel.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error) {
+	return process.ReadOrigin(processID)
+}
+
+func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
+
+func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
+	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
+		return matches(decodeOpenFlags(descriptor.Flags), descriptor.Offset)
+	})
+}
+
+func (w workstation) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {
+	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
+		return !descriptor.IsOnFileSystemOf(w.fs.Directory)
+	})
+}

@@ -1,0 +1,265 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// The calls that publish unsaved writes, and whose writes each of them publishes.
+
+const (
+	// The search for a descriptor can block on the very close that asks, if that is part of an execve. Its limit
+	// counts ticks, so that a pause of the peer does not use it up.
+	descriptorCheckTicks        = 40
+	descriptorCheckTickInterval = 50 * time.Millisecond
+)
+
+// Close is one close of a descriptor, duplicates and inherited ones included. lockOwnerID is the closing process's.
+func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
+	f, t := h.file, h.file.table
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	lock := f.findLock(lockOwner{id: lockOwnerID})
+	hasWritten := h.changes != nil && slices.Contains(h.changes.writerIDs, caller.ProcessID)
+	isOpener := caller.ProcessID == h.opener.id
+	acknowledged := h.findJointChanges(caller.ProcessID)
+	if h.changes != nil && (hasWritten || (isOpener && len(h.changes.writerIDs) == 0)) {
+		acknowledged = appendMissing(acknowledged, h.changes)
+	}
+	if lock != nil {
+		acknowledged = appendMissing(acknowledged, f.findWrittenChanges(caller.ProcessID)...)
+	}
+	isKilled := len(acknowledged) > 0 && t.System.WasKilled(caller.ThreadID)
+	if !isKilled && !hasWritten && slices.Contains(acknowledged, h.changes) && !h.changes.hasMappedWrites && h.isStillHeldByOpener() {
+		return h.releaseAtClose(ctx, lock) // A shell closes the original of a redirection before the command writes.
+	}
+	t.mu.Lock()
+	h.wasClosed = true
+	t.mu.Unlock()
+
+	var err error
+	if pending := f.appends; pending != nil && (lock != nil || slices.Contains(pending.writerIDs, caller.ProcessID)) {
+		err = f.acknowledgeAppends(ctx)
+	}
+	for _, changes := range acknowledged {
+		if isKilled {
+			f.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil)
+		} else {
+			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
+		}
+	}
+	if isOpener && h.changes != nil && h.changes.isAbandoned {
+		err = cmp.Or(err, errWriterKilled)
+	}
+	return cmp.Or(h.failure, err, h.releaseAtClose(ctx, lock))
+}
+
+func (h *Handle) releaseAtClose(ctx context.Context, lock *heldLock) error {
+	if lock == nil {
+		return nil
+	}
+	return h.file.endLock(ctx, lock)
+}
+
+// isStillHeldByOpener reports that the close was of a duplicate. If that is unknown, the release publishes.
+func (h *Handle) isStillHeldByOpener() bool {
+	f := h.file
+	// /proc tells two handles of one file apart only by their flags.
+	matches := func(other Intent, offset int64) bool {
+		return other.Writes && other.Reads == h.intent.Reads && other.Appends == h.intent.Appends && offset == 0
+	}
+	f.table.mu.Lock()
+	isAmbiguous := slices.ContainsFunc(f.group.files, func(file *File) bool {
+		return file.hasHandleLocked(func(other *Handle) bool {
+			return other != h && other.opener == h.opener && other.isKnownOpenLocked() && matches(other.intent, 0) && other.changes == nil
+		})
+	})
+	inodeNumber := f.inodeNumber
+	f.table.mu.Unlock()
+	if isAmbiguous {
+		return false
+	}
+	result := make(chan bool, 1)
+	go func() { result <- f.table.System.HoldsDescriptor(h.opener.id, inodeNumber, matches) }()
+	for range descriptorCheckTicks {
+		select {
+		case isHeld := <-result:
+			return isHeld
+		case <-time.After(descriptorCheckTickInterval):
+		}
+	}
+	return true
+}
+
+// findWrittenChanges returns the sets that the process has written to, through any handle of the File.
+func (f *File) findWrittenChanges(processID uint32) []*changeSet {
+	return slices.DeleteFunc(slices.Clone(f.changeSets), func(changes *changeSet) bool { return !slices.Contains(changes.writerIDs, processID) })
+}
+
+// findJointChanges returns the sets that the process acknowledges through the handle although it may not have written
+// them: the kernel does not say who wrote to a mapping, and processes that share a lock rely on each other's syncs.
+func (h *Handle) findJointChanges(processID uint32) (joint []*changeSet) {
+	if !h.isReadWrite() || len(h.file.changeSets) == 0 {
+		return nil
+	}
+	t := h.file.table
+	var lockedFiles []id.Identity
+	t.mu.Lock()
+	if caller := t.processes.byID[processID]; caller != nil {
+		lockedFiles = getLockedFiles(caller.locks, h.file.group.identity)
+	}
+	t.mu.Unlock()
+	for _, changes := range h.file.changeSets {
+		// A child's execve closes what it has inherited, and writes back the parent's pages as it does.
+		mayHaveMapped := processID == h.opener.id && (changes == h.changes || changes.author.credentials.UID == h.credentials.UID)
+		if (changes.hasMappedWrites && mayHaveMapped) || changes.isSharedThrough(lockedFiles) {
+			joint = append(joint, changes)
+		}
+	}
+	return joint
+}
+
+// hasOtherOwner reports whether a process other than processID can still acknowledge changes through a handle of its own.
+func (f *File) hasOtherOwner(changes *changeSet, processID uint32) bool {
+	return slices.ContainsFunc(f.getHandles(), func(other *Handle) bool {
+		return other.opener.id != processID && other != changes.handle && (other.changes == changes || slices.Contains(other.findJointChanges(other.opener.id), changes))
+	})
+}
+
+// recordWriterDeath keeps changes from being published, unless another process continues them. The next holder of a
+// lock must not see them.
+func (f *File) recordWriterDeath(ctx context.Context, changes *changeSet, processID uint32, heldLock bool) {
+	switch {
+	case f.hasOtherOwner(changes, processID):
+	case heldLock:
+		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
+	default:
+		changes.isAbandoned = true
+		f.updateView(tree.Node{}, f.isDiverged())
+	}
+}
+
+func (f *File) saveUnlessAbandoned(ctx context.Context, changes *changeSet) error {
+	switch {
+	case !slices.Contains(f.changeSets, changes):
+		return nil // The save of another set has failed this one, which its handles report.
+	case changes.isAbandoned:
+		return errWriterKilled
+	}
+	return f.saveChanges(ctx, changes)
+}
+
+// acknowledgeAppends is saveAppends for a caller to whom ENOSPC means that the bytes will never be saved.
+func (f *File) acknowledgeAppends(ctx context.Context) error {
+	err := f.saveAppends(ctx)
+	if f.appends != nil && !isTransient(err) {
+		return f.failAppends(ctx, err, tree.Node{})
+	}
+	return err
+}
+
+// saveOwnWrites publishes the pending appends, the sets that processID has written to, and the given ones.
+func (f *File) saveOwnWrites(ctx context.Context, processID uint32, others ...*changeSet) error {
+	err := f.acknowledgeAppends(ctx)
+	for _, changes := range appendMissing(f.findWrittenChanges(processID), others...) {
+		if changes != nil {
+			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
+		}
+	}
+	return err
+}
+
+// Sync is fsync or msync. It publishes the writes through the handle, and the caller's through any other.
+func (h *Handle) Sync(ctx context.Context, caller Caller) error {
+	f := h.file
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	err := f.saveOwnWrites(ctx, caller.ProcessID, append(h.findJointChanges(h.opener.id), h.changes)...)
+	return cmp.Or(h.failure, err)
+}
+
+// Release ends the handle, after its last close or munmap has returned. Its failures reach only the caller's log and the
+// list of conflicts.
+func (h *Handle) Release(ctx context.Context) (err error) {
+	f := h.file
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	defer h.remove()
+	if pending := f.appends; pending != nil && slices.Contains(pending.handles, h) {
+		if err = f.saveAppends(ctx); f.appends != nil && !f.hasHandle(func(other *Handle) bool { return other != h && slices.Contains(pending.handles, other) }) {
+			err = f.failAppends(ctx, err, tree.Node{})
+		}
+	}
+	if changes := h.changes; changes != nil && !h.transferChanges() {
+		switch {
+		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id):
+			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
+		case h.isDiscardingWrites():
+			f.dropChanges(changes)
+		default:
+			// What is left came through a mapping, or is a truncation whose last close was not recognized.
+			if err = cmp.Or(f.saveChanges(ctx, changes), err); h.changes != nil {
+				f.dropChanges(changes) // The file was removed meanwhile.
+			}
+		}
+	}
+	for _, lock := range h.findAssignedLocks() {
+		if endErr := f.endLock(ctx, lock); errkind.Of(endErr) != errkind.LockLost {
+			err = cmp.Or(err, endErr)
+		}
+	}
+	return err
+}
+
+// transferChanges leaves the handle's set to another handle that takes part in it, and reports whether there is one.
+func (h *Handle) transferChanges() bool {
+	changes := h.changes
+	for _, other := range h.file.getHandles() {
+		isHeir := other.changes == nil && len(changes.sharedLocks) > 0 && !changes.isAbandoned && slices.Contains(other.findJointChanges(other.opener.id), changes)
+		if other != h && (other.changes == changes || isHeir) {
+			other.changes, changes.handle, h.changes = changes, other, nil
+			return true
+		}
+	}
+	return false
+}
+
+// savePlacedFile publishes the writes to a file that writer is about to rename or link, if they are its own or those of
+// an ancestor. Other workstations would otherwise see the new name with the old content. check tests that call first.
+func (t *Table) savePlacedFile(ctx context.Context, writer *process, identity id.Identity, check func() error) error {
+	t.mu.Lock()
+	group := t.groups[identity]
+	isUnsaved := group != nil && slices.ContainsFunc(group.files, func(file *File) bool { return file.openState != nil && file.state.HasUnsavedContent })
+	t.mu.Unlock()
+	if !isUnsaved {
+		return nil
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	group.editMu.Lock()
+	defer group.editMu.Unlock()
+	t.mu.Lock()
+	own := map[*File][]*changeSet{}
+	for _, file := range group.files {
+		if file.openState != nil {
+			own[file] = slices.DeleteFunc(slices.Clone(file.changeSets), func(changes *changeSet) bool {
+				return changes.isAbandoned || changes.author.credentials.UID != writer.bases.owner.uid || !writer.isOrDescendsFrom(changes.author.process)
+			})
+		}
+	}
+	t.mu.Unlock()
+	for file, sets := range own {
+		if err := file.saveOwnWrites(ctx, writer.id, sets...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,263 @@
+package openfile
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Appends are live: they are committed within about a second, onto whatever version is current. Their offset is known
+// only then, so a read of them commits them first. Everything in this file needs fileGroup.editMu.
+
+const (
+	appendDelay = time.Second
+	// appendTimeout limits a background commit, during which writes to the file wait.
+	appendTimeout = 5 * time.Second
+	// Beyond these sizes of one buffer and of all buffers, a write waits for a commit.
+	maxAppendBufferBytes = 16 << 20
+	maxTotalAppendBytes  = 128 << 20
+)
+
+// appendBuffer is the appends that one user has made to a File, under the same locks, since its last commit.
+type appendBuffer struct {
+	data      []byte
+	handles   []*Handle
+	author    author
+	writerIDs []uint32
+	guards    []*heldLock
+	timer     *time.Timer
+
+	// After an attempt whose outcome is unknown, the first sentLength bytes are repeated under the same request ID.
+	sentLength       int
+	requestID        pointer.RequestID
+	releaseRequestID func()
+}
+
+func (b *appendBuffer) getLength() int {
+	if b == nil {
+		return 0
+	}
+	return len(b.data)
+}
+
+// kernelSize is what is known of the size at which the kernel appends. It does not refresh that size first.
+type kernelSize struct {
+	// isOutdated reports that the size may be any from minimum on. Otherwise it is that of the view.
+	isOutdated bool
+	minimum    int64
+}
+
+func (k *kernelSize) mayEqual(offset, viewSize int64) bool {
+	return offset == viewSize || (k.isOutdated && offset >= k.minimum)
+}
+
+func (k *kernelSize) recordMove(previousSize, nextSize int64) {
+	if k.isOutdated {
+		previousSize = k.minimum
+	} else if previousSize == nextSize {
+		return
+	}
+	*k = kernelSize{isOutdated: true, minimum: min(previousSize, nextSize)}
+}
+
+func (k *kernelSize) recordAppend(offset, viewSize, length int64) {
+	*k = kernelSize{isOutdated: offset != viewSize, minimum: min(offset, viewSize) + length}
+}
+
+func (h *Handle) append(ctx context.Context, writer *process, data []byte) error {
+	f, t := h.file, h.file.table
+	var guards []*heldLock
+	if h.rule != namespace.RuleLog { // A job that has lost a lock can still log that.
+		if _, err := t.findLockSession(writer, nil); err != nil {
+			return err
+		}
+		guards, _ = h.findGuards(writer, byteRange{})
+	}
+	t.mu.Lock()
+	isTotalExceeded := t.appendBytes > maxTotalAppendBytes
+	t.mu.Unlock()
+	if pending := f.appends; pending != nil && (isTotalExceeded || len(pending.data) >= maxAppendBufferBytes ||
+		pending.author.credentials.UID != h.credentials.UID || !slices.Equal(pending.guards, guards)) {
+		// A failure concerns this handle only if it has appends in the buffer, or if the buffer is still there.
+		if err := f.saveAppends(ctx); f.appends != nil || h.failure != nil {
+			return err
+		}
+	}
+	if err := f.appendToEditors(ctx, data, h.credentials.UID); err != nil {
+		return err
+	}
+	if f.appends == nil {
+		f.appends = &appendBuffer{guards: guards}
+		f.scheduleAppends()
+	}
+	pending := f.appends
+	pending.data, pending.author = append(pending.data, data...), author{writer, h.credentials}
+	pending.handles, pending.writerIDs = appendMissing(pending.handles, h), appendMissing(pending.writerIDs, writer.id)
+	t.countAppendBytes(len(data))
+	f.recordModification(h.credentials)
+	return nil
+}
+
+func (t *Table) countAppendBytes(difference int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.appendBytes += difference
+}
+
+// appendToEditors shows an append in a view that has other changes. The same user's saves of the whole file include it,
+// as `command >file 2>>file` requires.
+func (f *File) appendToEditors(ctx context.Context, data []byte, uid uint32) error {
+	if f.editor == nil {
+		return nil
+	}
+	offset := f.editor.Size()
+	err := f.editor.WriteAt(ctx, data, offset)
+	for _, changes := range f.changeSets {
+		if err == nil && changes.isWhole() && changes.author.credentials.UID == uid {
+			if changes.recordWrite(offset, offset+int64(len(data))); changes.editor != nil {
+				err = changes.editor.WriteAt(ctx, data, offset)
+			}
+		}
+	}
+	return tree.ClassifyBlockError(err)
+}
+
+// scheduleAppends commits the buffer in the background, and repeats that through an outage.
+func (f *File) scheduleAppends() {
+	opened, pending, t := f.openState, f.appends, f.table
+	pending.timer = time.AfterFunc(appendDelay, func() {
+		f.group.editMu.Lock()
+		defer f.group.editMu.Unlock()
+		if opened.appends != pending || t.lifetime.Err() != nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(t.lifetime, appendTimeout)
+		defer cancel()
+		path := pending.handles[0].getName().Path
+		if err := f.saveAppends(ctx); err != nil {
+			t.Logger.Warn("committing appends failed", "path", path, "error", err)
+		}
+		if f.appends == pending {
+			pending.timer.Reset(appendDelay)
+		}
+	})
+}
+
+// settleAppends is saveAppends for a caller that needs only an empty buffer.
+func (f *File) settleAppends(ctx context.Context) error {
+	if err := f.saveAppends(ctx); f.appends != nil {
+		return err
+	}
+	return nil
+}
+
+// saveAppends commits the buffer. It keeps the buffer after an error that a later attempt can overcome.
+func (f *File) saveAppends(ctx context.Context) error {
+	for f.appends != nil {
+		pending := f.appends
+		if pending.sentLength == 0 {
+			pending.sentLength = len(pending.data)
+			pending.requestID, pending.releaseRequestID = f.table.tree.Ring.NewRequestID()
+		}
+		saved, previous, err := f.commit(ctx, save{
+			handle: pending.handles[0], author: pending.author, guards: pending.guards, isAppend: true,
+			update: namespace.ContentUpdate{RequestID: pending.requestID, GetContent: func(change *tree.Change, current tree.Node) (version.Content, error) {
+				return appendContent(ctx, f.table.tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload()), pending.data[:pending.sentLength])
+			}},
+		})
+		if _, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
+			saved, err = f.table.loadCurrent(ctx, f.group.identity)
+			previous = tree.Node{}
+		}
+		switch kind := errkind.Of(err); kind {
+		case errkind.None:
+			f.finishAppends(ctx, saved, previous)
+		case errkind.Stale, errkind.LockLost:
+			return f.failAppends(ctx, err, previous)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func appendContent(ctx context.Context, editor *version.FileEditor, data []byte) (content version.Content, err error) {
+	defer editor.Close()
+	if err = editor.WriteAt(ctx, data, editor.Size()); err == nil {
+		content, err = editor.Flush(ctx)
+	}
+	return content, tree.ClassifyBlockError(err)
+}
+
+// finishAppends removes the sent bytes from the buffer. saved has them, and previous is the version that it replaced.
+func (f *File) finishAppends(ctx context.Context, saved, previous tree.Node) {
+	state, _ := f.getView()
+	isConsecutive := previous.Exists() && previous.Root.ContentSequence == state.Node.Root.ContentSequence
+	follows := isConsecutive && !f.isDiverged()
+	if !isConsecutive && f.editor == nil && saved.Exists() {
+		follows = !f.hasHandle((*Handle).isReadable) || f.table.isExtension(ctx, state.Node, saved)
+	}
+	if !follows {
+		f.showAppendsInEditor(ctx)
+		saved = tree.Node{}
+	}
+	f.removeAppends(f.appends.sentLength)
+	if f.updateView(saved, !follows); !isConsecutive && follows {
+		f.announceMove(state)
+	}
+}
+
+// showAppendsInEditor keeps the view as it is, for appends that are about to leave the buffer.
+func (f *File) showAppendsInEditor(ctx context.Context) {
+	if f.editor == nil {
+		f.editor = f.newEditor(f.getNode().Root.Content)
+		if err := f.editor.WriteAt(ctx, f.appends.data, f.editor.Size()); err != nil {
+			f.table.Logger.Warn("showing appends to the readers of an older version failed", "error", err)
+		}
+	}
+}
+
+func (f *File) removeAppends(length int) {
+	pending := f.appends
+	if pending.releaseRequestID != nil {
+		pending.releaseRequestID()
+	}
+	f.table.countAppendBytes(-length)
+	if pending.data, pending.sentLength = pending.data[length:], 0; len(pending.data) == 0 {
+		pending.timer.Stop()
+		f.appends = nil
+	}
+}
+
+// failAppends lists the buffer as a conflict, and fails its handles.
+func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) error {
+	pending := f.appends
+	f.showAppendsInEditor(ctx)
+	f.removeAppends(len(pending.data))
+	f.updateView(tree.Node{}, true)
+	if !slices.ContainsFunc(pending.handles, func(handle *Handle) bool { return !handle.isDiscardingWrites() }) {
+		return nil
+	}
+	cause = classifyFailure(cause)
+	content, err := f.flushView(ctx)
+	if err == nil {
+		cause = f.keepContent(ctx, unsavedContent{handle: pending.handles[0], author: pending.author, content: content, winner: winner, reason: getReason(cause)}, cause)
+	}
+	for _, handle := range pending.handles {
+		handle.failure = cause
+	}
+	return cause
+}
+
+// restartLog commits the truncation of a log at once, so that everything after it is an append.
+func (f *File) restartLog(ctx context.Context, handle *Handle) error {
+	handle.changes.ignoresBase = !handle.getOpenerBase().isKnown()
+	return f.saveChanges(ctx, handle.changes)
+}

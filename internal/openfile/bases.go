@@ -1,0 +1,174 @@
+package openfile
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// Applications read a file, close it, and save much later, often by temporary file and rename. So a save names the
+// content that its process read last under that name, its base, rather than only what its descriptor opened.
+//
+// Only someone else's save makes a base outdated. Each change through the mount therefore advances the bases of the
+// same user's other processes, and for a scene file only those of the saver's ancestors.
+
+// maxOwnVersions bounds the versions that isOwnHistory examines.
+const maxOwnVersions = 64
+
+// author is the process on whose behalf a change is made.
+type author struct {
+	*process
+	credentials *namespace.Credentials
+}
+
+// actsForLocked reports whether the author's change to a file with rule counts as that of other, whose user is uid.
+func (a author) actsForLocked(other *process, uid uint32, rule namespace.SaveRule) bool {
+	return other == a.process || (uid == a.credentials.UID && (rule != namespace.RuleScene || a.isOrDescendsFrom(other)))
+}
+
+// visitOwnProcessesLocked calls visit for each process for which a acts.
+func (t *Table) visitOwnProcessesLocked(a author, rule namespace.SaveRule, visit func(*process)) {
+	for _, other := range t.processes.byID {
+		if other.bases.countEntries() > 0 && a.actsForLocked(other, other.bases.owner.uid, rule) {
+			visit(other)
+		}
+	}
+}
+
+// advanceContentBases records that a has changed the content of a file from previous to next.
+func (t *Table) advanceContentBases(a author, rule namespace.SaveRule, previous, next namespace.Base) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.visitOwnProcessesLocked(a, rule, func(other *process) {
+		if known := other.bases.getContent(previous.Identity); known.Base == previous {
+			known.Base = next
+			other.bases.setContent(known)
+		}
+	})
+}
+
+// advanceNameBasesLocked records that a has replaced previous by next under name. Either may be absentBase.
+func (t *Table) advanceNameBasesLocked(a author, name Name, rule namespace.SaveRule, previous, next namespace.Base) {
+	t.visitOwnProcessesLocked(a, rule, func(other *process) {
+		if known := other.bases.get(name); other != a.process && known.Base == previous {
+			other.bases.set(name, base{Base: next, isUnconfirmed: known.isUnconfirmed}, rule == namespace.RuleScene)
+		}
+	})
+}
+
+// checkBase fails with errkind.Stale if someone else has saved the name since known. current exists.
+func (t *Table) checkBase(ctx context.Context, credentials *namespace.Credentials, known base, rule namespace.SaveRule, current tree.Node) error {
+	err := known.Check(current)
+	if err != nil && rule != namespace.RuleScene && t.isOwnHistory(ctx, credentials, known, current) {
+		return nil
+	}
+	return err
+}
+
+// isOwnHistory reports whether the user made every change from known to current through this peer. That covers the
+// commands and the Go client, whose changes advance no base.
+func (t *Table) isOwnHistory(ctx context.Context, credentials *namespace.Credentials, known base, current tree.Node) bool {
+	node := current
+	for range maxOwnVersions {
+		root := node.Root
+		if namespace.GetBase(node) == known.Base {
+			return true
+		}
+		if (root.ContentSequence == root.Sequence || !root.Replaced.IsZero()) && !t.isOwnVersion(credentials, node) {
+			return false
+		}
+		if node.Pointer.Version = root.Parent; !root.Replaced.IsZero() && node.Identity != known.Identity {
+			node.Pointer.Version = root.Replaced
+		}
+		if node.Pointer.Version.IsZero() {
+			return known.mayBeOwnDirectory || known.Base == absentBase
+		}
+		var err error
+		if node, err = t.loadVersion(ctx, node); err != nil {
+			return false
+		}
+		node.Identity = node.Root.Identity
+	}
+	return false
+}
+
+func (t *Table) isOwnVersion(credentials *namespace.Credentials, node tree.Node) bool {
+	return t.Namespace.GetAuthor(credentials) == tree.Author{User: node.Root.Author, Host: node.Root.Host}
+}
+
+// readsFirst reports an open that reads what it changes, like that of a database. A scene editor saves what it has in
+// memory through such a descriptor.
+func (h *Handle) readsFirst() bool {
+	return h.intent.Reads && !h.intent.Truncates && !h.intent.IsNew && h.rule != namespace.RuleScene
+}
+
+// checkBase refuses an open for writing if the opener's base is outdated.
+func (o *opening) checkBase(ctx context.Context, name Name) error {
+	t := o.file.table
+	rules, err := t.Namespace.GetSaveRules(ctx)
+	if err != nil {
+		return err
+	}
+	o.rule = rules.Classify(name.Name)
+	o.isLog = o.rule == namespace.RuleLog && !o.intent.Reads
+	o.isUnchecked = o.intent.Appends && !o.intent.Truncates
+	switch {
+	case !o.current.Exists() && o.retry == nil:
+		// The file was replaced since the lookup. A second attempt that finds it again has not used a name.
+		t.RecordRepeatedOpen(o.threadID, o.intent.Truncates)
+		return ErrRepeatOpen
+	case !o.current.Exists() || o.isUnchecked:
+		return nil
+	}
+	return o.checkOpenerBase(ctx, o.current)
+}
+
+// checkOpenerBase fails if a save through the handle would replace node although its opener has read something older.
+func (h *Handle) checkOpenerBase(ctx context.Context, node tree.Node) error {
+	if h.intent.IsNew || h.readsFirst() || h.rule == namespace.RuleDescriptorOnly {
+		return nil
+	}
+	known := h.getOpenerBase()
+	if known.Identity == node.Identity && known.ContentSequence > node.Root.ContentSequence {
+		return nil // Another thread has saved since node was read.
+	}
+	return h.file.table.checkBase(ctx, h.credentials, known, h.rule, node)
+}
+
+func (h *Handle) getOpenerBase() base {
+	name := h.getName()
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	return h.opener.bases.get(name)
+}
+
+// recordOpen updates the opener's base for a handle that shows node.
+func (o *opening) recordOpen(name Name, node tree.Node) {
+	t, opened := o.file.table, namespace.GetBase(node)
+	if !o.current.Exists() {
+		return
+	}
+	if !o.intent.Writes {
+		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bases, known, isScene := &o.opener.bases, o.opener.bases.get(name), o.rule == namespace.RuleScene
+	switch reads := !o.intent.Writes || o.readsFirst(); {
+	case o.intent.IsNew:
+		key := name.getEntryKey()
+		o.displaced = o.opener.displaced[key]
+		delete(o.opener.displaced, key)
+	case known.Base != o.previousBase.Base:
+		// Another thread has saved or read since the open began, and the base must not move backward.
+	case reads && o.intent.Writes && node.Root.Content.Size == 0:
+		// Two renderers can claim one frame by touching its empty file in this way. Either may then write it.
+		bases.set(name, base{}, false)
+	case reads && known.Base == opened && !known.isUnconfirmed && !known.isInherited:
+	case reads:
+		bases.set(name, o.beginReloadLocked(known, node), isScene)
+	case !o.isUnchecked && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
+		bases.set(name, base{Base: opened, isUnconfirmed: known.isUnconfirmed}, isScene)
+	}
+}

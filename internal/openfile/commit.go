@@ -1,0 +1,213 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Everything in this file needs fileGroup.editMu.
+
+const maxRememberedDirectories = 1024
+
+// save is one new version of an open file.
+type save struct {
+	handle   *Handle
+	author   author
+	guards   []*heldLock
+	isAppend bool
+	update   namespace.ContentUpdate
+}
+
+// commit is the only function that publishes the content of an open file. It applies only while the author's locks are
+// held, and advances the bases of the processes for which the author acts. previous is as in UpdateContent.
+func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, err error) {
+	t, credentials := f.table, *s.author.credentials
+	if !s.isAppend || s.handle.rule != namespace.RuleLog {
+		if credentials.LockSession, err = t.findLockSession(s.author.process, s.guards); err != nil {
+			return saved, previous, err
+		}
+	}
+	state, _ := f.getView()
+	s.update.Identity, s.update.ChangeTimeVersion = f.group.identity, state.Node.Pointer.Version
+	s.update.AccessTime, s.update.ModifyTime, s.update.ChangeTime = state.AccessTime, state.ModifyTime, state.ChangeTime
+	f.group.commitCount.Add(1)
+	defer f.group.commitCount.Add(1)
+	saved, previous, err = t.Namespace.UpdateContent(ctx, &credentials, s.update)
+	if err == nil {
+		f.recordSave(s, namespace.GetBase(previous), saved)
+	} else if errkind.Of(err) == errkind.Stale && !previous.Exists() {
+		t.waitForRemovals()
+	}
+	return saved, previous, err
+}
+
+// recordSave advances the bases of processes, handles and change sets from previous to saved.
+func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
+	t, next, name, rule := f.table, namespace.GetBase(saved), s.handle.getName(), s.handle.rule
+	t.advanceContentBases(s.author, rule, previous, next)
+	t.markUnsaved(previous, false)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	guardedFiles := getLockedFiles(s.guards, f.group.identity)
+	for _, file := range f.group.files {
+		if file.openState == nil {
+			continue
+		}
+		for _, handle := range file.handles {
+			// Processes that hold locks on the same file and share pages see each other's writes.
+			isOwn := handle == s.handle || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
+				(file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles))
+			if handle.base == previous && isOwn {
+				handle.base = next
+			}
+			if changes := handle.changes; changes != nil && changes.base == previous && isOwn {
+				changes.base, changes.isSuperseded = next, file != f && changes.isOnlyTruncation()
+			}
+		}
+	}
+	saver := s.handle.opener
+	if saver.lastSavedNames == nil || len(saver.lastSavedNames) >= maxRememberedDirectories {
+		saver.lastSavedNames = make(map[id.Identity]string)
+	}
+	saver.lastSavedNames[name.Directory] = name.Name
+	saver.detectBackupLocked(saved)
+}
+
+// saveChanges publishes changes, and no other unsaved write. After a failure its handles fail every write and save.
+func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
+	if changes.handle.isDiscardingWrites() {
+		return nil
+	}
+	if changes.isSuperseded {
+		f.dropChanges(changes)
+		return nil
+	}
+	var saved, previous tree.Node
+	var source version.Content
+	node := f.getNode()
+	err := f.settleAppends(ctx)
+	if err == nil {
+		source, err = f.flushChanges(ctx, changes)
+	}
+	if err == nil {
+		node, err = f.getNode(), changes.handle.listOverwrite(ctx, changes)
+	}
+	isViewSaved := false
+	if err == nil {
+		saved, previous, err = f.commit(ctx, save{handle: changes.handle, author: changes.author, guards: changes.guards, update: namespace.ContentUpdate{
+			Upload: f.upload, SourceIndex: changes.sourceIndex,
+			GetContent: func(change *tree.Change, current tree.Node) (version.Content, error) {
+				if err := f.checkChanges(ctx, changes, current); err != nil {
+					return version.Content{}, err
+				}
+				if isViewSaved = f.isViewResult(changes, node, current); isViewSaved {
+					return source, nil
+				}
+				return mergeChanges(ctx, changes, source, f.table.tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload()))
+			},
+		}})
+	}
+	switch {
+	case err == nil:
+		f.finishChanges(ctx, changes, saved, isViewSaved, previous.Root.ContentSequence == node.Root.ContentSequence)
+	case !changes.handle.isDiscardingWrites():
+		return f.failChanges(ctx, changes, err, previous)
+	}
+	return nil
+}
+
+// checkChanges fails with errkind.Stale if someone else has saved since the base of changes, unless every change is
+// inside a lock whose range is still as it was.
+func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tree.Node) error {
+	staleErr := f.table.checkBase(ctx, changes.author.credentials, base{Base: changes.base}, changes.handle.rule, current)
+	if staleErr == nil || changes.ignoresBase {
+		changes.base = namespace.GetBase(current)
+		return nil
+	}
+	var locked rangeSet
+	for _, lock := range f.findWriterLocks(changes) {
+		for _, r := range lock.exclusive {
+			isEqual, err := f.table.tree.Versions.IsRangeEqual(ctx, lock.content, current.Root.Content, r.start, r.end-r.start)
+			if err != nil {
+				return tree.ClassifyBlockError(err)
+			}
+			if !isEqual {
+				return staleErr
+			}
+			locked.add(r.start, r.end)
+		}
+	}
+	if len(locked) == 0 || !locked.containsAll(changes.getChangedRanges(), endOfFile) {
+		return staleErr
+	}
+	return nil
+}
+
+// isViewResult reports whether the view, which is based on node, is what changes make of current. A handle that replaces
+// the file always saves its whole view, so that no save of the same user is mixed into it.
+func (f *File) isViewResult(changes *changeSet, node, current tree.Node) bool {
+	return changes.editor == nil && !f.isDiverged() && (changes.isWhole() || current.Root.ContentSequence == node.Root.ContentSequence ||
+		(changes.handle.isReplacing() && changes.base == namespace.GetBase(current)))
+}
+
+func mergeChanges(ctx context.Context, changes *changeSet, source version.Content, target *version.FileEditor) (version.Content, error) {
+	defer target.Close()
+	if err := changes.applyTo(ctx, target, source); err != nil {
+		return version.Content{}, err
+	}
+	content, err := target.Flush(ctx)
+	return content, tree.ClassifyBlockError(err)
+}
+
+// finishChanges updates the File after changes were saved. isConsecutive states that saved has replaced the File's version.
+func (f *File) finishChanges(ctx context.Context, changes *changeSet, saved tree.Node, isViewSaved, isConsecutive bool) {
+	for _, lock := range f.findWriterLocks(changes) {
+		lock.content = saved.Root.Content
+	}
+	f.removeChangeSet(changes)
+	follows := isViewSaved
+	if len(f.changeSets) > 0 {
+		follows = isConsecutive && !f.isDiverged()
+		if err := f.followSavedChanges(ctx, changes); err != nil {
+			for len(f.changeSets) > 0 {
+				_ = f.failChanges(ctx, f.changeSets[0], err, tree.Node{}) // Their handles report it.
+			}
+			follows = false
+		}
+	} else if !follows {
+		// A view that cannot be compared is not shown to later opens.
+		if view, err := f.flushView(ctx); err == nil && view.Size == saved.Root.Content.Size {
+			follows, _ = f.table.tree.Versions.IsRangeEqual(ctx, view, saved.Root.Content, 0, view.Size)
+		}
+	}
+	if !follows {
+		saved = tree.Node{}
+	} else if len(f.changeSets) == 0 {
+		f.discardEditor()
+	}
+	f.updateView(saved, !follows)
+}
+
+// dropChanges forgets changes. The view keeps their bytes.
+func (f *File) dropChanges(changes *changeSet) {
+	f.removeChangeSet(changes)
+	f.updateView(tree.Node{}, true)
+}
+
+// findWriterLocks returns the locks that the writers of changes hold on this File.
+func (f *File) findWriterLocks(changes *changeSet) (locks []*heldLock) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	for _, lock := range f.group.locks {
+		if lock.handle.file == f && (lock.handle.changes == changes || slices.Contains(changes.writerIDs, lock.locker.id)) {
+			locks = append(locks, lock)
+		}
+	}
+	return locks
+}

@@ -1,0 +1,406 @@
+package openfile
+
+import (
+	"context"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// Saves by name: a process's bases also apply to the files that it replaces, renames away or unlinks.
+
+const maxDisplacedVersions = 1024
+
+// entryChange is one call that changes names.
+type entryChange struct {
+	author
+	table *Table
+	rules *namespace.SaveRules
+}
+
+// usedName is a name that an entryChange replaces or removes.
+type usedName struct {
+	Name
+	rule  namespace.SaveRule
+	known base
+	// expected is the content that the operation requires the name to have, if it exists.
+	expected namespace.Base
+	// unread is the version that is about to leave the name, if the caller may not have read it.
+	unread *displacedVersion
+}
+
+func (n *usedName) getEntry() namespace.Entry {
+	return namespace.Entry{Directory: n.Directory, Name: n.Name.Name, Base: n.expected}
+}
+
+func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (c entryChange, err error) {
+	c.table = t
+	if c.author, err = t.getFencedCredentials(caller); err == nil {
+		c.rules, err = t.Namespace.GetSaveRules(ctx)
+	}
+	return c, err
+}
+
+func (c entryChange) useName(name Name) *usedName {
+	used := &usedName{Name: name, rule: c.rules.Classify(name.Name)}
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	if used.known = c.bases.get(name); used.rule != namespace.RuleDescriptorOnly {
+		used.expected = used.known.Base
+	}
+	return used
+}
+
+// Create adds node under an unused name.
+func (t *Table) Create(ctx context.Context, caller Caller, name Name, node namespace.NewNode) (tree.Node, error) {
+	c, err := t.beginEntryChange(ctx, caller)
+	if err != nil {
+		return tree.Node{}, err
+	}
+	created, err := t.Namespace.Create(ctx, c.credentials, name.getEntry(), node)
+	if err == nil {
+		c.recordPlacement(c.useName(name), absentBase, created)
+	}
+	return created, err
+}
+
+// Link gives file an additional name.
+func (t *Table) Link(ctx context.Context, caller Caller, name Name, file id.Identity) (tree.Node, error) {
+	c, err := t.beginEntryChange(ctx, caller)
+	if err != nil {
+		return tree.Node{}, err
+	}
+	target := c.useName(name)
+	check := func() error { return t.Namespace.CheckLink(ctx, c.credentials, name.getEntry(), file) }
+	if err := t.savePlacedFile(ctx, c.process, file, check); err != nil {
+		return tree.Node{}, err
+	}
+	if err := c.listDisplaced(ctx, target, check); err != nil {
+		return tree.Node{}, err
+	}
+	linked, err := t.Namespace.Link(ctx, c.credentials, name.getEntry(), file)
+	if err == nil {
+		t.observe(linked)
+		c.recordPlacement(target, absentBase, linked)
+	}
+	return linked, err
+}
+
+// Unlink removes a name of anything but a directory.
+func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
+	c, err := t.beginEntryChange(ctx, caller)
+	if err != nil {
+		return err
+	}
+	removed := c.useName(name)
+	for isOutdated := false; ; isOutdated = true {
+		if err := c.examineRemoval(ctx, removed, isOutdated); err != nil {
+			return c.keepTemporaryFile(ctx, err, removed)
+		}
+		outcome, err := c.removeName(removed.rule, func() (namespace.Outcome, error) { return t.Namespace.Unlink(ctx, c.credentials, removed.getEntry()) })
+		if err == nil {
+			c.recordRemoval(removed, t.getLookedUpBase(outcome.Target.Identity))
+		}
+		if errkind.Of(err) != errkind.Stale {
+			return err
+		}
+	}
+}
+
+// Rename moves source to target. The identities are those that the kernel has just looked up.
+func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetName Name, sourceIdentity, targetIdentity id.Identity, mode namespace.RenameMode) error {
+	c, err := t.beginEntryChange(ctx, caller)
+	if err != nil {
+		return err
+	}
+	check := sync.OnceValue(func() error {
+		return t.Namespace.CheckRename(ctx, c.credentials, sourceName.getEntry(), targetName.getEntry(), mode)
+	})
+	if err = t.savePlacedFile(ctx, c.process, sourceIdentity, check); err == nil && mode == namespace.RenameExchange {
+		err = t.savePlacedFile(ctx, c.process, targetIdentity, check)
+	}
+	if err != nil {
+		return err
+	}
+	source, target := c.useName(sourceName), c.useName(targetName)
+	hasFailed, err := t.hasFailedSave(ctx, sourceIdentity)
+	if err != nil {
+		return err
+	}
+	if !hasFailed || mode == namespace.RenameNoReplace {
+		return c.rename(ctx, source, target, mode, check)
+	}
+	// Programs ignore the result of close, and then rename. The target may have been moved aside already.
+	if mode == namespace.RenameReplace && !target.known.isKnown() {
+		if err := c.rename(ctx, source, target, namespace.RenameNoReplace, check); errkind.Of(err) != errkind.Exists {
+			return err
+		}
+	}
+	return errkind.Unavailable.Errorf("%q is empty because its save failed, so it does not replace %q", sourceName.Path, targetName.Path)
+}
+
+func (t *Table) hasFailedSave(ctx context.Context, identity id.Identity) (bool, error) {
+	failed := t.findFailedSave(identity)
+	if failed == (namespace.Base{}) {
+		return false, nil
+	}
+	current, err := t.loadCurrent(ctx, identity)
+	return err == nil && failed.Check(current) == nil, err
+}
+
+func (c entryChange) rename(ctx context.Context, source, target *usedName, mode namespace.RenameMode, check func() error) error {
+	t := c.table
+	for isOutdated := false; ; isOutdated = true {
+		if err := c.examineRemoval(ctx, source, isOutdated); err != nil {
+			return c.keepTemporaryFile(ctx, err, source)
+		}
+		if err := c.examineReplacement(ctx, target, isOutdated, check); err != nil {
+			return c.keepRefusedFile(ctx, err, source.Name, target.Name)
+		}
+		outcome, err := c.removeName(target.rule, func() (namespace.Outcome, error) {
+			return t.Namespace.Rename(ctx, c.credentials, source.getEntry(), target.getEntry(), mode)
+		})
+		if errkind.Of(err) == errkind.Stale {
+			continue
+		}
+		if err != nil || outcome.Node.Identity == outcome.Target.Identity {
+			return err
+		}
+		if outcome.Node.IsDirectory() || outcome.Target.IsDirectory() {
+			c.recordDirectoryMove()
+		}
+		if mode == namespace.RenameExchange {
+			c.recordPlacement(source, getBaseOrAbsent(outcome.Node), outcome.Target)
+		} else {
+			c.recordRemoval(source, getBaseOrAbsent(outcome.Node))
+		}
+		c.recordPlacement(target, t.getLookedUpBase(outcome.Target.Identity), outcome.Node)
+		return nil
+	}
+}
+
+// examineName sets what the name must have, to its current content. It fails if someone else has saved that since the
+// caller's base.
+func (c entryChange) examineName(ctx context.Context, used *usedName) (*displacedVersion, error) {
+	current, err := c.table.loadName(ctx, used.Name)
+	if err != nil || !current.node.Exists() || current.node.IsDirectory() {
+		return nil, err
+	}
+	c.table.mu.Lock()
+	used.known = c.bases.get(used.Name) // Another thread may have saved meanwhile.
+	c.table.mu.Unlock()
+	used.expected = namespace.GetBase(current.node)
+	return current, c.table.checkBase(ctx, c.credentials, used.known, used.rule, current.node)
+}
+
+// examineRemoval refuses to unlink or move a scene that someone else has saved. For any other file it notes the version
+// that the caller has not read, because editors move a file aside to create it again.
+func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutdated bool) error {
+	if (!isOutdated && !used.known.isUnconfirmed) || !used.known.isKnown() || used.rule == namespace.RuleDescriptorOnly {
+		return nil
+	}
+	current, err := c.examineName(ctx, used)
+	isStale := errkind.Of(err) == errkind.Stale
+	if isStale && used.rule != namespace.RuleScene {
+		err = nil
+	}
+	if used.unread = nil; current != nil && (isStale || used.known.isUnconfirmed) && current.node.Root.Content.Size > 0 {
+		used.unread = current
+	}
+	return err
+}
+
+// examineReplacement refuses a stale save onto used, and lists a version that it may overwrite unread.
+func (c entryChange) examineReplacement(ctx context.Context, used *usedName, isOutdated bool, check func() error) error {
+	if used.rule == namespace.RuleDescriptorOnly {
+		return nil
+	}
+	if used.known.isUnconfirmed || (isOutdated && used.known.isKnown()) {
+		current, err := c.examineName(ctx, used)
+		if err != nil {
+			return err
+		}
+		if current != nil && c.table.mayOverwriteUnread(c.credentials, used.known, used.rule, current.node) {
+			c.setDisplaced(used.Name, current)
+		}
+	}
+	return c.listDisplaced(ctx, used, check)
+}
+
+// listDisplaced lists the version that the caller has removed from used without reading it, if check passes.
+func (c entryChange) listDisplaced(ctx context.Context, used *usedName, check func() error) error {
+	key := used.getEntryKey()
+	c.table.mu.Lock()
+	displaced := c.displaced[key]
+	c.table.mu.Unlock()
+	if displaced == nil {
+		return nil
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	if err := c.table.recordOverwrite(ctx, c.credentials, used.Name, displaced); err != nil {
+		return err
+	}
+	c.setDisplaced(used.Name, nil)
+	return nil
+}
+
+func (c entryChange) setDisplaced(name Name, displaced *displacedVersion) {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	if displaced == nil {
+		delete(c.displaced, name.getEntryKey())
+		return
+	}
+	if c.displaced == nil || len(c.displaced) >= maxDisplacedVersions {
+		c.displaced = map[uint64]*displacedVersion{}
+	}
+	c.displaced[name.getEntryKey()] = displaced
+}
+
+// loadName returns the current version of name, which may not exist.
+func (t *Table) loadName(ctx context.Context, name Name) (*displacedVersion, error) {
+	snapshot, err := t.tree.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := snapshot.Load(ctx, name.Directory)
+	if err != nil {
+		return nil, err
+	}
+	node, err := snapshot.Lookup(ctx, directory, name.Name)
+	return &displacedVersion{node, snapshot.GetIndex()}, err
+}
+
+// removeName runs an operation that may delete a file with rule. Its open handles then discard their writes, as on a
+// local disk, if the caller acts for their openers. The saves of all others are refused and kept.
+func (c entryChange) removeName(rule namespace.SaveRule, run func() (namespace.Outcome, error)) (namespace.Outcome, error) {
+	t := c.table
+	t.removalMu.RLock()
+	defer t.removalMu.RUnlock()
+	outcome, err := run()
+	if err != nil {
+		return outcome, err
+	}
+	t.observe(outcome.Node)
+	t.observe(outcome.Target)
+	if outcome.Target.Exists() || outcome.Target.Identity.IsZero() {
+		return outcome, nil
+	}
+	t.markUnsaved(namespace.Base{Identity: outcome.Target.Identity}, false)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if group := t.groups[outcome.Target.Identity]; group != nil {
+		for _, file := range group.files {
+			if file.openState == nil {
+				continue
+			}
+			file.state.IsUnlinked = true
+			for _, handle := range file.handles {
+				handle.isDiscarding = c.actsForLocked(handle.opener, handle.credentials.UID, rule)
+			}
+		}
+	}
+	return outcome, nil
+}
+
+// waitForRemovals returns once the handles of every file that this mount has deleted so far know of that.
+func (t *Table) waitForRemovals() {
+	t.removalMu.Lock()
+	defer t.removalMu.Unlock()
+}
+
+func getBaseOrAbsent(node tree.Node) namespace.Base {
+	if !node.Exists() || node.Root.Kind != version.KindFile {
+		return absentBase
+	}
+	return namespace.GetBase(node)
+}
+
+// getLookedUpBase returns the newest content that the kernel has seen of a file, which it looks up before it removes it.
+func (t *Table) getLookedUpBase(identity id.Identity) namespace.Base {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	group := t.groups[identity]
+	if group == nil {
+		return absentBase
+	}
+	newest := namespace.Base{Identity: identity}
+	for _, file := range group.files {
+		newest.ContentSequence = max(newest.ContentSequence, file.contentSequence)
+	}
+	return newest
+}
+
+// recordRemoval records that the caller has taken removed from its name. A base that says so refuses the rest of a save
+// if someone else takes the name first.
+func (c entryChange) recordRemoval(used *usedName, removed namespace.Base) {
+	c.setDisplaced(used.Name, used.unread)
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	c.table.advanceNameBasesLocked(c.author, used.Name, used.rule, removed, absentBase)
+	if used.known.isKnown() {
+		c.bases.set(used.Name, base{Base: absentBase}, used.rule == namespace.RuleScene)
+	}
+	if c.lastSavedNames[used.Directory] == used.Name.Name {
+		delete(c.lastSavedNames, used.Directory)
+	}
+}
+
+func (c entryChange) recordDirectoryMove() {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	c.table.visitOwnProcessesLocked(c.author, namespace.RuleDefault, func(other *process) { other.bases.hasOwnDirectoryMove = true })
+}
+
+// recordPlacement records that the caller has put placed under a name, which had replaced.
+func (c entryChange) recordPlacement(used *usedName, replaced namespace.Base, placed tree.Node) {
+	next, isScene := base{Base: getBaseOrAbsent(placed)}, used.rule == namespace.RuleScene
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	c.table.advanceNameBasesLocked(c.author, used.Name, used.rule, replaced, next.Base)
+	if next.Base == absentBase || (!used.known.isKnown() && !isScene) {
+		next = base{}
+	} else if read := c.bases.getContent(placed.Identity); read.isKnown() {
+		next = read // Moving a file is not reading it.
+	}
+	c.bases.set(used.Name, next, isScene)
+}
+
+// keepRefusedFile lists the temporary file of a save that is stale, because applications delete it after the error. It
+// returns refusal, with the outcome added to its text.
+func (c entryChange) keepRefusedFile(ctx context.Context, refusal error, temporary, saved Name) error {
+	if errkind.Of(refusal) != errkind.Stale {
+		return refusal
+	}
+	refused, err := c.table.loadName(ctx, temporary)
+	if err != nil || !refused.node.Exists() || refused.node.Root.Kind != version.KindFile || c.credentials.CheckAccess(refused.node.Root, namespace.AccessRead) != nil {
+		return refusal
+	}
+	winner, err := c.table.loadName(ctx, saved)
+	if err != nil {
+		return refusal
+	}
+	request := namespace.SaveRequest{Content: refused.node.Root.Content, SourceIndex: refused.index, Path: saved.Path}
+	kept, err := c.table.Namespace.KeepUnsavedContent(ctx, c.credentials, request, namespace.ConflictStale, winner.node)
+	return namespace.DescribeKeptContent(refusal, kept, err)
+}
+
+// keepTemporaryFile is keepRefusedFile for a save that was refused as it moved the previous scene out of the way. The
+// temporary file is the one that the caller saved last beside the scene, if that is named after it.
+func (c entryChange) keepTemporaryFile(ctx context.Context, refusal error, scene *usedName) error {
+	c.table.mu.Lock()
+	temporary, sceneName := c.lastSavedNames[scene.Directory], scene.Name.Name
+	c.table.mu.Unlock()
+	if temporary == sceneName || !strings.Contains(temporary, strings.TrimSuffix(sceneName, path.Ext(sceneName))) {
+		return refusal
+	}
+	return c.keepRefusedFile(ctx, refusal, Name{Directory: scene.Directory, Name: temporary}, scene.Name)
+}

@@ -1,0 +1,160 @@
+package openfile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// A lock guards more than its own file. Every change of a process that holds one is conditional on the lock's session,
+// and so are those of its children, as in `flock FILE COMMAND`. Once the session is lost, they fail until the locked
+// file is closed.
+
+// lostLockReleaseTimeout is how long a fenced call waits for the release of a handle that may have been closed.
+const lostLockReleaseTimeout = 100 * time.Millisecond
+
+type lockOwner struct {
+	id      uint64
+	isFlock bool
+}
+
+// heldLock is the locks of one owner on one file. It changes under both editMu and Table.mu.
+type heldLock struct {
+	owner    lockOwner
+	identity id.Identity
+	// handle is the one that took the last lock. Its release ends them all.
+	handle  *Handle
+	locker  *process
+	holders []*process // whose locks list this one
+	session *filelock.Session
+
+	locked, exclusive rangeSet
+	// content is the version that the owner locked or saved last. It needs only editMu.
+	content version.Content
+	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
+	isEnded, wasLost bool
+}
+
+// fencesChildren is false for shared record locks, which an editor holds on its database for days.
+func (l *heldLock) fencesChildren() bool { return l.owner.isFlock || len(l.exclusive) > 0 }
+
+func (l *heldLock) isLost() bool { return l.wasLost || (!l.isEnded && l.session.IsLost()) }
+
+// listLocksLocked returns the locks that guard the changes of p.
+func (p *process) listLocksLocked() (locks []*heldLock) {
+	for holder := p; holder != nil; holder = holder.parent {
+		for _, lock := range holder.locks {
+			if holder == p || lock.fencesChildren() {
+				locks = appendMissing(locks, lock)
+			}
+		}
+	}
+	return locks
+}
+
+// holdsLockOnAnyLocked reports whether p itself has locked one of files.
+func (p *process) holdsLockOnAnyLocked(files []id.Identity) bool {
+	return slices.ContainsFunc(p.locks, func(lock *heldLock) bool { return slices.Contains(files, lock.identity) })
+}
+
+// getLockedFiles returns the files of locks, other than excluded.
+func getLockedFiles(locks []*heldLock, excluded id.Identity) (files []id.Identity) {
+	for _, lock := range locks {
+		if lock.identity != excluded {
+			files = appendMissing(files, lock.identity)
+		}
+	}
+	return files
+}
+
+// findGuards returns the locks that guard a write of writer to the range affected. Unless the range is in an exclusive
+// one, it also returns the other files that writer itself has locked.
+func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*heldLock, sharedLocks []id.Identity) {
+	f := h.file
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	guards = writer.listLocksLocked()
+	if slices.ContainsFunc(guards, func(lock *heldLock) bool {
+		return lock.identity == f.group.identity && lock.exclusive.contains(affected.start, affected.end)
+	}) {
+		return guards, nil
+	}
+	return guards, getLockedFiles(writer.locks, f.group.identity)
+}
+
+// findLockSession returns the session on which a change of p is conditional, or nil. guards are the locks that were held
+// while the change was written. It fails with filelock.ErrSessionLost if a lock is known to be lost.
+func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelock.Session, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slices.ContainsFunc(guards, (*heldLock).isLost) || t.hasOrphanedLockLocked(p) {
+		return nil, filelock.ErrSessionLost
+	}
+	for _, lock := range p.listLocksLocked() {
+		if lock.isLost() {
+			return nil, filelock.ErrSessionLost
+		}
+		session = lock.session
+	}
+	return session, nil
+}
+
+// getFencedCredentials returns the credentials for a change that caller makes now.
+func (t *Table) getFencedCredentials(caller Caller) (author, error) {
+	p := t.findProcess(caller, true)
+	t.waitForLostLocks(p)
+	session, err := t.findLockSession(p, nil)
+	credentials := *caller.Credentials
+	credentials.LockSession = session
+	return author{p, &credentials}, err
+}
+
+// GetFencedCredentials returns the credentials with which caller may change a directory.
+func (t *Table) GetFencedCredentials(caller Caller) (*namespace.Credentials, error) {
+	fenced, err := t.getFencedCredentials(caller)
+	return fenced.credentials, err
+}
+
+// waitForLostLocks lets the releases arrive that end the lost locks of p. The caller holds no mutex.
+func (t *Table) waitForLostLocks(p *process) {
+	var handles []*Handle
+	t.mu.Lock()
+	for _, lock := range p.listLocksLocked() {
+		if lock.isLost() && !lock.handle.isKnownOpenLocked() {
+			handles = append(handles, lock.handle)
+		}
+	}
+	t.mu.Unlock()
+	if len(handles) > 0 {
+		waitForHandles(handles, lostLockReleaseTimeout)
+	}
+}
+
+// hasOrphanedLockLocked reports whether p or an ancestor still has a file open that it had locked when an earlier run of
+// the peer ended. It may release Table.mu.
+func (t *Table) hasOrphanedLockLocked(p *process) bool {
+	for holder := p; holder != nil; holder = holder.parent {
+		for len(holder.orphanedLocks) > 0 {
+			identity := holder.orphanedLocks[0]
+			t.mu.Unlock()
+			isOpen := t.System.HoldsOrphanedDescriptor(holder.id, identity.InodeNumber())
+			t.mu.Lock()
+			if isOpen {
+				return true
+			}
+			holder.orphanedLocks = deleteValue(holder.orphanedLocks, identity)
+			holder.logLocksLocked(identity)
+		}
+	}
+	return false
+}
+
+// logLocksLocked records, for the next run of the peer, whether p has a lock on identity.
+func (p *process) logLocksLocked(identity id.Identity) {
+	isLocked := slices.Contains(p.orphanedLocks, identity) || p.holdsLockOnAnyLocked([]id.Identity{identity})
+	p.bases.setMarker(getLockKey(identity), namespace.Base{Identity: identity}, isLocked)
+}

@@ -1,0 +1,194 @@
+package openfile
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// Intent is what the flags of an open ask for.
+type Intent struct {
+	Reads, Writes, Truncates, Appends, Executes bool
+	// IsNew states that this open created the file, whose mode then does not restrict it.
+	IsNew bool
+}
+
+// GetAccess returns the permissions that the open needs.
+func (i Intent) GetAccess() (access namespace.Access) {
+	switch {
+	case i.IsNew:
+		return 0
+	case i.Executes:
+		return namespace.AccessExecute
+	case i.Reads:
+		access = namespace.AccessRead
+	}
+	if i.Writes {
+		access |= namespace.AccessWrite
+	}
+	return access
+}
+
+// Caching is how the kernel must use its page cache for a handle.
+type Caching uint8
+
+// The caching modes.
+const (
+	KeepPages Caching = iota
+	DropPages
+	BypassPages
+)
+
+// Handle is an open file description.
+type Handle struct {
+	Caching Caching
+
+	file        *File
+	intent      Intent
+	rule        namespace.SaveRule // set only if the handle is writable
+	isLog       bool
+	opener      *process
+	credentials *namespace.Credentials
+	getName     func() Name
+	openTime    time.Time
+
+	// These are guarded by Table.mu.
+	// released is made on demand, and closed once isReleased is set.
+	released   chan struct{}
+	isReleased bool
+	// wasClosed reports a close, which may have been the last, with no write since.
+	wasClosed bool
+	usesLocks bool
+	// hasLostVersion reports that the pages of this reader have moved to another version.
+	hasLostVersion bool
+	// isDiscarding reports that the opener's own user has removed the file, so that writes are never saved.
+	isDiscarding bool
+	// reload is set while the opener reads a version that is newer than its base.
+	reload *reload
+
+	// These are guarded by editMu.
+	// base is the content that a save through the handle replaces.
+	base namespace.Base
+	// isUnchecked reports an open for appending, which was not checked against the opener's base.
+	isUnchecked bool
+	// displaced is the colleague's version that the opener removed, unread, to create this file.
+	displaced *displacedVersion
+	changes   *changeSet
+	// logOffset is the descriptor's offset after its last append to a log.
+	logOffset int64
+	// failure is permanent: once a write or save has failed, no later call may publish a partial file.
+	failure error
+}
+
+func (h *Handle) isWritable() bool { return h.intent.Writes }
+
+func (h *Handle) isReadable() bool { return h.intent.Reads }
+
+func (h *Handle) isReadWrite() bool { return h.intent.Reads && h.intent.Writes }
+
+// isReplacing reports an open that began a save of the whole file.
+func (h *Handle) isReplacing() bool { return h.intent.Truncates && !h.isLog }
+
+// isKnownOpenLocked reports that the last close of the handle has not happened. That of a reader is not reported.
+func (h *Handle) isKnownOpenLocked() bool { return h.intent.Writes && !h.wasClosed }
+
+func (h *Handle) getReleaseSignal() <-chan struct{} {
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	if h.released == nil {
+		if h.released = make(chan struct{}); h.isReleased {
+			close(h.released)
+		}
+	}
+	return h.released
+}
+
+// GetState returns what the handle's File shows.
+func (h *Handle) GetState() State {
+	state, _ := h.file.getView()
+	return state
+}
+
+// CheckRead fails if a read through the handle would mix two versions.
+func (h *Handle) CheckRead() error {
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	if h.hasLostVersion {
+		return errkind.Stale.Errorf("a writer on this workstation has moved the open file to another version; open it again, or read it under a lock")
+	}
+	return nil
+}
+
+// Read returns up to length bytes at offset, as slices that must not be modified. It may use buffer, which has room for
+// length bytes.
+func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+	if err := h.CheckRead(); err != nil {
+		return nil, err
+	}
+	parts, err := h.file.read(ctx, buffer, offset, length)
+	if err == nil {
+		h.recordRead(offset, int64(length))
+	}
+	return parts, err
+}
+
+func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+	state, view := f.getView()
+	if view != viewClean || (state.HasUnsavedContent && offset+int64(length) > state.Node.Root.Content.Size) {
+		f.group.editMu.Lock()
+		defer f.group.editMu.Unlock()
+		if err := f.settleAppends(ctx); err != nil {
+			return nil, err
+		}
+		if state, _ = f.getView(); f.editor != nil {
+			count, err := f.editor.ReadAt(ctx, buffer[:length], offset)
+			return [][]byte{buffer[:count]}, tree.ClassifyBlockError(err)
+		}
+	}
+	parts, err := f.table.tree.Versions.ReadSlices(ctx, state.Node.Root.Content, offset, length)
+	return parts, tree.ClassifyBlockError(err)
+}
+
+// Seek returns the offset of the next data or hole at or after offset, which is inside the file.
+func (h *Handle) Seek(ctx context.Context, offset int64, findHole bool) (int64, error) {
+	f := h.file
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	if err := f.settleAppends(ctx); err != nil {
+		return 0, err
+	}
+	content, err := f.flushView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return f.table.tree.Versions.Seek(ctx, content, offset, findHole)
+}
+
+// remove takes the handle from its File, and closes that if it has no other. The caller holds editMu.
+func (h *Handle) remove() {
+	f, t := h.file, h.file.table
+	t.mu.Lock()
+	if h.isReleased = true; h.released != nil {
+		close(h.released)
+	}
+	closed := f.openState
+	if closed.handles = deleteValue(closed.handles, h); len(closed.handles) > 0 {
+		t.mu.Unlock()
+		return
+	}
+	isCacheOutdated := closed.state.HasUnsavedContent || closed.kernelSize.isOutdated
+	if f.openState = nil; isCacheOutdated {
+		f.cache = cacheOutdated
+	}
+	delete(t.polledFiles, f)
+	f.removeIfUnusedLocked()
+	t.mu.Unlock()
+	closed.unpin()
+	closed.discardEditor()
+	if isCacheOutdated {
+		t.Kernel.InvalidateAttributes(f.ID)
+	}
+}

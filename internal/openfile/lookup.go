@@ -1,0 +1,194 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	fileIDBit = 1 << 63
+	// lookupReleaseTimeout is how long a lookup waits to reuse a File whose last close may have returned. The release
+	// of a handle races with the requests that follow that close.
+	lookupReleaseTimeout = 2 * time.Millisecond
+)
+
+// Lookup returns a File that shows node, which was current a moment ago, or something newer. It reuses a File unless an
+// older version is open in it. The caller owns one reference to the result.
+func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*File, State, error) {
+	file, outdated := t.findFile(threadID, node, false)
+	if file == nil {
+		outdated.catchUp(ctx, node)
+		file, _ = t.findFile(threadID, node, true)
+	}
+	state, _, err := file.getStateNear(ctx, node)
+	if err != nil {
+		file.Forget(1)
+		return nil, State{}, err
+	}
+	return file, state, nil
+}
+
+// findFile returns a referenced File for node. If it would have to add one beside an outdated File and mayAdd is false,
+// it returns that one instead.
+func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, outdated *File) {
+	t.mu.Lock()
+	group := t.groups[node.Identity]
+	if group == nil {
+		group = &fileGroup{identity: node.Identity}
+		t.groups[node.Identity] = group
+	}
+	if retry := t.findRetryLocked(threadID); retry != nil && node.Root.Kind == version.KindFile {
+		if retry.hasLookedUp = true; retry.truncates {
+			found = retry.reserveFileLocked(t, group, node)
+		}
+	}
+	if found == nil {
+		if found, outdated = group.selectFileLocked(node); found == nil && outdated != nil && !mayAdd {
+			t.mu.Unlock()
+			return nil, outdated
+		}
+	}
+	if found == nil {
+		found = t.addFileLocked(group, node)
+	}
+	found.referenceCount++
+	group.moveToEndLocked(found)
+	isChanged := found.advanceLocked(node)
+	t.mu.Unlock()
+	if isChanged {
+		// The kernel keeps the first of two overlapping replies, which may be the older one. This makes it keep neither.
+		t.Kernel.InvalidateAttributes(found.ID)
+	}
+	return found, nil
+}
+
+// selectFileLocked prefers an open File that represents node, because it may have unsaved writes or shared mappings.
+func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) {
+	for _, file := range slices.Backward(g.files) {
+		switch {
+		case file.isReserved:
+		case file.openState == nil:
+			// The kernel keeps a symlink's target for as long as its inode.
+			if selected == nil && (node.Root.Kind == version.KindFile || node.Root.ContentSequence <= file.contentSequence) {
+				selected = file
+			}
+		case file.representsLocked(node):
+			return file, nil
+		case outdated == nil:
+			outdated = file
+		}
+	}
+	if outdated != nil && g.commitCount.Load()%2 == 1 {
+		return nil, outdated // node may be the result of that commit.
+	}
+	return selected, outdated
+}
+
+func (g *fileGroup) moveToEndLocked(file *File) {
+	if g.files[len(g.files)-1] != file {
+		g.files = append(deleteValue(g.files, file), file)
+	}
+}
+
+func deleteValue[Value comparable](values []Value, deleted Value) []Value {
+	return slices.DeleteFunc(values, func(value Value) bool { return value == deleted })
+}
+
+func (t *Table) addFileLocked(group *fileGroup, node tree.Node) *File {
+	t.lastFileID++
+	file := &File{ID: fileIDBit | t.lastFileID, table: t, group: group}
+	file.setVersionLocked(node)
+	file.chooseInodeNumberLocked()
+	group.files = append(group.files, file)
+	return file
+}
+
+// advanceLocked moves a closed File to node, or gives an open one its attributes. It reports whether anything changed.
+func (f *File) advanceLocked(node tree.Node) bool {
+	if f.adoptAttributesLocked(node) {
+		return true
+	}
+	if f.openState != nil || node.Root.Sequence <= f.sequence {
+		return false
+	}
+	f.setVersionLocked(node)
+	f.chooseInodeNumberLocked()
+	f.cache = cacheOutdated
+	return true
+}
+
+// Advance moves a closed File to current, and returns its state. It is for an inode that is reached without a lookup,
+// as through a bind mount.
+func (f *File) Advance(ctx context.Context, current tree.Node) (State, error) {
+	f.table.mu.Lock()
+	isChanged := current.Exists() && current.Root.Kind == version.KindFile && f.advanceLocked(current)
+	f.table.mu.Unlock()
+	if isChanged {
+		f.table.Kernel.InvalidateAttributes(f.ID)
+	}
+	state, _, err := f.getStateNear(ctx, current)
+	return state, err
+}
+
+// catchUp gives an open File that does not represent node the chance to do so, or to be closed.
+func (f *File) catchUp(ctx context.Context, node tree.Node) {
+	f.group.waitForCommit()
+	f.table.mu.Lock()
+	isOutdated := f.openState != nil && !f.representsLocked(node)
+	isLog := f.isFollowedLocked() || f.hasHandleLocked(func(handle *Handle) bool { return handle.intent.Appends || handle.isLog })
+	f.table.mu.Unlock()
+	if isOutdated && (!isLog || !f.tryExtend(ctx, node)) {
+		f.waitForReleases(lookupReleaseTimeout)
+	}
+}
+
+func (g *fileGroup) waitForCommit() {
+	if g.commitCount.Load()%2 == 1 {
+		g.editMu.Lock()
+		defer g.editMu.Unlock()
+	}
+}
+
+// waitForReleases waits for the handles of the File, unless one of them is known to stay open.
+func (f *File) waitForReleases(timeout time.Duration) {
+	f.table.mu.Lock()
+	var handles []*Handle
+	if f.openState != nil && !f.hasHandleLocked((*Handle).isKnownOpenLocked) {
+		handles = slices.Clone(f.handles)
+	}
+	f.table.mu.Unlock()
+	waitForHandles(handles, timeout)
+}
+
+func waitForHandles(handles []*Handle, timeout time.Duration) {
+	expiry := time.NewTimer(timeout)
+	defer expiry.Stop()
+	for _, handle := range handles {
+		select {
+		case <-handle.getReleaseSignal():
+		case <-expiry.C:
+			return
+		}
+	}
+}
+
+// Forget drops count references to the File.
+func (f *File) Forget(count uint64) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	f.referenceCount -= count
+	f.removeIfUnusedLocked()
+}
+
+func (f *File) removeIfUnusedLocked() {
+	if f.referenceCount > 0 || f.openState != nil {
+		return
+	}
+	if f.group.files = deleteValue(f.group.files, f); len(f.group.files) == 0 {
+		delete(f.table.groups, f.group.identity)
+	}
+}

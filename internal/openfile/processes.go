@@ -1,0 +1,166 @@
+package openfile
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+const (
+	// processCheckInterval is how long a process ID is taken to name the same process.
+	processCheckInterval = time.Second
+	// sweepInterval is how often the state of processes that have exited is dropped.
+	sweepInterval = 3 * time.Second
+	maxAncestors  = 256
+)
+
+// process is one that has used the mount, or an ancestor of one. Its mutable fields are guarded by Table.mu.
+type process struct {
+	id, parentID uint32 // id is zero for a process that cannot be identified, which remembers nothing
+	startTime    uint64
+
+	checkTime time.Time
+	// parent is loaded before the first change, and kept when the process is orphaned.
+	parent       *process
+	hasAncestors bool
+
+	bases baseTable
+	// locks are those that the process took, or that were taken through a handle that it opened.
+	locks []*heldLock
+	// orphanedLocks were held when an earlier run of the peer ended.
+	orphanedLocks []id.Identity
+
+	// lastSavedNames has, for each recently used directory, the name that the process saved last.
+	lastSavedNames map[id.Identity]string
+	displaced      map[uint64]*displacedVersion // by the key of the name
+	lastReload     completedReload
+}
+
+type processTable struct {
+	byID map[uint32]*process
+	// unsavedFiles has the content sequence of each empty file whose first content is not saved yet.
+	unsavedFiles baseTable
+	log          *baseLog
+}
+
+func (p *processTable) initialize(config Config) (err error) {
+	p.byID = map[uint32]*process{}
+	p.log = &baseLog{path: config.BaseLogPath, bootID: config.BootID, logger: config.Logger}
+	p.unsavedFiles.owner = logOwner{log: p.log}
+	if err := p.log.replay(p.restoreRecord); err != nil {
+		return err
+	}
+	return p.log.rewrite(p.listTables())
+}
+
+func (p *processTable) add(processID, parentID uint32, startTime uint64) *process {
+	added := &process{id: processID, parentID: parentID, startTime: startTime}
+	added.bases.owner = logOwner{log: p.log, processID: processID, startTime: startTime}
+	p.byID[processID] = added
+	return added
+}
+
+func (p *processTable) restoreRecord(record logRecord) {
+	table := &p.unsavedFiles
+	if record.ProcessID != 0 {
+		owner := p.byID[record.ProcessID]
+		if owner == nil || owner.startTime != record.StartTime {
+			owner = p.add(record.ProcessID, 0, record.StartTime)
+		}
+		table = &owner.bases
+		if record.Key == getLockKey(record.Entry.Identity) {
+			if owner.orphanedLocks = deleteValue(owner.orphanedLocks, record.Entry.Identity); record.Entry.Flags&entryPresent != 0 {
+				owner.orphanedLocks = append(owner.orphanedLocks, record.Entry.Identity)
+			}
+		}
+	}
+	table.restore(record)
+}
+
+func (p *processTable) listTables() []*baseTable {
+	tables := []*baseTable{&p.unsavedFiles}
+	for _, owner := range p.byID {
+		tables = append(tables, &owner.bases)
+	}
+	return tables
+}
+
+// findProcess returns the process of caller. It may read /proc, so it is not for a close.
+func (t *Table) findProcess(caller Caller, needsAncestors bool) *process {
+	found := t.loadProcess(caller.ProcessID)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found.bases.owner.uid = caller.Credentials.UID
+	for child, depth := found, 0; needsAncestors && !child.hasAncestors && child.parentID != 0 && depth < maxAncestors; depth++ {
+		parentID := child.parentID
+		t.mu.Unlock()
+		parent := t.loadProcess(parentID)
+		t.mu.Lock()
+		// A process that started later has only reused the parent's ID.
+		if child.hasAncestors = true; parent.id == 0 || parent.startTime > child.startTime || parent.isOrDescendsFrom(child) {
+			break
+		}
+		child.parent, child = parent, parent
+	}
+	return found
+}
+
+func (t *Table) loadProcess(processID uint32) *process {
+	now := time.Now()
+	t.mu.Lock()
+	known := t.processes.byID[processID]
+	isChecked := known != nil && now.Sub(known.checkTime) < processCheckInterval
+	t.mu.Unlock()
+	if isChecked {
+		return known
+	}
+	parentID, startTime, err := t.System.ReadProcess(processID)
+	if err != nil {
+		return new(process)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if known = t.processes.byID[processID]; known == nil || known.startTime != startTime {
+		known = t.processes.add(processID, parentID, startTime)
+	}
+	known.parentID, known.checkTime = parentID, now
+	return known
+}
+
+// isOrDescendsFrom needs Table.mu.
+func (p *process) isOrDescendsFrom(ancestor *process) bool {
+	for ; p != nil; p = p.parent {
+		if p == ancestor {
+			return true
+		}
+	}
+	return false
+}
+
+// sweepProcesses frees the bases of the processes that have exited, until the Table stops.
+func (t *Table) sweepProcesses() {
+	for goroutine.Sleep(t.lifetime, sweepInterval) {
+		t.mu.Lock()
+		exited := slices.Collect(maps.Values(t.processes.byID))
+		maps.DeleteFunc(t.retries, func(_ uint32, retry *openRetry) bool { return time.Now().After(retry.expiry) })
+		t.mu.Unlock()
+		exited = slices.DeleteFunc(exited, func(candidate *process) bool {
+			_, startTime, err := t.System.ReadProcess(candidate.id)
+			return !errors.Is(err, fs.ErrNotExist) && (err != nil || startTime == candidate.startTime)
+		})
+		t.mu.Lock()
+		for _, gone := range exited {
+			if t.processes.byID[gone.id] == gone {
+				delete(t.processes.byID, gone.id)
+			}
+			gone.bases, gone.lastSavedNames, gone.displaced = baseTable{owner: logOwner{uid: gone.bases.owner.uid}}, nil, nil
+		}
+		t.processes.log.compact(t.processes.listTables())
+		t.mu.Unlock()
+	}
+}

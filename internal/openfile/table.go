@@ -1,0 +1,177 @@
+// Package openfile decides when the writes of a workstation's processes are published, and which version each save
+// replaces. It knows the kernel and /proc only through interfaces; package mount translates FUSE requests into its calls.
+//
+//   - A File is the content of one kernel inode: a version, and the unsaved writes that its page cache shows (file.go).
+//   - A Handle is an open file description. Its unsaved writes are a changeSet, which only its writers' own
+//     acknowledgements publish (change_set.go, acknowledge.go). Appends wait in a buffer for at most a second (append.go).
+//   - A process has a base for each name that it has read. A save is stale if someone else has saved since (bases.go).
+//   - Every new version of an open file goes through File.commit (commit.go).
+//
+// Locks are taken in this order: File.openMu, fileGroup.editMu, Table.mu. Only Table.mu is never held across I/O.
+// journal/save-policy.md has the reasons and the alternatives.
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// Kernel is the cache of pages and attributes that the kernel keeps for each File.
+type Kernel interface {
+	InvalidateAttributes(fileID uint64)
+	// InvalidatePages writes back and drops the pages from offset on. It waits for the reads and writes of those pages.
+	InvalidatePages(fileID uint64, offset int64)
+	// ResetPages drops all pages of a File that nobody can read, and raises the kernel's size to at least size.
+	ResetPages(fileID uint64, size int64)
+	// StorePages puts data into the pages, and raises the kernel's size to its end.
+	StorePages(fileID uint64, offset int64, data []byte)
+	// CanMapDirectHandles reports whether a handle that bypasses the page cache supports shared mappings.
+	CanMapDirectHandles() bool
+}
+
+// System describes the workstation's processes.
+type System interface {
+	// ReadProcess returns the parent of a process, and a start time that tells it from a later one with the same ID.
+	// It fails with fs.ErrNotExist once the process is gone, and may block while the process closes files in execve.
+	ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error)
+	// WasKilled reports whether the thread is exiting because of a signal.
+	WasKilled(threadID uint32) bool
+	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
+	// offset match.
+	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool
+	// HoldsOrphanedDescriptor reports whether the process has a descriptor for inodeNumber on an earlier mount.
+	HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool
+}
+
+// Config holds the dependencies of a Table.
+type Config struct {
+	Namespace *namespace.Namespace
+	Kernel    Kernel
+	System    System
+	// BaseLogPath, if not empty, is a file in which the processes' bases outlive a restart of the peer. It is valid
+	// only for the boot that BootID names.
+	BaseLogPath, BootID string
+	Logger              *slog.Logger
+}
+
+// Caller is the thread that makes a call. Its IDs are zero if they are unknown.
+type Caller struct {
+	ThreadID, ProcessID uint32
+	Credentials         *namespace.Credentials
+}
+
+// Name is an entry of a directory, and the path from the tree's root by which a caller reached it.
+type Name struct {
+	Directory  id.Identity
+	Name, Path string
+}
+
+func (n Name) getEntry() namespace.Entry {
+	return namespace.Entry{Directory: n.Directory, Name: n.Name}
+}
+
+// Table has the files of one mount that its kernel knows, and the processes that use them. It is safe for concurrent use.
+type Table struct {
+	Config
+	tree *tree.Tree
+
+	// lifetime ends at Stop, and with it all background work.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// removalMu is held for reading by each unlink and rename, until the handles of the removed file know of it.
+	removalMu sync.RWMutex
+
+	mu         sync.Mutex
+	lastFileID uint64
+	groups     map[id.Identity]*fileGroup
+	// retries has, for each thread, the open that it was told to repeat.
+	retries   map[uint32]*openRetry
+	processes processTable
+	// polledFiles has the time until which each file is checked for appends. It is nil while no check is scheduled.
+	polledFiles map[*File]time.Time
+	// appendBytes is the size of all append buffers.
+	appendBytes int
+}
+
+// New returns a Table with the bases that an earlier run of the peer has left in config.BaseLogPath.
+func New(config Config) (*Table, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	t := &Table{Config: config, tree: config.Namespace.Tree, groups: map[id.Identity]*fileGroup{}, retries: map[uint32]*openRetry{}}
+	if err := t.processes.initialize(config); err != nil {
+		return nil, err
+	}
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	go t.sweepProcesses()
+	return t, nil
+}
+
+// Stop commits pending appends, and lists all other unsaved writes as conflicts. Only writes from mappings may arrive
+// once it is called.
+func (t *Table) Stop(ctx context.Context) error {
+	defer t.cancel()
+	var mappable, writable []*File
+	t.mu.Lock()
+	for _, group := range t.groups {
+		for _, file := range group.files {
+			if file.hasHandleLocked((*Handle).isReadWrite) {
+				mappable = append(mappable, file)
+			}
+			if file.hasHandleLocked((*Handle).isWritable) {
+				writable = append(writable, file)
+			}
+		}
+	}
+	t.mu.Unlock()
+	for _, file := range mappable {
+		t.Kernel.InvalidatePages(file.ID, 0)
+	}
+	var tasks sync.WaitGroup
+	errs := make([]error, len(writable))
+	for index, file := range writable {
+		tasks.Go(func() { errs[index] = file.keepUnsavedWrites(ctx) })
+	}
+	tasks.Wait()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return errors.Join(append(errs, t.processes.log.close())...)
+}
+
+func (f *File) keepUnsavedWrites(ctx context.Context) error {
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	if !f.hasHandle((*Handle).isWritable) {
+		return nil
+	}
+	err := f.saveAppends(ctx)
+	for len(f.changeSets) > 0 {
+		f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)
+	}
+	return err
+}
+
+// loadCurrent returns the current version of identity, which may not exist.
+func (t *Table) loadCurrent(ctx context.Context, identity id.Identity) (current tree.Node, err error) {
+	err = t.tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+		current, err = snapshot.Load(ctx, identity)
+		return err
+	})
+	return current, err
+}
+
+func (t *Table) loadVersion(ctx context.Context, node tree.Node) (tree.Node, error) {
+	if node.Pointer.Version.IsZero() {
+		return node, errkind.NotFound // The transaction that created the file also deleted it.
+	}
+	var err error
+	node.Root, err = t.tree.Versions.LoadRoot(ctx, node.Pointer.Version)
+	return node, tree.ClassifyBlockError(err)
+}

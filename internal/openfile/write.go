@@ -1,0 +1,289 @@
+package openfile
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// WriteMode is how a write was made.
+type WriteMode uint8
+
+// The write modes.
+const (
+	WriteAtOffset WriteMode = iota
+	// WriteAppending is a write on a descriptor with O_APPEND. Its offset is the kernel's idea of the file's size,
+	// unless the call has overridden that flag.
+	WriteAppending
+	// WriteMapped is a page of a shared mapping. The kernel sends it through any handle that has one, for no process.
+	WriteMapped
+)
+
+// edit is one change of a file's content.
+type edit struct {
+	// writer is nil for a change that no process is known to have written.
+	writer   *process
+	affected byteRange
+	isMapped bool
+	apply    func(*version.FileEditor) error
+	record   func(*changeSet)
+}
+
+// beginWrite returns the calling process, with editMu locked.
+func (h *Handle) beginWrite(caller Caller) *process {
+	t, writer := h.file.table, h.opener
+	if caller.ProcessID != 0 && caller.ProcessID != writer.id {
+		writer = t.findProcess(caller, true)
+	}
+	h.file.group.editMu.Lock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h.wasClosed = false
+	return writer
+}
+
+// Write writes data, which it does not retain.
+func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset int64, mode WriteMode) error {
+	if mode == WriteMapped {
+		h.writeMapped(ctx, data, offset)
+		return nil
+	}
+	f, writer := h.file, h.beginWrite(caller)
+	actualOffset, err := h.write(ctx, writer, data, offset, mode)
+	f.group.editMu.Unlock()
+	switch {
+	case h.Caching == BypassPages:
+		f.invalidateReaderPages(min(offset, actualOffset))
+	case actualOffset != offset:
+		// The kernel has put the bytes at an outdated size, and holds those pages locked until this call returns.
+		go f.table.Kernel.InvalidatePages(f.ID, min(offset, actualOffset))
+	}
+	return err
+}
+
+// invalidateReaderPages drops the cached pages from offset on, which a write has bypassed.
+func (f *File) invalidateReaderPages(offset int64) {
+	f.table.mu.Lock()
+	hasReader := f.hasHandleLocked((*Handle).isReadable)
+	if !hasReader {
+		f.cache = cacheOutdated
+	}
+	f.table.mu.Unlock()
+	if hasReader {
+		f.table.Kernel.InvalidatePages(f.ID, offset)
+	}
+}
+
+func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset int64, mode WriteMode) (actualOffset int64, err error) {
+	f, length := h.file, int64(len(data))
+	if h.failure != nil {
+		return offset, h.failure
+	}
+	state, _ := f.getView()
+	isAppend := (mode == WriteAppending && f.kernelSize.mayEqual(offset, state.Size)) ||
+		(mode == WriteAtOffset && h.isLog && h.changes == nil && (offset == h.logOffset || offset == state.Size))
+	if !isAppend {
+		return offset, h.writeAt(ctx, writer, data, offset)
+	}
+	f.kernelSize.recordAppend(offset, state.Size, length)
+	h.logOffset = offset + length
+	if h.changes != nil || h.isDiscardingWrites() {
+		return state.Size, h.writeAt(ctx, writer, data, state.Size)
+	}
+	return state.Size, h.append(ctx, writer, data)
+}
+
+func (h *Handle) isDiscardingWrites() bool {
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	return h.isDiscarding
+}
+
+func newWrite(ctx context.Context, writer *process, data []byte, offset int64) edit {
+	end := offset + int64(len(data))
+	return edit{
+		writer: writer, affected: byteRange{offset, end},
+		apply:  func(editor *version.FileEditor) error { return editor.WriteAt(ctx, data, offset) },
+		record: func(changes *changeSet) { changes.recordWrite(offset, end) },
+	}
+}
+
+func (h *Handle) writeAt(ctx context.Context, writer *process, data []byte, offset int64) error {
+	return h.modify(ctx, newWrite(ctx, writer, data, offset))
+}
+
+// writeMapped reports a failure at the next acknowledgement, because the kernel would turn its own error into EIO.
+func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
+	f := h.file
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	var err error
+	if f.activeMoveCount.Load() > 0 {
+		err = errkind.Stale.Errorf("a mapping was written while a lock moved its file to a newer version")
+	} else {
+		write := newWrite(ctx, nil, data, offset)
+		write.isMapped = true
+		err = h.modify(ctx, write)
+	}
+	if err == nil {
+		return
+	}
+	f.updateView(tree.Node{}, true)
+	for _, other := range f.getHandles() {
+		if other.isReadWrite() && other.failure == nil {
+			other.failure = err
+		}
+	}
+}
+
+// Truncate sets the size of the file.
+func (h *Handle) Truncate(ctx context.Context, caller Caller, size int64) error {
+	writer := h.beginWrite(caller)
+	defer h.file.group.editMu.Unlock()
+	change := newTruncation(ctx, size)
+	change.writer = writer
+	if err := h.modify(ctx, change); err != nil {
+		return err
+	}
+	h.file.kernelSize = kernelSize{}
+	return nil
+}
+
+// truncateAtOpen is not a write, so that the opener's close of a duplicate does not publish it.
+func (h *Handle) truncateAtOpen(ctx context.Context) error {
+	h.file.kernelSize = kernelSize{}
+	return h.modify(ctx, newTruncation(ctx, 0))
+}
+
+func newTruncation(ctx context.Context, size int64) edit {
+	return edit{
+		affected: byteRange{size, endOfFile},
+		apply:    func(editor *version.FileEditor) error { return editor.Truncate(ctx, size) },
+		record:   func(changes *changeSet) { changes.recordTruncation(size) },
+	}
+}
+
+// Allocate extends the file to cover a range unless keepSize is set, and turns the range into a hole if zero is set.
+func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int64, zero, keepSize bool) error {
+	writer := h.beginWrite(caller)
+	defer h.file.group.editMu.Unlock()
+	state, _ := h.file.getView()
+	end := offset + length
+	if keepSize {
+		end = min(end, state.Size)
+	}
+	if !zero {
+		offset = end
+	}
+	if offset >= end && end <= state.Size {
+		return nil
+	}
+	return h.modify(ctx, edit{
+		writer: writer, affected: byteRange{offset, end},
+		apply: func(editor *version.FileEditor) error {
+			if err := editor.ZeroRange(ctx, offset, end-offset); err != nil || end <= editor.Size() {
+				return err
+			}
+			return editor.Truncate(ctx, end)
+		},
+		record: func(changes *changeSet) { changes.recordWrite(offset, end) },
+	})
+}
+
+// CopyRange writes a range of source, which was current at sourceIndex, to offset. Aligned blocks are shared.
+func (h *Handle) CopyRange(ctx context.Context, caller Caller, source version.Content, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
+	writer := h.beginWrite(caller)
+	err := h.modify(ctx, edit{
+		writer: writer, affected: byteRange{offset, offset + length},
+		apply: func(editor *version.FileEditor) error {
+			return editor.CopyRange(ctx, source, sourceOffset, offset, length)
+		},
+		record: func(changes *changeSet) {
+			if changes.recordWrite(offset, offset+length); changes.sourceIndex == 0 || sourceIndex < changes.sourceIndex {
+				changes.sourceIndex = sourceIndex
+			}
+		},
+	})
+	h.file.group.editMu.Unlock()
+	return err
+}
+
+// modify makes change in the File's view and in the handle's change set. The caller holds editMu.
+func (h *Handle) modify(ctx context.Context, change edit) error {
+	f := h.file
+	if h.failure != nil {
+		return h.failure
+	}
+	writer := author{h.opener, h.credentials}
+	if change.writer != nil {
+		writer.process = change.writer
+	}
+	guards, sharedLocks := h.findGuards(writer.process, change.affected)
+	if err := h.prepareChangeSet(ctx, sharedLocks); err != nil {
+		return err
+	}
+	changes := h.changes
+	if changes.author.process == nil || !change.isMapped {
+		changes.author = writer
+	}
+	err := change.apply(f.editor)
+	if err == nil && changes.editor != nil {
+		err = change.apply(changes.editor)
+	}
+	if err = tree.ClassifyBlockError(err); errkind.Of(err) == errkind.TooLarge || errkind.Of(err) == errkind.Invalid {
+		return err // The editor refused the arguments and changed nothing.
+	} else if err != nil {
+		return f.failChanges(ctx, changes, err, tree.Node{})
+	}
+	change.record(changes)
+	changes.guards = appendMissing(changes.guards, guards...)
+	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
+	changes.hasMappedWrites = changes.hasMappedWrites || change.isMapped
+	if change.writer != nil {
+		changes.writerIDs, changes.isAbandoned = appendMissing(changes.writerIDs, change.writer.id), false
+	}
+	f.recordModification(h.credentials)
+	return nil
+}
+
+func appendMissing[Value comparable](values []Value, added ...Value) []Value {
+	for _, value := range added {
+		if !slices.Contains(values, value) {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// prepareChangeSet gives the handle a change set: that of the processes which hold one of sharedLocks too, or a new one.
+func (h *Handle) prepareChangeSet(ctx context.Context, sharedLocks []id.Identity) (err error) {
+	f := h.file
+	if err := f.settleAppends(ctx); err != nil || h.changes != nil {
+		return err
+	}
+	if index := slices.IndexFunc(f.changeSets, func(changes *changeSet) bool { return changes.isSharedThrough(sharedLocks) }); index >= 0 {
+		h.changes = f.changeSets[index]
+		return nil
+	}
+	node := f.getNode()
+	if known := h.getOpenerBase(); known.Base == namespace.GetBase(node) && !known.isUnconfirmed && known.ContentSequence > h.base.ContentSequence {
+		h.base = known.Base // The opener has read this version through another descriptor.
+	}
+	if h.isUnchecked {
+		if err := h.checkOpenerBase(ctx, node); err != nil {
+			return err
+		}
+	}
+	h.changes, err = f.addChangeSet(ctx, h)
+	return err
+}
+
+// isSharedThrough reports whether a process that holds locks on the given files takes part in the set.
+func (c *changeSet) isSharedThrough(lockedFiles []id.Identity) bool {
+	return !c.isWhole() && slices.ContainsFunc(lockedFiles, func(locked id.Identity) bool { return slices.Contains(c.sharedLocks, locked) })
+}
