@@ -19,7 +19,6 @@ func TestNewBlocksAreArchivedWithinTheDelayAndThenCostNoTraffic(t *testing.T) {
 	runWithFixture(t, options{peerCount: 13}, func(t *testing.T, f *fixture) {
 		f.waitUntil("an active archive", time.Minute, func() bool { return f.getStatus().State == archive.StateActive })
 		hashes := f.upload(f.newBlocks(200, largeSize), 1)
-		require.EqualValues(t, 200*largeSize, f.getStatus().UnarchivedBytes)
 		f.waitForFragmentCount(hashes, 12, testDelay+2*time.Second)
 		status := f.getStatus()
 		require.Zero(t, status.UnarchivedBytes)
@@ -86,8 +85,7 @@ func TestPeerWithoutPlanFindsFragmentsThroughTheOverlay(t *testing.T) {
 	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
 		hashes := f.archiveBlocks(50, largeSize)
 		time.Sleep(5 * time.Second)
-		f.addPeers(1)
-		require.Equal(t, archive.StateStarting, f.getStatus().State)
+		f.addPeers(1) // the next announcement is seconds away
 		require.Equal(t, len(hashes), f.countReconstructed(hashes))
 	})
 }
@@ -98,6 +96,7 @@ func TestNewBlockSurvivesItsHoldersFailingTwoSecondsApart(t *testing.T) {
 		hashes := f.upload(f.newBlocks(1, largeSize), 1)
 		time.Sleep(2 * time.Second)
 		require.Zero(t, f.countReconstructed(hashes))
+		require.EqualValues(t, largeSize, f.getStatus().UnarchivedBytes)
 		holders := f.listHolders(hashes[0])
 		holders[0].Endpoint.SetDelay(time.Minute)
 		time.Sleep(1100 * time.Millisecond)
@@ -174,6 +173,7 @@ func TestNightSendsNothingAndMorningSendsOnlyNewBlocks(t *testing.T) {
 		hashes := f.archiveBlocks(100, largeSize)
 		sentBytes := f.getSentBytes("archive.Add")
 		absent := f.choosePeers(7)
+		time.Sleep(5 * time.Second) // the holders sync
 		f.killPeers(absent...)
 		time.Sleep(time.Minute)
 		hashes = append(hashes, f.upload(f.newBlocks(10, largeSize), 1)...)

@@ -71,14 +71,7 @@ func (c *census) evaluate(current *view, last *census, acceptsLoss bool) (*place
 			c.growthTime = last.growthTime
 		}
 	}
-	absences := map[overlay.ID]time.Duration{}
-	for _, member := range current.plan.ListMembers() {
-		if duration, wasAbsent := current.absences[member.ID]; c.replies[member.ID] == nil && wasAbsent {
-			absences[member.ID] = duration + elapsed
-		} else if c.replies[member.ID] == nil {
-			absences[member.ID] = 0
-		}
-	}
+	absences := placement.UpdateAbsences(current.plan, c.peers, current.absences, elapsed)
 	policy := placement.Policy{GroupCount: 1 << c.groupBits, RepairGracePeriod: c.RepairGracePeriod}
 	plan, machineCount := policy.Revise(current.plan, placement.Census{
 		Time: c.time, Peers: c.peers, Absences: absences, MayGrow: c.time.Sub(c.growthTime) >= minCensusInterval, AcceptsLoss: acceptsLoss,
@@ -131,7 +124,7 @@ func (c *census) getState(plan *placement.Plan, machineCount int, hasFragments b
 		switch quorum := plan.Code.GetWriteQuorum(); {
 		case presentCount < quorum:
 			state = archivepb.State_STATE_PEERS_ABSENT
-		case acceptingCount < quorum:
+		case acceptingCount < quorum || presentCount-acceptingCount > plan.Code.Width-plan.Code.GetSafeCount():
 			state = max(state, archivepb.State_STATE_TOO_FULL)
 		default:
 			state = max(state, archivepb.State_STATE_ACTIVE)

@@ -23,7 +23,7 @@ type comparison struct {
 	answeredMask uint64
 
 	work       []*blockWork
-	removals   []removal
+	removals   []*removal
 	orphans    []blockstore.Entry // blocks that have fragments, are not in the store, and are not known to be garbage
 	restorable []blockstore.Entry // those of them that have enough fragments
 
@@ -41,9 +41,10 @@ type blockWork struct {
 	isNew                 bool // it was unarchived when the round began
 }
 
+// removal is the fragments of some blocks in each of some sets.
 type removal struct {
-	fragment.Header
-	set     *remoteSet
+	headers []fragment.Header // with the index of any set
+	sets    []*remoteSet
 	isMoved bool // as opposed to garbage
 }
 
@@ -53,18 +54,18 @@ func (c *comparison) isUnarchived(lackingMask uint64, code fragment.Code) bool {
 	return bits.OnesCount64(lackingMask) > code.Width-code.GetSafeCount() || lackingMask == c.answeredMask
 }
 
+func (c *comparison) hasUnsentNewBlock() bool {
+	return c.isUnknown || slices.ContainsFunc(c.work, func(work *blockWork) bool {
+		return work.sendMask != 0 && work.isNew && bits.OnesCount64(work.sendMask) > bits.OnesCount64(c.answeredMask)/2
+	})
+}
+
 // listing is the content that the sets with one digest share.
 type listing struct {
 	sets []*remoteSet
 	// headers are those of the first set. They are nil for the digest of this peer's own copy, unless a set is a former one.
 	headers  []fragment.Header
 	slotMask uint64
-}
-
-// getHeader returns the header that the fragment of a listed block has in set.
-func getHeader(listed fragment.Header, set *remoteSet) fragment.Header {
-	listed.Index = set.Index
-	return listed
 }
 
 // fetchListings lists one set of each width and digest.
@@ -218,10 +219,14 @@ func (r *round) planRemovals(ctx context.Context, c *comparison, listings []*lis
 			case h.Epoch < entries[index].Epoch:
 				c.isIncomplete = c.isIncomplete || l.slotMask&acceptingMask != 0
 			}
-			isComplete := acceptingMask&^presentMasks[index] == 0 && bits.OnesCount64(presentMasks[index]) >= r.code.GetSafeCount()
-			for _, set := range l.sets[slotCount:] {
-				if isComplete || int(set.Width) == r.code.Width && presentMasks[index]>>set.Index&1 == 1 {
-					c.addRemovals(h, []*remoteSet{set}, true)
+			formerSets := l.sets[slotCount:]
+			if acceptingMask&^presentMasks[index] == 0 && bits.OnesCount64(presentMasks[index]) >= r.code.GetSafeCount() {
+				c.addRemovals(h, formerSets, true)
+				continue
+			}
+			for position, set := range formerSets {
+				if int(set.Width) == r.code.Width && presentMasks[index]>>set.Index&1 == 1 {
+					c.addRemovals(h, formerSets[position:position+1], true)
 				}
 			}
 		}
@@ -270,7 +275,12 @@ func (r *round) releaseDrainingHolders(c *comparison, listings []*listing, orpha
 }
 
 func (c *comparison) addRemovals(listed fragment.Header, sets []*remoteSet, isMoved bool) {
-	for _, set := range sets {
-		c.removals = append(c.removals, removal{getHeader(listed, set), set, isMoved})
+	if len(sets) == 0 {
+		return
 	}
+	position := slices.IndexFunc(c.removals, func(other *removal) bool { return other.isMoved == isMoved && slices.Equal(other.sets, sets) })
+	if position < 0 {
+		position, c.removals = len(c.removals), append(c.removals, &removal{sets: sets, isMoved: isMoved})
+	}
+	c.removals[position].headers = append(c.removals[position].headers, listed)
 }

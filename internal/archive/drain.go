@@ -16,7 +16,7 @@ const (
 )
 
 // Drain gives up this peer's slots, and returns once other peers have replaced its fragments. It does not wait if the
-// cluster cannot archive, because fragments are computed again once it can. The peer then accepts no fragment until it
+// cluster is too small, too full or short of peers, because fragments are computed again once it can. The peer then accepts no fragment until it
 // restarts or CancelDrain is called.
 func (s *Service) Drain(ctx context.Context) error {
 	s.holder.isDraining.Store(true)
@@ -25,7 +25,7 @@ func (s *Service) Drain(ctx context.Context) error {
 			nextCensusTime = time.Now().Add(drainCensusInterval)
 			_ = s.coordinator.takeOver(ctx, false) // the coordinator's next census has the same effect
 		}
-		if state := s.peer.views.get().findings.GetState(); state != archivepb.State_STATE_ACTIVE && state != archivepb.State_STATE_STARTING {
+		if state := s.peer.views.get().findings.GetState(); state != archivepb.State_STATE_ACTIVE && state != archivepb.State_STATE_STARTING || s.IsShortage() {
 			return nil
 		}
 		if !goroutine.Sleep(ctx, drainPollInterval) {

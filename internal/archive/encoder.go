@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type bucketRecord struct {
 	digest, token uint64
 	time          time.Time
 	isSettled     bool // nothing remains to do until the digest or the token changes
+
+	failureCount int // of the consecutive comparisons in which a holder failed
 
 	storedBytes, unarchivedBytes int64
 	orphans                      []blockstore.Entry
@@ -92,20 +95,25 @@ func (e *encoder) scanBucket(number uint32, visit func(blockstore.Entry)) (diges
 
 // runRounds starts an ordinary round after each delay. After an announcement it only restores, or helps a drain.
 func (e *encoder) runRounds() {
-	// The first pause is random, so that the peers do not send at once.
-	nextRoundTime := time.Now().Add(goroutine.AddJitter(e.Delay * 3 / 4))
-	for e.views.encoderSignal.WaitWithTimeout(e.lifetime, time.Until(nextRoundTime)) {
+	for nextRoundTime := e.getNextRoundTime(); e.views.encoderSignal.WaitWithTimeout(e.lifetime, time.Until(nextRoundTime)); {
 		options := roundOptions{restores: true, limiter: e.backgroundLimiter, deadline: time.Now().Add(max(e.Delay, minRoundDuration))}
 		if time.Now().Before(nextRoundTime) {
-			options.isSelected = e.needsPromptRound
-			if e.views.get().findings.GetDrainingGroups() == 0 {
+			if options.isSelected = e.needsPromptRound; e.views.get().findings.GetDrainingGroups() == 0 {
 				options.limiter = nil
 			}
-		} else {
-			nextRoundTime = time.Now().Add(goroutine.AddJitter(e.Delay * 3 / 4))
+			e.runRound(e.lifetime, options)
+			continue
 		}
-		e.runRound(e.lifetime, options)
+		nextRoundTime = e.getNextRoundTime()
+		if storeState := e.getStoreState(); e.runRound(e.lifetime, options) {
+			e.encodedState.Store(storeState)
+		}
 	}
+}
+
+// getNextRoundTime is random, so that the peers do not send at once.
+func (e *encoder) getNextRoundTime() time.Time {
+	return time.Now().Add(goroutine.AddJitter(e.Delay * 3 / 4))
 }
 
 // needsPromptRound selects the buckets that a draining peer waits for, and those that may have blocks to restore.
@@ -144,11 +152,12 @@ func (e *encoder) isDue(current *view, bucket uint32, isForced bool) bool {
 		current.findings.GetMovingGroups()>>group&1 == 1 || time.Since(record.time) > surveyLifetime
 }
 
-// runRound compares the due buckets that this peer encodes with their fragments, and acts on the differences.
-func (e *encoder) runRound(ctx context.Context, options roundOptions) {
+// runRound compares the due buckets that this peer encodes with their fragments, and acts on the differences. It
+// reports whether it left no new block that it could have sent.
+func (e *encoder) runRound(ctx context.Context, options roundOptions) (isFinished bool) {
 	current := e.views.get()
 	if current.plan.Code.Width == 0 || current.findings == nil {
-		return
+		return false
 	}
 	var buckets []uint32
 	for _, own := range e.listOwnBuckets(ctx) {
@@ -157,7 +166,7 @@ func (e *encoder) runRound(ctx context.Context, options roundOptions) {
 		}
 	}
 	if len(buckets) == 0 {
-		return
+		return true
 	}
 	r := newRound(e, current, buckets, options)
 	r.run(ctx)
@@ -166,4 +175,5 @@ func (e *encoder) runRound(ctx context.Context, options roundOptions) {
 	for _, compared := range r.buckets {
 		e.records[compared.number] = r.buildRecord(compared, e.records[compared.number])
 	}
+	return !slices.ContainsFunc(r.buckets, (*comparison).hasUnsentNewBlock)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -22,7 +23,10 @@ const (
 	// Fragments are refused when less than two margins would remain for whole copies, and evicted below one. A margin is a
 	// sixteenth of the capacity, at most maxSpaceMargin, and outlasts spaceCheckInterval at the rate of a peer's link.
 	maxSpaceMargin     = 2 << 30
-	spaceCheckInterval = time.Second
+	spaceCheckInterval = 250 * time.Millisecond
+
+	// For writeFailureBackoff after a disk error a peer counts as full, so that its slots can go to others.
+	writeFailureBackoff = 5 * time.Minute
 
 	overlayTimeout = 5 * time.Second
 )
@@ -30,12 +34,12 @@ const (
 // holder serves this peer's fragments.
 type holder struct {
 	*peer
-	session    uint64
-	isDraining atomic.Bool
+	session          uint64
+	isDraining       atomic.Bool
+	writeFailureTime atomic.Pointer[time.Time]
 	// rejectionCount counts the fragments that readers have found wrong.
-	rejectionCount atomic.Int64
-	// publishedGroups belongs to runHousekeeping.
-	publishedGroups uint32
+	rejectionCount  atomic.Int64
+	publishedGroups atomic.Uint32
 }
 
 func newHolder(p *peer) *holder {
@@ -54,6 +58,9 @@ func (h *holder) getSpace() (spareBytes, excessBytes int64) {
 	margin := min(usage.Capacity/16, maxSpaceMargin)
 	// The block store keeps the last eighth of its capacity for metadata, and does not count the fragments.
 	freeBytes := min(usage.FreeBytes, usage.Capacity/8*7-usage.DiskBytes-h.fragments.GetDiskBytes())
+	if failureTime := h.writeFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < writeFailureBackoff {
+		return 0, margin - freeBytes
+	}
 	return freeBytes - 2*margin, margin - freeBytes
 }
 
@@ -78,28 +85,36 @@ func (h *holder) describeSelf() *archivepb.CensusReply {
 	return reply
 }
 
-// runHousekeeping saves the plan, publishes the groups and yields space to whole copies.
+// runSpaceChecks yields space to whole copies as they arrive.
+func (h *holder) runSpaceChecks() {
+	for changeSignal := h.Store.Subscribe(); changeSignal.Wait(h.lifetime); goroutine.Sleep(h.lifetime, spaceCheckInterval) {
+		h.evictExcess()
+	}
+}
+
+func (h *holder) evictExcess() {
+	if _, excessBytes := h.getSpace(); excessBytes > 0 && h.fragments.GetDiskBytes() > 0 {
+		h.Logger.Warn("evicting fragments to leave space for saves", "excess_bytes", excessBytes)
+		_ = h.fragments.Evict(excessBytes) // fails only once the store is closed
+	}
+}
+
+// runHousekeeping follows each announcement, so that an idle peer needs no timer of its own.
 func (h *holder) runHousekeeping() {
-	for isRunning := true; isRunning; {
-		if _, excessBytes := h.getSpace(); excessBytes > 0 && h.fragments.GetDiskBytes() > 0 {
-			h.Logger.Warn("evicting fragments to leave space for saves", "excess_bytes", excessBytes, "error", h.fragments.Evict(excessBytes))
-		}
+	for isRunning := true; isRunning; isRunning = h.views.holderSignal.Wait(h.lifetime) {
+		h.evictExcess() // another program may have filled the file system
 		h.views.savePlan()
 		h.publishGroups()
-		if h.fragments.GetDiskBytes() > 0 {
-			isRunning = h.views.holderSignal.WaitWithTimeout(h.lifetime, spaceCheckInterval)
-		} else {
-			isRunning = h.views.holderSignal.Wait(h.lifetime)
-		}
 	}
 }
 
 func (h *holder) publishGroups() {
 	heldGroups := h.fragments.GetPrefixMask(h.groupBits)
+	changedGroups := heldGroups ^ h.publishedGroups.Swap(heldGroups)
 	var published []overlay.Publication
 	var withdrawn []overlay.ID
 	for group := range 1 << h.groupBits {
-		if isHeld := heldGroups>>group&1 == 1; (heldGroups^h.publishedGroups)>>group&1 == 0 {
+		if isHeld := heldGroups>>group&1 == 1; changedGroups>>group&1 == 0 {
 			continue
 		} else if isHeld {
 			published = append(published, overlay.Publication{Key: getGroupKey(group)})
@@ -107,9 +122,8 @@ func (h *holder) publishGroups() {
 			withdrawn = append(withdrawn, getGroupKey(group))
 		}
 	}
-	h.publishedGroups = heldGroups
 	// After an error the overlay refreshes or expires the keys by itself.
-	ctx, cancel := context.WithTimeout(h.lifetime, spaceCheckInterval)
+	ctx, cancel := context.WithTimeout(h.lifetime, overlayTimeout)
 	defer cancel()
 	if len(published) > 0 {
 		_ = h.Overlay.Publish(ctx, published)
@@ -124,7 +138,8 @@ func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archive
 		return nil, errkind.Unavailable.Errorf("the request is for node %x, but %s is node %s", request.Target, h.self.Address, h.self.ID)
 	}
 	response := &archivepb.SurveyResponse{IsDraining: h.isDraining.Load()}
-	if len(request.Buckets) == 0 { // a probe
+	if len(request.Buckets) == 0 {
+		response.HasNewBlocks = h.hasNewBlocks()
 		return response, nil
 	}
 	spareBytes, _ := h.getSpace()
@@ -161,10 +176,16 @@ func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.
 		}
 		additions[position], isAdded[addition.Set] = addition, true
 	}
-	if h.fragments.GetDiskBytes() == 0 {
-		defer h.views.holderSignal.Notify() // starts the space checks
-	}
 	digests, err := h.fragments.Add(additions)
+	if err != nil {
+		h.Logger.Error("cannot store fragments", "error", err)
+		h.writeFailureTime.Store(new(time.Now()))
+	}
+	if slices.ContainsFunc(additions, func(addition fragmentstore.Addition) bool {
+		return h.publishedGroups.Load()>>h.getGroup(addition.Set.Bucket)&1 == 0
+	}) {
+		h.views.holderSignal.Notify()
+	}
 	return &archivepb.AddResponse{Digests: digests}, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
-	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication"
@@ -58,25 +57,28 @@ func listPartners(buckets []replication.BucketMembers) (partners []overlay.Conta
 	return partners
 }
 
-// probePartners records the capabilities of partners, and returns those that did not answer.
-func (t *partnerTable) probePartners(ctx context.Context, partners []overlay.Contact, timeout time.Duration) map[overlay.ID]bool {
+// probePartners records the capabilities of partners, and returns those that did not answer, and whether any other
+// has blocks left to encode.
+func (t *partnerTable) probePartners(ctx context.Context, partners []overlay.Contact, timeout time.Duration) (isSilent map[overlay.ID]bool, hasNewBlocks bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isSilent := map[overlay.ID]bool{}
+	isSilent = map[overlay.ID]bool{}
 	goroutine.RunInParallel(partners, func(partner overlay.Contact) {
-		err := t.Transport.Call(ctx, partner.Address, surveyMethod, &archivepb.SurveyRequest{Target: partner.ID[:]}, &archivepb.SurveyResponse{})
+		var response archivepb.SurveyResponse
+		err := t.Transport.Call(ctx, partner.Address, surveyMethod, &archivepb.SurveyRequest{Target: partner.ID[:]}, &response)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		switch {
 		case errors.Is(err, rpc.ErrTransport) || err != nil && ctx.Err() != nil:
 			isSilent[partner.ID] = true
 		case err == nil:
+			hasNewBlocks = hasNewBlocks || response.HasNewBlocks
 			t.capabilities[partner.ID] = capability{true, time.Now().Add(surveyLifetime)}
 		default: // an upgrade may follow
 			t.capabilities[partner.ID] = capability{false, time.Now().Add(t.Delay)}
 		}
 	})
-	return isSilent
+	return isSilent, hasNewBlocks
 }
 
 // getRank orders the members of a bucket. It differs between buckets, so that the members share the work.
@@ -108,34 +110,55 @@ func (t *partnerTable) selectOwnBuckets(ctx context.Context, buckets []replicati
 // runPartnerWatch probes the partners while this peer may have blocks that are not yet archived. When one falls silent,
 // every remaining holder archives the new blocks of the shared buckets at once.
 func (e *encoder) runPartnerWatch() {
-	var lastUsage blockstore.Usage
-	var watchEnd, listExpiry time.Time
+	changeSignal := e.Store.Subscribe()
+	for watchedState := int64(0); changeSignal.Wait(e.lifetime); {
+		for e.views.get().plan.Code.Width == 0 {
+			if !e.views.watchSignal.Wait(e.lifetime) {
+				return
+			}
+		}
+		if e.getStoreState() != watchedState {
+			watchedState = e.watchPartners()
+		}
+	}
+}
+
+// watchPartners returns once this peer and its partners have encoded the blocks of the store state that it returns.
+func (e *encoder) watchPartners() (storeState int64) {
 	var buckets []replication.BucketMembers
 	var partners []overlay.Contact
 	var wasSilent map[overlay.ID]bool
-	for goroutine.Sleep(e.lifetime, probeInterval) {
-		if usage := e.Store.GetUsage(); usage.BlockCount != lastUsage.BlockCount || usage.LiveBytes != lastUsage.LiveBytes {
-			lastUsage, watchEnd = usage, time.Now().Add(e.Delay+max(e.Delay, minRoundDuration))
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for listExpiry := time.Now(); e.lifetime.Err() == nil; waitForTick(e.lifetime, ticker) {
+		// The old list is probed once more, because the new one omits a partner that has just failed.
+		probed, probedBuckets := partners, buckets
+		if len(partners) == 0 || !time.Now().Before(listExpiry) {
+			buckets, listExpiry = e.Replicas.ListHeldBuckets(), time.Now().Add(partnerListLifetime)
+			probedBuckets = slices.Concat(probedBuckets, buckets)
+			partners, probed = listPartners(buckets), listPartners(probedBuckets)
 		}
-		if time.Now().After(watchEnd) || e.views.get().plan.Code.Width == 0 {
-			buckets, partners = nil, nil
-			continue
-		}
-		// The old list is probed first, because the new one omits a partner that has just failed.
-		isSilent := e.partners.probePartners(e.lifetime, partners, probeTimeout)
+		storeState = e.getStoreState()
+		isSilent, hasNewBlocks := e.partners.probePartners(e.lifetime, probed, probeTimeout)
 		var endangered []uint32
-		for index := 0; index < len(buckets) && len(isSilent) > 0; index++ {
-			if slices.ContainsFunc(buckets[index].Partners, func(member overlay.Contact) bool { return isSilent[member.ID] && !wasSilent[member.ID] }) {
-				endangered = append(endangered, buckets[index].Bucket)
+		for index := 0; index < len(probedBuckets) && len(isSilent) > 0; index++ {
+			if slices.ContainsFunc(probedBuckets[index].Partners, func(partner overlay.Contact) bool { return isSilent[partner.ID] && !wasSilent[partner.ID] }) {
+				endangered = append(endangered, probedBuckets[index].Bucket)
 			}
 		}
-		if wasSilent = isSilent; len(endangered) > 0 {
-			e.runUrgentRounds(endangered, isSilent)
+		slices.Sort(endangered)
+		e.runUrgentRounds(slices.Compact(endangered), isSilent)
+		if wasSilent = isSilent; !hasNewBlocks && storeState == e.encodedState.Load() {
+			break
 		}
-		if partners == nil || time.Now().After(listExpiry) {
-			buckets, listExpiry = e.Replicas.ListHeldBuckets(), time.Now().Add(partnerListLifetime)
-			partners = listPartners(buckets)
-		}
+	}
+	return storeState
+}
+
+func waitForTick(ctx context.Context, ticker *time.Ticker) {
+	select {
+	case <-ticker.C:
+	case <-ctx.Done():
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 
 const (
 	reconstructionTimeout = 4 * time.Second
-	blocksPerFetch        = 16
+	// absentHolderTimeout is how long a reconstruction waits once only holders that the last census missed are left.
+	absentHolderTimeout = 500 * time.Millisecond
+	blocksPerFetch      = 16
 	// maxReconstructingBlocks bounds the memory of the fragments in flight, about 64 MiB for blocks of the default size.
 	maxReconstructingBlocks = 128
 )
@@ -75,9 +77,11 @@ type reconstruction struct {
 	request archivepb.FetchRequest
 	results chan fetchResult
 
-	isAsked      map[string]bool
-	awaitedCount int
-	sources      map[*byte]string // the address from which each fragment came, by its first byte
+	isAsked map[string]bool
+	// pendingCount counts the requests in flight, and awaitedCount those of them that are not for an absent holder.
+	pendingCount, awaitedCount int
+	absentTimer                <-chan time.Time
+	sources                    map[*byte]string // the address from which each fragment came, by its first byte
 }
 
 func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byte {
@@ -97,7 +101,7 @@ func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byt
 		located, _ := r.Overlay.LocateAtRoots(ctx, getGroupKey(group)) // the plan's holders may suffice
 		return fetchResult{located: located}
 	})
-	for missingCount := len(hashes); missingCount > 0 && c.awaitedCount > 0; {
+	for missingCount := len(hashes); missingCount > 0 && c.pendingCount > 0; {
 		result, isReceived := c.receiveResult(ctx)
 		if !isReceived {
 			break
@@ -121,7 +125,7 @@ func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byt
 }
 
 func (c *reconstruction) startRequest(ctx context.Context, isAwaited bool, run func() fetchResult) {
-	if isAwaited {
+	if c.pendingCount++; isAwaited {
 		c.awaitedCount++
 	}
 	go func() {
@@ -134,7 +138,6 @@ func (c *reconstruction) startRequest(ctx context.Context, isAwaited bool, run f
 	}()
 }
 
-// askHolder also asks a holder that the last census missed, but a failing reconstruction does not wait for it.
 func (c *reconstruction) askHolder(ctx context.Context, holder overlay.ID, address string) {
 	if address == "" || c.isAsked[address] {
 		return
@@ -158,12 +161,17 @@ func (c *reconstruction) askHolder(ctx context.Context, holder overlay.ID, addre
 }
 
 func (c *reconstruction) receiveResult(ctx context.Context) (result fetchResult, isReceived bool) {
+	if c.awaitedCount == 0 && c.absentTimer == nil {
+		c.absentTimer = time.After(absentHolderTimeout)
+	}
 	select {
 	case result = <-c.results:
+	case <-c.absentTimer:
+		return result, false
 	case <-ctx.Done():
 		return result, false
 	}
-	if result.isAwaited {
+	if c.pendingCount--; result.isAwaited {
 		c.awaitedCount--
 	}
 	for _, location := range result.located {

@@ -25,7 +25,9 @@ const (
 	requestTimeout = 15 * time.Second
 	// An ordinary round has few calls in flight, so that it takes no core from the foreground for long.
 	maxConcurrentCalls, maxConcurrentUrgentCalls = 8, 128
-	headersPerRemoval                            = 8192
+	maxRemovalBytes                              = 512 << 10
+	// After maxAwaitedFailures rounds, a holder that keeps failing no longer makes the new blocks count as unarchived.
+	maxAwaitedFailures = 3
 	// maxRecordedOrphans bounds the memory of a bucket's record.
 	maxRecordedOrphans = 1 << 16
 )
@@ -50,9 +52,8 @@ type remoteHolder struct {
 	address string
 	buckets []uint32
 
-	response                     *archivepb.SurveyResponse // nil if the survey failed
-	hasFailed                    bool
-	garbageHeaders, movedHeaders []fragment.Header
+	response  *archivepb.SurveyResponse // nil if the survey failed
+	hasFailed bool
 }
 
 // remoteSet is one holder's fragments of one bucket, as far as the round knows.
@@ -208,25 +209,35 @@ func (r *round) surveyHolders(ctx context.Context) {
 
 // removeFragments sends the removals that the comparisons have found.
 func (r *round) removeFragments(ctx context.Context) {
+	removals := map[*remoteHolder][]*removal{}
 	for _, compared := range r.buckets {
-		for _, removal := range compared.removals {
-			holder := removal.set.holder
-			if removal.set.digest -= fragment.GetDigestTerm(removal.Hash, removal.Epoch); removal.isMoved {
-				holder.movedHeaders = append(holder.movedHeaders, removal.Header)
-			} else {
-				holder.garbageHeaders = append(holder.garbageHeaders, removal.Header)
+		for _, found := range compared.removals {
+			for position, set := range found.sets {
+				removals[set.holder] = append(removals[set.holder], &removal{found.headers, found.sets[position : position+1], found.isMoved})
 			}
 		}
 		compared.removals = nil
 	}
 	runConcurrently(r.holders, r.getConcurrency(), func(holder *remoteHolder) {
-		for headers := range slices.Chunk(holder.garbageHeaders, headersPerRemoval) {
-			r.callHolder(ctx, holder, removeMethod, &archivepb.RemoveRequest{GarbageHeaders: fragment.EncodeHeaders(headers)}, &archivepb.Empty{})
+		request := &archivepb.RemoveRequest{}
+		for _, found := range removals[holder] {
+			set := found.sets[0]
+			for _, h := range found.headers {
+				set.digest -= fragment.GetDigestTerm(h.Hash, h.Epoch)
+				if h.Index = set.Index; found.isMoved {
+					request.MovedHeaders = fragment.AppendHeader(request.MovedHeaders, h)
+				} else {
+					request.GarbageHeaders = fragment.AppendHeader(request.GarbageHeaders, h)
+				}
+				if request.SizeVT() >= maxRemovalBytes {
+					r.callHolder(ctx, holder, removeMethod, request, &archivepb.Empty{})
+					request = &archivepb.RemoveRequest{}
+				}
+			}
 		}
-		for headers := range slices.Chunk(holder.movedHeaders, headersPerRemoval) {
-			r.callHolder(ctx, holder, removeMethod, &archivepb.RemoveRequest{MovedHeaders: fragment.EncodeHeaders(headers)}, &archivepb.Empty{})
+		if request.SizeVT() > 0 {
+			r.callHolder(ctx, holder, removeMethod, request, &archivepb.Empty{})
 		}
-		holder.garbageHeaders, holder.movedHeaders = nil, nil
 	})
 }
 
@@ -276,17 +287,20 @@ func (r *round) buildRecord(compared *comparison, last bucketRecord) bucketRecor
 		digest: compared.digest, token: r.view.getToken(r.getGroup(compared.number)), time: time.Now(), storedBytes: compared.storedBytes,
 		orphans: compared.orphans[:min(len(compared.orphans), maxRecordedOrphans)],
 	}
-	hasWork := false
+	if compared.hasFailure {
+		record.failureCount = last.failureCount + 1
+	}
+	awaitsHolder, hasWork := compared.hasFailure && record.failureCount <= maxAwaitedFailures, false
 	for _, work := range compared.work {
 		hasWork = hasWork || work.sendMask != 0
 		// A new block counts as archived only once every present holder has had the chance to take it.
-		if compared.isUnarchived(work.lackingMask, r.code) || work.isNew && (work.sendMask != 0 || compared.hasFailure) {
+		if compared.isUnarchived(work.lackingMask, r.code) || work.isNew && (work.sendMask != 0 && !compared.hasFailure || awaitsHolder) {
 			record.unarchivedBytes += int64(work.Size)
 		}
 	}
 	if compared.isUnknown {
 		record.unarchivedBytes = last.unarchivedBytes + max(0, compared.storedBytes-last.storedBytes)
-	} else if compared.hasFailure {
+	} else if awaitsHolder {
 		record.unarchivedBytes = max(record.unarchivedBytes, last.unarchivedBytes)
 	}
 	record.unarchivedBytes = min(record.unarchivedBytes, record.storedBytes)

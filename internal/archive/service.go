@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,7 +78,18 @@ type peer struct {
 	metrics    *metrics
 	lifetime   context.Context
 	background sync.WaitGroup
+
+	// encodedState is the store's state at the start of the last round that left no new block to send.
+	encodedState atomic.Int64
 }
+
+// getStoreState returns a number that changes when a block is added or deleted. It is zero for an empty store.
+func (p *peer) getStoreState() int64 {
+	usage := p.Store.GetUsage()
+	return usage.BlockCount<<40 + usage.LiveBytes
+}
+
+func (p *peer) hasNewBlocks() bool { return p.getStoreState() != p.encodedState.Load() }
 
 func (p *peer) getBucket(hash id.Hash) uint32 { return uint32(p.layout.GetBucket(hash)) }
 
@@ -126,7 +138,7 @@ func New(config Config) (_ *Service, err error) {
 
 // Start begins the background work.
 func (s *Service) Start() {
-	for _, run := range []func(){s.holder.runHousekeeping, s.encoder.runRounds, s.encoder.runPartnerWatch, s.coordinator.runCensuses} {
+	for _, run := range []func(){s.holder.runHousekeeping, s.holder.runSpaceChecks, s.encoder.runRounds, s.encoder.runPartnerWatch, s.coordinator.runCensuses} {
 		s.peer.background.Go(run)
 	}
 }

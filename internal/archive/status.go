@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication"
 )
 
 // State tells whether new blocks are archived, or why not. Scripts rely on the values.
@@ -46,7 +47,7 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	current := s.peer.views.get()
 	status := Status{State: StateStarting, Code: current.plan.Code}
 	hasReplied, machines := map[overlay.ID]bool{}, map[string]bool{}
-	storedBytes, archivedBytes := map[uint32]int64{}, map[uint32]int64{}
+	storedBytes, unarchivedBytes := map[uint32]int64{}, map[uint32]int64{}
 	for _, reply := range result.Replies {
 		if hasReplied[reply.Contact.ID] {
 			continue
@@ -59,11 +60,17 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 		status.FragmentBytes += message.GetFragmentBytes()
 		for _, bucket := range message.Buckets {
 			storedBytes[bucket.GetBucket()] = max(storedBytes[bucket.GetBucket()], bucket.GetStoredBytes())
-			archivedBytes[bucket.GetBucket()] = max(archivedBytes[bucket.GetBucket()], bucket.GetArchivedBytes())
+			if bucket.UnarchivedBytes != nil {
+				unarchivedBytes[bucket.Bucket] = max(unarchivedBytes[bucket.Bucket], *bucket.UnarchivedBytes)
+			}
 		}
 	}
+	// The encoder's figure goes first, because another holder may have missed a sweep.
 	for bucket, byteCount := range storedBytes {
-		status.UnarchivedBytes += max(0, byteCount-archivedBytes[bucket])
+		if reportedCount, isReported := unarchivedBytes[bucket]; isReported {
+			byteCount = reportedCount
+		}
+		status.UnarchivedBytes += byteCount
 	}
 	status.ReportedBucketCount = len(storedBytes)
 	if state, isKnown := states[current.findings.GetState()]; status.Code.Width == 0 && len(machines) < fragment.MinWidth {
@@ -77,16 +84,23 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 func (s *Service) handleStatus(context.Context, []byte) []byte {
 	reply := &archivepb.StatusReply{FragmentBytes: new(s.peer.fragments.GetDiskBytes())}
 	for _, held := range s.peer.Replicas.ListHeldBuckets() {
-		bucket := held.Bucket
-		status := &archivepb.BucketStatus{Bucket: bucket}
-		digest, _ := s.encoder.scanBucket(bucket, func(entry blockstore.Entry) { status.StoredBytes += int64(entry.Size) }) // a closed store has no blocks
-		if record, isKnown := s.encoder.getRecord(bucket); isKnown && record.digest == digest {
-			status.ArchivedBytes = record.storedBytes - record.unarchivedBytes
-		} else if isKnown { // as many bytes may have been deleted as were added
-			status.ArchivedBytes = max(0, min(record.storedBytes-record.unarchivedBytes, status.StoredBytes-1))
-		}
-		reply.Buckets = append(reply.Buckets, status)
+		reply.Buckets = append(reply.Buckets, s.encoder.describeBucket(held))
 	}
 	payload, _ := reply.MarshalVT() // cannot fail
 	return payload
+}
+
+func (e *encoder) describeBucket(held replication.BucketMembers) *archivepb.BucketStatus {
+	status := &archivepb.BucketStatus{Bucket: held.Bucket, StoredBytes: held.ByteCount}
+	record, isKnown := e.getRecord(held.Bucket)
+	if !isKnown {
+		return status
+	}
+	var storedBytes int64
+	digest, _ := e.scanBucket(held.Bucket, func(entry blockstore.Entry) { storedBytes += int64(entry.Size) }) // a closed store has no blocks
+	if status.UnarchivedBytes = new(record.unarchivedBytes); digest != record.digest {
+		// As many bytes may have been deleted as were added.
+		status.UnarchivedBytes = new(min(storedBytes, record.unarchivedBytes+max(1, storedBytes-record.storedBytes)))
+	}
+	return status
 }

@@ -48,7 +48,7 @@ func (v *view) getToken(group int) uint64 {
 type viewKeeper struct {
 	peer *peer
 	// The signals follow each accepted announcement.
-	holderSignal, encoderSignal goroutine.Signal
+	holderSignal, encoderSignal, watchSignal goroutine.Signal
 
 	mu      sync.Mutex // serializes the changes of current
 	current atomic.Pointer[view]
@@ -56,7 +56,7 @@ type viewKeeper struct {
 }
 
 func newViewKeeper(p *peer) *viewKeeper {
-	k := &viewKeeper{peer: p, holderSignal: goroutine.NewSignal(), encoderSignal: goroutine.NewSignal()}
+	k := &viewKeeper{peer: p, holderSignal: goroutine.NewSignal(), encoderSignal: goroutine.NewSignal(), watchSignal: goroutine.NewSignal()}
 	plan, err := k.loadPlan()
 	if err != nil {
 		if plan = (&placement.Plan{}); !errors.Is(err, fs.ErrNotExist) {
@@ -100,6 +100,7 @@ func (k *viewKeeper) acceptAnnouncement(announcement *archivepb.Announcement) bo
 	k.current.Store(next)
 	k.holderSignal.Notify()
 	k.encoderSignal.Notify()
+	k.watchSignal.Notify()
 	return true
 }
 

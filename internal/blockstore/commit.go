@@ -154,6 +154,9 @@ func (s *Store) syncOpenCommit() {
 		s.accountDeletionLocked(segment, r)
 		s.applyRecordLocked(r, segment.number)
 	}
+	for _, subscriber := range s.mu.subscribers {
+		subscriber.Notify()
+	}
 	if commit.err != nil {
 		segment.syncError, segment.hasStrayCopies = commit.err, true
 		s.maintenanceSignal.Notify()

@@ -88,6 +88,7 @@ type Store struct {
 		openCommit  *commit             // collects the records that no sync covers yet
 		pending     map[id.Hash]*commit // the blocks that have a written record which is not yet applied
 		observer    func(entry Entry, isAdded bool)
+		subscribers []goroutine.Signal
 		blockCount  int64
 		liveBytes   int64
 		diskBytes   int64
@@ -202,6 +203,16 @@ func (s *Store) SetObserver(observer func(entry Entry, isAdded bool)) {
 	for entry := range s.index.iterateRange(id.Hash{}, lastHash) {
 		observer(entry.Entry, true)
 	}
+}
+
+// Subscribe returns a signal that is notified now, and after each change of the blocks.
+func (s *Store) Subscribe() goroutine.Signal {
+	signal := goroutine.NewSignal()
+	signal.Notify()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.subscribers = append(s.mu.subscribers, signal)
+	return signal
 }
 
 // semaphore is a lock that may be held during I/O: waiting for it honors a context and works on a fake clock.

@@ -29,7 +29,7 @@ type fixture struct {
 	t          *testing.T
 	tree       *tree.Tree
 	collectors []*gc.Collector
-	archives   []*archivetest.Peer // not started
+	archives   []*archivetest.Peer // see startArchives
 
 	// interceptScan, if not nil, runs in place of each ScanRetained of a marker, and must call scan.
 	interceptScan func(peerIndex, partition int, scan func())

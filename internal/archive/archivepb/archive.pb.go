@@ -632,6 +632,7 @@ func (x *CensusReply) GetMovingGroups() uint32 {
 	return 0
 }
 
+// SurveyRequest without buckets is a probe.
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -689,6 +690,7 @@ type SurveyResponse struct {
 	Sets          []*SetSummary          `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"` // those that are not empty
 	HasSpace      bool                   `protobuf:"varint,2,opt,name=has_space,json=hasSpace,proto3" json:"has_space,omitempty"`
 	IsDraining    bool                   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	HasNewBlocks  bool                   `protobuf:"varint,4,opt,name=has_new_blocks,json=hasNewBlocks,proto3" json:"has_new_blocks,omitempty"` // the peer's store has changed since it last finished encoding
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +742,13 @@ func (x *SurveyResponse) GetHasSpace() bool {
 func (x *SurveyResponse) GetIsDraining() bool {
 	if x != nil {
 		return x.IsDraining
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetHasNewBlocks() bool {
+	if x != nil {
+		return x.HasNewBlocks
 	}
 	return false
 }
@@ -1244,12 +1253,12 @@ func (x *StatusReply) GetBuckets() []*BucketStatus {
 
 // BucketStatus describes a bucket that the sender holds.
 type BucketStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	ArchivedBytes int64                  `protobuf:"varint,3,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"` // zero unless the sender encodes the bucket
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Bucket          uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	StoredBytes     int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	UnarchivedBytes *int64                 `protobuf:"varint,3,opt,name=unarchived_bytes,json=unarchivedBytes,proto3,oneof" json:"unarchived_bytes,omitempty"` // absent unless the sender encodes the bucket
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketStatus) Reset() {
@@ -1296,9 +1305,9 @@ func (x *BucketStatus) GetStoredBytes() int64 {
 	return 0
 }
 
-func (x *BucketStatus) GetArchivedBytes() int64 {
-	if x != nil {
-		return x.ArchivedBytes
+func (x *BucketStatus) GetUnarchivedBytes() int64 {
+	if x != nil && x.UnarchivedBytes != nil {
+		return *x.UnarchivedBytes
 	}
 	return 0
 }
@@ -1357,12 +1366,13 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	" \x01(\aR\fmovingGroups\"A\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
-	"\abuckets\x18\x02 \x03(\rR\abuckets\"~\n" +
+	"\abuckets\x18\x02 \x03(\rR\abuckets\"\xa4\x01\n" +
 	"\x0eSurveyResponse\x12.\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1a.pumalo.archive.SetSummaryR\x04sets\x12\x1b\n" +
 	"\thas_space\x18\x02 \x01(\bR\bhasSpace\x12\x1f\n" +
 	"\vis_draining\x18\x03 \x01(\bR\n" +
-	"isDraining\"I\n" +
+	"isDraining\x12$\n" +
+	"\x0ehas_new_blocks\x18\x04 \x01(\bR\fhasNewBlocks\"I\n" +
 	"\x03Set\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x14\n" +
@@ -1392,11 +1402,12 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\vStatusReply\x12*\n" +
 	"\x0efragment_bytes\x18\x01 \x01(\x03H\x00R\rfragmentBytes\x88\x01\x01\x126\n" +
 	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.archive.BucketStatusR\abucketsB\x11\n" +
-	"\x0f_fragment_bytes\"p\n" +
+	"\x0f_fragment_bytes\"\x8e\x01\n" +
 	"\fBucketStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12!\n" +
-	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12%\n" +
-	"\x0earchived_bytes\x18\x03 \x01(\x03R\rarchivedBytes*n\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12.\n" +
+	"\x10unarchived_bytes\x18\x03 \x01(\x03H\x00R\x0funarchivedBytes\x88\x01\x01B\x13\n" +
+	"\x11_unarchived_bytes*n\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x13\n" +
@@ -1468,6 +1479,7 @@ func file_internal_archive_archivepb_archive_proto_init() {
 		return
 	}
 	file_internal_archive_archivepb_archive_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_archive_archivepb_archive_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -627,6 +627,16 @@ func (m *SurveyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNewBlocks {
+		i--
+		if m.HasNewBlocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDraining {
 		i--
 		if m.IsDraining {
@@ -1152,8 +1162,8 @@ func (m *BucketStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ArchivedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedBytes))
+	if m.UnarchivedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnarchivedBytes))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1408,6 +1418,9 @@ func (m *SurveyResponse) SizeVT() (n int) {
 	if m.IsDraining {
 		n += 2
 	}
+	if m.HasNewBlocks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1595,8 +1608,8 @@ func (m *BucketStatus) SizeVT() (n int) {
 	if m.StoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
-	if m.ArchivedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchivedBytes))
+	if m.UnarchivedBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnarchivedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3217,6 +3230,26 @@ func (m *SurveyResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDraining = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewBlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewBlocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4391,9 +4424,9 @@ func (m *BucketStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedBytes", wireType)
 			}
-			m.ArchivedBytes = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4403,11 +4436,12 @@ func (m *BucketStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ArchivedBytes |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.UnarchivedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6034,6 +6068,26 @@ func (m *SurveyResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDraining = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewBlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewBlocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7193,9 +7247,9 @@ func (m *BucketStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedBytes", wireType)
 			}
-			m.ArchivedBytes = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7205,11 +7259,12 @@ func (m *BucketStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ArchivedBytes |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.UnarchivedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

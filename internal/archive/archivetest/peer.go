@@ -4,12 +4,16 @@ package archivetest
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 )
+
+// Delay is the default of archive.Config.Delay in tests.
+const Delay = 10 * time.Second
 
 // Peer is the archive of one start of a peer.
 type Peer struct {
@@ -21,7 +25,7 @@ type Peer struct {
 // Attach creates the archive of a running peer, which the caller may start. configure may be nil.
 func Attach(t testing.TB, peer *replicationtest.Peer, configure func(*archive.Config)) *Peer {
 	config := archive.Config{
-		Transport: peer.Endpoint, Overlay: peer.Overlay, Store: peer.Store, Replicas: peer.Service, FS: peer.FS, Directory: "archive",
+		Transport: peer.Endpoint, Overlay: peer.Overlay, Store: peer.Store, Replicas: peer.Service, FS: peer.FS, Directory: "archive", Delay: Delay,
 	}
 	if configure != nil {
 		configure(&config)

@@ -36,7 +36,7 @@ type Peer struct {
 type Census struct {
 	Time  time.Time
 	Peers []Peer
-	// Absences has, for each member of the plan that did not answer, how long it has been absent.
+	// Absences is the result of UpdateAbsences.
 	Absences map[overlay.ID]time.Duration
 	// MayGrow permits a wider code. It is false while peers are still arriving.
 	MayGrow bool
@@ -48,6 +48,24 @@ type Census struct {
 type Policy struct {
 	GroupCount        int
 	RepairGracePeriod time.Duration
+}
+
+// UpdateAbsences returns, for each member of plan that is not among peers, for how long it has been overdue. last is the
+// result of the call elapsed ago. A peer that is not always on is not overdue during a shortage, so the last to arrive in
+// the morning have a whole grace period.
+func UpdateAbsences(plan *Plan, peers []Peer, last map[overlay.ID]time.Duration, elapsed time.Duration) map[overlay.ID]time.Duration {
+	absences := map[overlay.ID]time.Duration{}
+	for _, member := range plan.ListMembers() {
+		if duration, wasAbsent := last[member.ID]; wasAbsent && (member.IsAlwaysOn || plan.ShortageStart.IsZero()) {
+			absences[member.ID] = duration + elapsed
+		} else {
+			absences[member.ID] = 0
+		}
+	}
+	for _, peer := range peers {
+		delete(absences, peer.ID)
+	}
+	return absences
 }
 
 // candidate is a present peer with its load.

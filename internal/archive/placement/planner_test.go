@@ -47,18 +47,13 @@ func (m *model) addPeers(count int) {
 
 func (m *model) advance(duration time.Duration) {
 	m.now = m.now.Add(duration)
-	absences, machines := map[overlay.ID]time.Duration{}, map[overlay.ID]string{}
+	machines := map[overlay.ID]string{}
 	for _, peer := range m.peers {
 		machines[peer.ID] = peer.Machine
 	}
-	for _, member := range m.plan.ListMembers() {
-		if machines[member.ID] == "" {
-			absences[member.ID] = m.absences[member.ID] + duration
-		}
-	}
-	m.absences = absences
+	m.absences = placement.UpdateAbsences(m.plan, m.peers, m.absences, duration)
 	policy := placement.Policy{GroupCount: groupCount, RepairGracePeriod: time.Minute}
-	revised, _ := policy.Revise(m.plan, placement.Census{Time: m.now, Peers: m.peers, Absences: absences, MayGrow: true})
+	revised, _ := policy.Revise(m.plan, placement.Census{Time: m.now, Peers: m.peers, Absences: m.absences, MayGrow: true})
 	for group, slots := range revised.Groups {
 		isTaken := map[string]bool{}
 		for index, member := range slots {
@@ -110,6 +105,7 @@ func TestWidthFollowsTheClusterAndLoadStaysBalanced(t *testing.T) {
 	m.advance(90 * time.Hour)
 	require.Equal(t, 60, m.plan.Code.Width)
 	m.advance(10 * time.Hour)
+	m.advance(time.Hour)
 	require.Equal(t, 16, m.plan.Code.Width)
 	require.Zero(t, slices.Index(m.countSlots(), 0)+1)
 }
@@ -149,8 +145,10 @@ func TestEveningAndWeekendMoveAlmostNothing(t *testing.T) {
 		for range 62 {
 			m.advance(time.Hour)
 		}
-		m.peers = everyone
-		m.advance(time.Minute)
+		for minute := 10; minute < departureMinutes+10; minute += 10 {
+			m.peers = everyone[:240+360*min(minute, departureMinutes)/departureMinutes]
+			m.advance(10 * time.Minute)
+		}
 		require.Zero(t, m.movedCount, "departures over %d minutes", departureMinutes)
 		require.Zero(t, m.plan.ShortageStart)
 	}
@@ -163,6 +161,7 @@ func TestAlwaysOnPeersAreReplacedDuringTheNight(t *testing.T) {
 	}
 	m.advance(time.Minute)
 	m.peers = m.peers[:120]
+	m.advance(time.Minute)
 	m.advance(2 * time.Hour)
 	require.InDelta(t, groupCount*60/5, m.movedCount, 60)
 }

@@ -1,0 +1,54 @@
+package gc_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+func (f *fixture) startArchives() {
+	for _, attached := range f.archives {
+		attached.Start()
+	}
+}
+
+func (f *fixture) countReconstructed(hashes []id.Hash) int {
+	return len(slices.DeleteFunc(f.archives[0].Reconstruct(f.t.Context(), hashes), func(block []byte) bool { return block == nil }))
+}
+
+func (f *fixture) deleteCopies(hashes []id.Hash) {
+	for _, peer := range f.Peers {
+		_, err := peer.Store.Delete(f.t.Context(), hashes, nil)
+		require.NoError(f.t, err)
+	}
+}
+
+func TestCycleRemovesTheFragmentsOfGarbage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startArchives()
+		garbage, current := f.saveGarbageAndCurrent()
+		require.Equal(t, len(garbage.hashes), f.countReconstructed(garbage.hashes))
+		f.collectGarbage()
+		require.Zero(t, f.countReconstructed(garbage.hashes)) // one fragment would suffice for these small blocks
+		require.Equal(t, len(current.hashes), f.countReconstructed(current.hashes))
+		time.Sleep(5 * archivetest.Delay)
+		f.requireDeleted(garbage.hashes)
+	})
+}
+
+func TestCycleKeepsVersionsThatAreOnlyInTheArchive(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.startArchives()
+		garbage, current := f.saveGarbageAndCurrent()
+		f.deleteCopies(current.hashes)
+		f.collectGarbage()
+		time.Sleep(5 * archivetest.Delay)
+		f.requireStored(current.hashes)
+		f.requireDeleted(garbage.hashes)
+	})
+}
