@@ -16,8 +16,13 @@ import (
 // ringProbeTimeout is how long a read that can do without the ring waits for it.
 const ringProbeTimeout = time.Second
 
-// nodeLoader returns the nodes of identities.
-type nodeLoader func(ctx context.Context, identities []id.Identity) ([]tree.Node, error)
+// newestTree is the current tree, or what is known of it.
+type newestTree struct {
+	load func(ctx context.Context, identities []id.Identity) ([]tree.Node, error)
+	// current is nil without a ring majority. lastKnownIndex is then as in ringOutage.
+	current        *tree.Snapshot
+	lastKnownIndex id.CommitIndex
+}
 
 // ringOutage lets only the first read of an outage wait for the ring. A background probe keeps it up to date.
 type ringOutage struct {
@@ -27,8 +32,8 @@ type ringOutage struct {
 }
 
 // readNewestTree runs read on the current tree, like tree.Read. Without a ring majority it runs read on the newest nodes
-// that a reachable member or this peer knows. hasMember is false if no ring member answers.
-func (n *Namespace) readNewestTree(ctx context.Context, read func(ctx context.Context, load nodeLoader, hasMember bool) error) error {
+// that a reachable member or this peer knows.
+func (n *Namespace) readNewestTree(ctx context.Context, read func(context.Context, newestTree) error) error {
 	for {
 		isOutage, index := n.outage.isActive.Load(), id.CommitIndex(n.outage.lastKnownIndex.Load())
 		attemptCtx, cancel := context.WithTimeout(ctx, ringProbeTimeout)
@@ -45,13 +50,15 @@ func (n *Namespace) readNewestTree(ctx context.Context, read func(ctx context.Co
 	}
 }
 
-func (n *Namespace) readNewestTreeOnce(ctx context.Context, isOutage bool, index id.CommitIndex, read func(context.Context, nodeLoader, bool) error) error {
+func (n *Namespace) readNewestTreeOnce(ctx context.Context, isOutage bool, index id.CommitIndex, read func(context.Context, newestTree) error) error {
 	if !isOutage {
-		return n.Tree.Read(ctx, func(snapshot *tree.Snapshot) error { return read(ctx, snapshot.LoadMany, true) })
+		return n.Tree.Read(ctx, func(snapshot *tree.Snapshot) error {
+			return read(ctx, newestTree{load: snapshot.LoadMany, current: snapshot})
+		})
 	}
-	return read(ctx, func(ctx context.Context, identities []id.Identity) ([]tree.Node, error) {
+	return read(ctx, newestTree{lastKnownIndex: index, load: func(ctx context.Context, identities []id.Identity) ([]tree.Node, error) {
 		return n.Tree.LoadNewestKnown(ctx, index, identities)
-	}, index != 0)
+	}})
 }
 
 // detectOutage probes the ring. If it has no majority, the probes continue in the background until it has one.

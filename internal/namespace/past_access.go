@@ -79,8 +79,8 @@ func (n *Namespace) CheckPastAccess(ctx context.Context, credentials *Credential
 
 // GetPastAccess evaluates entries together. Without a ring majority it uses the newest permissions that are known.
 func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials, entries ...*PastEntry) (accesses []PastAccess, err error) {
-	err = n.readNewestTree(ctx, func(ctx context.Context, load nodeLoader, hasMember bool) error {
-		evaluation := pastEvaluation{Namespace: n, credentials: credentials, load: load, hasMember: hasMember,
+	err = n.readNewestTree(ctx, func(ctx context.Context, newest newestTree) error {
+		evaluation := pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
 			accesses: map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}}}
 		if err := evaluation.evaluateEntries(ctx, entries); err != nil {
 			return err
@@ -96,9 +96,8 @@ func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials,
 
 type pastEvaluation struct {
 	*Namespace
+	newestTree
 	credentials *Credentials
-	load        nodeLoader
-	hasMember   bool
 	accesses    map[*PastEntry]PastAccess
 }
 
@@ -131,6 +130,11 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 	for index, entry := range entries {
 		identities[len(entries)+index] = entry.identity
 		if directory := e.accesses[entry.Parent].atPath; directory.IsDirectory() {
+			if e.current != nil && len(entries) == 1 { // A program that looks up one name will need its neighbors.
+				if _, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name); err != nil {
+					return nil, nil, err
+				}
+			}
 			found, _, err := e.Tree.Versions.LookupEntry(ctx, directory.Root.Content, entry.Name)
 			if err != nil {
 				return nil, nil, err
@@ -182,12 +186,12 @@ func (e *pastEvaluation) loadNodes(ctx context.Context, identities []id.Identity
 
 // loadLastVersion gives a deleted node the root of its last retained version.
 func (e *pastEvaluation) loadLastVersion(ctx context.Context, node *tree.Node) error {
-	if node.Exists() || node.Pointer.Index == 0 || !e.hasMember {
-		return nil
-	}
 	index := node.Pointer.Index
-	if e.outage.isActive.Load() { // The reachable members may lack the deletion.
-		index = min(index, id.CommitIndex(e.outage.lastKnownIndex.Load()))
+	if e.current == nil { // The reachable members, if any, may lack the deletion.
+		index = min(index, e.lastKnownIndex)
+	}
+	if node.Exists() || index == 0 {
+		return nil
 	}
 	pointers, err := e.Tree.Ring.ReadHistory(ctx, node.Identity, index, 2)
 	if err != nil && !errors.Is(err, errkind.Expired) {
