@@ -48,3 +48,15 @@ small entries.
 | Plain appends | 1.36, 1.53, 1.29 | 2.84, 3.53, 2.78 |
 
 Reads, which do not touch the disk, were also 13 to 36% slower in the second row's runs, so this gain is not established.
+
+## Replay after a failed sync
+
+Replay synced a segment and then read it. After a failed `fdatasync`, Linux keeps the unwritten pages and marks them clean,
+so the second sync succeeds and the read returns entries that no disk has. ext4 on a loop device whose image cannot grow
+reproduces it, for the block store's scan too. Both now evict the file with `POSIX_FADV_DONTNEED` between the sync and the read.
+
+I expected the lost range to read as zeros. On Linux 7.3 it does only without extents and delayed allocation; by default it
+reads as `EIO`. The node then refuses to start, with that error, and keeps its data: an I/O error proves no damage.
+
+`isDamage` took every error without an errno for damage. Damaging each file of a state in about 45 ways showed which errors
+Pebble leaves unmarked: a table of the wrong size, a changed name in `OPTIONS`, and a missing format marker. `markDamage` lists them.
