@@ -2,10 +2,7 @@ package blockstore
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
 
-	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -13,8 +10,6 @@ import (
 const (
 	// readAttempts keeps a transient read error from discarding a good copy.
 	readAttempts = 3
-	// quarantineSlots is the number of corrupt blocks whose bytes are kept for diagnosis.
-	quarantineSlots = 16
 )
 
 // Get returns a block that it has verified against its hash. It fails with errkind.NotFound, or with errkind.Corrupt
@@ -72,21 +67,6 @@ func (s *Store) acquireSegment(hash id.Hash) (indexEntry, *segment, error) {
 func (s *Store) rewriteBlock(source *segment, entry indexEntry, data []byte) {
 	err := s.replaceRecords(source, []plannedRecord{{record: entry.getRecord(), data: data}})
 	s.config.Logger.Warn("rewrote a block with a damaged record header", "block", entry.Hash, "segment", source.getName(), "error", err)
-}
-
-// quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file.
-func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause error) {
-	hash := corruptEntry.Hash
-	deletedCount, err := s.deleteEntries(s.lifetime, []id.Hash{hash}, func(entry indexEntry) bool {
-		return entry.segment == corruptEntry.segment && entry.offset == corruptEntry.offset
-	})
-	if deletedCount == 0 {
-		return // another reader has quarantined this copy, or the store is closing
-	}
-	name := fmt.Sprintf("quarantine-%02d", rand.IntN(quarantineSlots))
-	err = errors.Join(err, atomicfile.WriteUnsynced(s.config.FS, s.getPath(name), append(hash[:], data...)))
-	s.metrics.corruptBlocks.Inc()
-	s.config.Logger.Error("quarantined a block", "file", name, "error", errors.Join(cause, err))
 }
 
 // Contains reports whether a block is stored.

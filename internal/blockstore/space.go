@@ -96,6 +96,17 @@ func (s *Store) GetUsage() Usage {
 	}
 }
 
+// CheckSpace fails with errkind.NoSpace if a Put of blocks with the sizes of entries would.
+func (s *Store) CheckSpace(entries []Entry) error {
+	class, newBytes := smallClass, int64(0)
+	for _, entry := range entries {
+		if newBytes += recordHeaderSize + int64(entry.Size); entry.Size > smallBlockLimit {
+			class = dataClass
+		}
+	}
+	return s.checkSpace(class, newBytes)
+}
+
 // checkSpace fails with errkind.NoSpace unless newBytes more bytes of class fit.
 func (s *Store) checkSpace(class admissionClass, newBytes int64) error {
 	reading := s.readDisk()

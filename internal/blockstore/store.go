@@ -93,6 +93,7 @@ type Store struct {
 		liveBytes   int64
 		diskBytes   int64
 		diskReading diskReading
+		quarantined []Entry // the newest maxQuarantinedCount
 	}
 
 	maintenanceSignal goroutine.Signal

@@ -122,6 +122,15 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 		problems.add(Critical, recoverBlocks,
 			"%d of the %d buckets were recreated while all of their holders were absent, so their older blocks may be unavailable.", s.RecreatedBuckets, s.BucketCount)
 	}
+	// Every block has CopyCount copies, so fewer absent peers hide none.
+	if s.UnverifiedBuckets > 0 && (!s.AreAbsentPeersKnown || len(s.AbsentPeers) >= s.CopyCount) {
+		problems.add(Warning, recoverBlocks,
+			"The holders of %d of the %d buckets were away, and a holder that stayed longer may be absent, so their newest blocks may be unavailable.", s.UnverifiedBuckets, s.BucketCount)
+	}
+	if s.CorruptBlocks > 0 {
+		problems.add(Critical, "`pumalo fsck` lists the affected files. Restore or delete them, and then run `pumalo peer accept-loss`.",
+			"%d blocks had corrupt copies, and no peer that answers has an intact one.", s.CorruptBlocks)
+	}
 	if count := s.UnderReplicatedBuckets - s.DeferredBuckets; count > 0 {
 		problems.add(Warning, "Repair starts after repair_grace_period (a minute by default), if enough peers have space. "+
 			"Avoid stopping more peers until the count is 0.",

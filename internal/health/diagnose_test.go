@@ -38,6 +38,11 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
 		{func(r *Report) { r.UnderReplicatedBuckets, r.DeferredBuckets = 2, 2 }, Warning, "2 of the 16 buckets wait"},
 		{func(r *Report) { r.AlwaysOnPeerCount, r.BucketsWithoutAlwaysOn = 1, 2 }, Warning, "too few or too full"},
+		{func(r *Report) { r.UnverifiedBuckets = 2 }, Warning, "newest blocks may be unavailable"},
+		{func(r *Report) {
+			r.UnverifiedBuckets, r.AreAbsentPeersKnown, r.AbsentPeers = 2, true, []string{"x", "y", "z"}
+		}, Warning, "absent peers: x, y, z"},
+		{func(r *Report) { r.CorruptBlocks = 2 }, Critical, "2 blocks had corrupt copies"},
 		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},
 		{func(r *Report) { r.CertificateExpiry = time.Now() }, Warning, "not been renewed"},

@@ -45,9 +45,12 @@ type Storage struct {
 	BucketCount            int `json:"bucket_count"`             // zero before the first write
 	UnderReplicatedBuckets int `json:"under_replicated_buckets"` // includes the unreachable ones
 	UnreachableBuckets     int `json:"unreachable_buckets"`
-	RecreatedBuckets       int `json:"recreated_buckets"` // their holders all began after the former ones had gone
+	RecreatedBuckets       int `json:"recreated_buckets"`  // their holders all began after the former ones had gone
+	UnverifiedBuckets      int `json:"unverified_buckets"` // their members were all away, and one that they last saw still is
 	MovingBuckets          int `json:"moving_buckets"`
 	DeferredBuckets        int `json:"deferred_buckets"` // the under-replicated ones that wait for their absent holders
+
+	CorruptBlocks int `json:"corrupt_blocks"` // without a reachable intact copy
 
 	AlwaysOnPeerCount      int `json:"always_on_peer_count"`
 	BucketsWithoutAlwaysOn int `json:"buckets_without_always_on"` // no always-on peer has a complete copy
@@ -61,7 +64,8 @@ type Storage struct {
 
 	Peers []Peer `json:"peers"`
 	// AbsentPeers names the enrolled peers that did not answer. It is empty without a ring majority.
-	AbsentPeers []string `json:"absent_peers"`
+	AbsentPeers         []string `json:"absent_peers"`
+	AreAbsentPeersKnown bool     `json:"absent_peers_known"`
 }
 
 // Peer describes one peer that answered.

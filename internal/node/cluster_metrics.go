@@ -54,6 +54,8 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	addGauge("buckets_without_always_on", "Buckets of which no always-on peer has a complete copy.", float64(report.BucketsWithoutAlwaysOn))
 	addGauge("unreachable_buckets", "Buckets of which no holder answers.", float64(report.UnreachableBuckets))
 	addGauge("recreated_buckets", "Buckets that were recreated while all of their holders were absent, and may lack blocks.", float64(report.RecreatedBuckets))
+	addGauge("unverified_buckets", "Buckets whose holders were all away, and may lack the blocks that a still absent holder took.", float64(report.UnverifiedBuckets))
+	addGauge("corrupt_blocks", "Blocks that had a corrupt copy, and have no reachable intact one.", float64(report.CorruptBlocks))
 	addGauge("used_bytes", "Bytes of all copies of all blocks.", float64(report.UsedBytes))
 	addGauge("free_bytes", "Bytes that the peers still accept.", float64(report.FreeBytes))
 	addGauge("unarchived_bytes", "Bytes of the blocks that have only their whole copies so far.", float64(report.UnarchivedBytes))

@@ -108,7 +108,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: fetch.HotBlockPolicy(settings.HotBlocks),
-		AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		CheckRing: p.checkRing, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
@@ -162,9 +162,14 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	return nil
 }
 
+func (p *peer) checkRing(ctx context.Context) error {
+	_, _, err := p.ring.Read(ctx, nil)
+	return err
+}
+
 func (p *peer) getRetention(ctx context.Context) (time.Duration, error) {
 	if p.ring.GetRetention() == 0 {
-		if _, _, err := p.ring.Read(ctx, nil); err != nil {
+		if err := p.checkRing(ctx); err != nil {
 			return 0, err
 		}
 	}

@@ -63,8 +63,9 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
 		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
 		RecreatedBuckets: status.RecreatedBucketCount, MovingBuckets: status.MovingBucketCount,
+		UnverifiedBuckets: status.UnverifiedBucketCount, CorruptBlocks: status.CorruptBlockCount,
 		DeferredBuckets: status.DeferredBucketCount, BucketsWithoutAlwaysOn: status.WithoutAlwaysOnBucketCount,
-		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{},
+		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{}, AreAbsentPeersKnown: len(enrolledNodes) > 0,
 	}
 	hasAnswered := map[string]bool{}
 	for _, answer := range status.Peers {

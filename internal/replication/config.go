@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -29,6 +30,10 @@ type Config struct {
 	Overlay   *overlay.Node
 	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
 	Cache     *blockcache.Cache
+
+	// CheckRing fails unless a ring majority is reachable. It tells a holder whose partners have gone from one that is
+	// cut off. Nil means that it always succeeds.
+	CheckRing func(context.Context) error
 
 	FS        vfs.FS // nil: the operating system's
 	Directory string // for the bucket states
@@ -60,6 +65,9 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	if c.CheckRing == nil {
+		c.CheckRing = func(context.Context) error { return nil }
+	}
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.BucketBits = cmp.Or(c.BucketBits, DefaultBucketBits)

@@ -1,7 +1,10 @@
 package replication_test
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +39,13 @@ func recreateBuckets(t *testing.T, c *cluster) {
 	require.Equal(t, lostCount, getStatus(t, c).RecreatedBucketCount)
 }
 
+// countUnprovenBuckets returns the number of buckets that status reports as possibly incomplete.
+func countUnprovenBuckets(t *testing.T, c *cluster) int {
+	t.Helper()
+	status := getStatus(t, c)
+	return status.UnreachableBucketCount + status.RecreatedBucketCount + status.UnverifiedBucketCount
+}
+
 func restartRunningPeers(c *cluster) {
 	time.Sleep(time.Second) // the bucket states are saved in the background
 	running := c.ListRunning()
@@ -47,7 +57,7 @@ func restartRunningPeers(c *cluster) {
 	}
 }
 
-func TestRecreatedBucketIsReportedUntilAFormerHolderReturns(t *testing.T) {
+func TestRecreatedBucketIsReportedUntilItsFormerHoldersReturn(t *testing.T) {
 	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 		hash, formerHolders := loseBlock(t, c)
 		recreateBuckets(t, c)
@@ -69,10 +79,12 @@ func TestRecreatedBucketIsReportedUntilAFormerHolderReturns(t *testing.T) {
 
 		for _, holder := range formerHolders {
 			holder.Start()
+		}
+		for _, holder := range formerHolders {
 			require.NoError(t, holder.Service.Drain(t.Context()))
 			holder.Kill()
 		}
-		require.Zero(t, getStatus(t, c).RecreatedBucketCount)
+		require.Zero(t, countUnprovenBuckets(t, c))
 		requireReadable(t, c.ListRunning()[0], []id.Hash{hash})
 	})
 }
@@ -125,5 +137,87 @@ func TestWriteBeforeTheThirdPeerJoinsRecreatesNoBucket(t *testing.T) {
 		restartRunningPeers(c)
 		waitUntilSettled(t, c, 5*time.Minute, uploadBlocks(t, c.AddPeer(), 1, 100))
 		require.Zero(t, getStatus(t, c).RecreatedBucketCount)
+	})
+}
+
+func TestReturningHolderDoesNotDenyTheSavesThatItMissed(t *testing.T) {
+	for _, fault := range []string{"killed", "silent"} {
+		t.Run(fault, func(t *testing.T) {
+			var isCutOff atomic.Bool
+			runCluster(t, options{PeerCount: 4, Configure: func(index int, config *peerConfig) {
+				config.Replication.CheckRing = func(context.Context) error {
+					if index == 0 && isCutOff.Load() {
+						return errkind.Unavailable
+					}
+					return nil
+				}
+			}}, func(t *testing.T, c *cluster) {
+				time.Sleep(time.Minute)
+				absent, others := c.Peers[0], c.Peers[1:]
+				isCutOff.Store(true)
+				holderFaults[fault](c, absent, true)
+				time.Sleep(3 * time.Minute)
+				hashes := uploadBlocks(t, others[0], 50, 100)
+				for _, peer := range others {
+					peer.Kill()
+				}
+				isCutOff.Store(false)
+				holderFaults[fault](c, absent, false)
+				for range 3 {
+					c.AddPeer()
+				}
+				time.Sleep(20 * time.Minute)
+				status := getStatus(t, c)
+				require.Positive(t, status.UnverifiedBucketCount)
+				require.Equal(t, status.BucketCount, countUnprovenBuckets(t, c))
+				for _, hash := range hashes[:10] {
+					_, err := absent.Service.Get(t.Context(), hash)
+					require.Equal(t, errkind.Unavailable, errkind.Of(err))
+				}
+
+				for _, peer := range others {
+					peer.Start()
+				}
+				waitUntil(t, 10*time.Minute, "every bucket is continuous", func() bool { return countUnprovenBuckets(t, c) == 0 })
+				requireReadable(t, absent, hashes)
+				_, err := absent.Service.Get(t.Context(), id.HashBlock(nil))
+				require.Equal(t, errkind.NotFound, errkind.Of(err))
+			})
+		})
+	}
+}
+
+func TestRestartOfAllPeersInAnyOrderRestoresContinuity(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		random := rand.New(rand.NewPCG(1, 2))
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
+		for _, maxPause := range []time.Duration{time.Millisecond, time.Second, 4 * time.Second, 20 * time.Second, 2 * time.Minute} {
+			for _, change := range []func(*testPeer){(*testPeer).Kill, (*testPeer).Start} {
+				for _, index := range random.Perm(len(c.Peers)) {
+					change(c.Peers[index])
+					time.Sleep(time.Duration(random.Int64N(int64(maxPause))))
+				}
+			}
+			waitUntil(t, 5*time.Minute, "every bucket is continuous", func() bool { return countUnprovenBuckets(t, c) == 0 })
+			waitUntilSettled(t, c, 10*time.Minute, hashes)
+		}
+	})
+}
+
+func TestBlockWhoseCopiesAreAllCorruptIsReported(t *testing.T) {
+	runCluster(t, options{PeerCount: 4}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hash := uploadBlocks(t, c.Peers[0], 1, 1000)[0]
+		holders := listHolders(c, hash)
+		for _, holder := range holders {
+			require.Zero(t, getStatus(t, c).CorruptBlockCount)
+			corruptBlock(t, holder, hash)
+			_, err := holder.Store.Get(hash)
+			require.ErrorIs(t, err, errkind.Corrupt)
+		}
+		require.Equal(t, 1, getStatus(t, c).CorruptBlockCount)
+		require.NoError(t, c.Peers[0].Service.AcceptLoss(t.Context()))
+		require.Zero(t, getStatus(t, c).CorruptBlockCount)
 	})
 }

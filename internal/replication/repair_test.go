@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
 )
 
 func useOneBucketBit(_ int, config *peerConfig) { config.Replication.BucketBits = 1 }
@@ -225,5 +226,54 @@ func TestDrain(t *testing.T) {
 		fewest, _ := getCopyCountRange(c, hashes)
 		require.Equal(t, 3, fewest)
 		require.ErrorIs(t, c.Peers[0].Service.Drain(t.Context()), errkind.Unavailable)
+	})
+}
+
+func TestFullPeersStopCopying(t *testing.T) {
+	runCluster(t, options{PeerCount: 4, Configure: func(index int, config *peerConfig) {
+		if config.Store.Capacity = 16 << 20; index == 3 {
+			config.Store.Capacity = 6 << 20
+		}
+	}}, func(t *testing.T, c *cluster) {
+		for _, size := range []int{128 << 10, 16 << 10} {
+			for failureCount := 0; failureCount < 30; {
+				upload := c.Peers[0].Service.NewUpload(1)
+				_, _ = upload.Put(t.Context(), newRandomBlock(size)) // Wait repeats any error
+				if err := upload.Wait(t.Context()); err != nil {
+					require.Equal(t, errkind.NoSpace, errkind.Of(err))
+					failureCount++
+				}
+				upload.Close()
+			}
+		}
+		time.Sleep(5 * time.Minute)
+		initialBytes := sumCopiedBytes(t, c.Peers)
+		time.Sleep(5 * time.Minute)
+		t.Logf("copied %.0f bytes in 5 minutes", sumCopiedBytes(t, c.Peers)-initialBytes)
+		require.Less(t, sumCopiedBytes(t, c.Peers)-initialBytes, float64(8<<20))
+	})
+}
+
+func TestSubstitutesGiveTheirBlocksToTheOnlyMember(t *testing.T) {
+	runCluster(t, declareAlwaysOn(12, 5), func(t *testing.T, c *cluster) {
+		installArchive(c).isShortage.Store(true)
+		time.Sleep(5 * time.Minute)
+		switchOff(c, c.Peers[5:])
+		time.Sleep(20 * time.Minute)
+		c.Peers[1].Kill()
+		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
+		c.Peers[1].Start()
+		installArchive(c).isShortage.Store(true)
+		time.Sleep(5 * time.Minute)
+		layout, checkedCount := bucket.NewLayout(c.Peers[1].Service.GetBucketBits()), 0
+		for _, held := range c.Peers[1].Service.ListHeldBuckets() {
+			for _, hash := range hashes {
+				if len(held.Partners) == 0 && uint32(layout.GetBucket(hash)) == held.Bucket {
+					require.True(t, c.Peers[1].Store.Contains(hash))
+					checkedCount++
+				}
+			}
+		}
+		require.Positive(t, checkedCount)
 	})
 }

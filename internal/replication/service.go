@@ -128,9 +128,10 @@ func New(config Config) (s *Service, err error) {
 	s.maintainer = repair.New(repair.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Locator: s.locator, Holdings: s.holdings,
 		Placer: s.placer, Copier: s.copier, Logger: config.Logger, RepairGracePeriod: config.RepairGracePeriod,
-		GetArchive: func() repair.Archive { return s.getArchive() },
+		CheckRing: config.CheckRing, GetArchive: func() repair.Archive { return s.getArchive() },
 	})
-	s.reporter = clusterstatus.New(clusterstatus.Config{Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Holdings: s.holdings, Placer: s.placer})
+	s.reporter = clusterstatus.New(clusterstatus.Config{Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Holdings: s.holdings, Placer: s.placer,
+		Replicas: s.replicas, Store: config.Store, IsGarbage: s.isGarbage})
 	return s, nil
 }
 

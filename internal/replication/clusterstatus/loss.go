@@ -49,6 +49,7 @@ func (r *Reporter) handleAcceptLoss(_ context.Context, payload []byte) []byte {
 		return nil
 	}
 	buckets, _ := r.Layout.DecodeNumbers(request.Buckets) // a malformed request names no bucket
+	r.Store.ForgetQuarantined()
 	for _, b := range buckets {
 		r.Holdings.MarkContinuous(b)
 	}

@@ -5,14 +5,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/placement"
+	"github.com/pumalo/pumalo/internal/replication/replicas"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -24,6 +28,10 @@ type Config struct {
 	Peers    *peers.Table
 	Holdings *holdings.Table
 	Placer   *placement.Placer
+	Replicas *replicas.Service
+	Store    *blockstore.Store
+
+	IsGarbage func(blockstore.Entry) bool
 }
 
 // Reporter is safe for concurrent use.
@@ -74,6 +82,11 @@ type ClusterStatus struct {
 	// RecreatedBucketCount buckets have reachable holders, but only ones that began after all members had gone, so
 	// older blocks may be unavailable. See AcceptLoss.
 	RecreatedBucketCount int
+	// UnverifiedBucketCount buckets have only members that were away, and a member that they last saw is still absent,
+	// so newer blocks may be unavailable.
+	UnverifiedBucketCount int
+	// CorruptBlockCount blocks had a corrupt copy, and have no reachable intact one.
+	CorruptBlockCount int
 	// MovingBucketCount buckets have a holder that is catching up or handing over.
 	MovingBucketCount int
 	// CopysetCount is the number of distinct sets of complete members.
@@ -86,7 +99,9 @@ func (r *Reporter) GetClusterStatus(ctx context.Context) (ClusterStatus, error) 
 	if err != nil {
 		return ClusterStatus{}, err
 	}
-	return summary.buildStatus(), nil
+	status := summary.buildStatus()
+	status.CorruptBlockCount = r.countBlocksWithoutHolder(ctx, slices.Collect(maps.Keys(summary.quarantined)))
+	return status, nil
 }
 
 func (r *Reporter) collectReplies(ctx context.Context) (*replySummary, error) {
@@ -94,7 +109,8 @@ func (r *Reporter) collectReplies(ctx context.Context) (*replySummary, error) {
 	if err != nil {
 		return nil, err
 	}
-	summary := &replySummary{config: &r.Config, status: ClusterStatus{IsComplete: result.IsComplete}, buckets: make([]bucketSummary, r.Layout.Count)}
+	summary := &replySummary{config: &r.Config, status: ClusterStatus{IsComplete: result.IsComplete}, buckets: make([]bucketSummary, r.Layout.Count),
+		quarantined: map[id.Hash]struct{}{}}
 	hasReplied := map[overlay.ID]bool{}
 	for _, reply := range result.Replies {
 		if hasReplied[reply.Contact.ID] {
@@ -113,12 +129,13 @@ type replySummary struct {
 	config               *Config
 	status               ClusterStatus
 	buckets              []bucketSummary
+	quarantined          map[id.Hash]struct{}
 	isClusterInitialized bool
 }
 
 type bucketSummary struct {
-	completeMembers                           []*peers.Peer
-	isMoving, hasContinuousMember, isDeferred bool
+	completeMembers                                                []*peers.Peer
+	isMoving, hasContinuousMember, hasUnverifiedMember, isDeferred bool
 }
 
 func (s *bucketSummary) isUnreachable() bool { return len(s.completeMembers) == 0 && !s.isMoving }
@@ -132,6 +149,13 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 	if err != nil {
 		return err
 	}
+	quarantined, err := replicationpb.DecodeHashes(message.QuarantinedHashes)
+	if err != nil {
+		return err
+	}
+	for _, hash := range quarantined {
+		c.quarantined[hash] = struct{}{}
+	}
 	sender := c.config.Peers.GetPeer(reply.Contact)
 	sender.IsAlwaysOn.Store(message.GetLoad().GetIsAlwaysOn())
 	for index, b := range buckets {
@@ -143,6 +167,9 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 		}
 		if _, isDiscontinuous := slices.BinarySearch(message.DiscontinuousBuckets, uint32(b)); !isDiscontinuous {
 			counted.hasContinuousMember = true
+		}
+		if _, isUnverified := slices.BinarySearch(message.UnverifiedBuckets, uint32(b)); isUnverified {
+			counted.hasUnverifiedMember = true
 		}
 		if _, isDeferred := slices.BinarySearch(message.DeferredBuckets, uint32(b)); isDeferred {
 			counted.isDeferred = true
@@ -174,7 +201,11 @@ func (c *replySummary) buildStatus() ClusterStatus {
 			status.UnreachableBucketCount++
 			continue
 		}
-		if c.isClusterInitialized && !counted.hasContinuousMember {
+		switch {
+		case !c.isClusterInitialized || counted.hasContinuousMember:
+		case counted.hasUnverifiedMember:
+			status.UnverifiedBucketCount++
+		default:
 			status.RecreatedBucketCount++
 		}
 		if c.config.Peers.CountCopies(members) < bucket.CopyCount {
@@ -197,7 +228,7 @@ func (c *replySummary) listUnreachableBuckets() []bucket.Number {
 	return sliceutil.Filter(c.listLostBuckets(), func(b bucket.Number) bool { return c.buckets[b].isUnreachable() })
 }
 
-// listLostBuckets returns the unreachable and the recreated buckets.
+// listLostBuckets returns the unreachable, recreated and unverified buckets.
 func (c *replySummary) listLostBuckets() []bucket.Number {
 	return sliceutil.Filter(c.config.Layout.ListBuckets()[:c.status.BucketCount], func(b bucket.Number) bool { return !c.buckets[b].hasContinuousMember })
 }
@@ -212,7 +243,9 @@ func (r *Reporter) handleStatus(context.Context, []byte) []byte {
 		DiscontinuousBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool {
 			return held.State != bucket.None && !held.IsContinuous
 		})),
-		DeferredBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && held.IsRepairDeferred })),
+		DeferredBuckets:   bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && held.IsRepairDeferred })),
+		UnverifiedBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets((*holdings.Holding).IsUnverified)),
+		QuarantinedHashes: replicationpb.EncodeHashes(r.listQuarantinedHashes()),
 	}
 	payload, _ := reply.MarshalVT() // cannot fail
 	return payload

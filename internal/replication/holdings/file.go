@@ -40,7 +40,10 @@ func (t *Table) loadHoldings() error {
 	for _, record := range saved.memberships {
 		t.setStateLocked(record.bucket, bucket.Joining)
 		held := &t.buckets[record.bucket]
-		held.MemberSince, held.IsContinuous = record.memberSince, record.isContinuous
+		held.MemberSince, held.IsContinuous, held.LastMembers = record.memberSince, record.isContinuous, record.lastMembers
+		if record.isContinuous {
+			held.LastMembers = t.listNodeIDs(nil)
+		}
 	}
 	t.Store.SetObserver(t.observeBlock)
 	counts, _ := t.GetStateCounts()
@@ -79,7 +82,7 @@ func (t *Table) getSavedState() savedState {
 	saved := savedState{isClusterInitialized: t.isInitialized}
 	for index := range t.buckets {
 		if held := &t.buckets[index]; held.State.IsMember() {
-			saved.memberships = append(saved.memberships, membership{bucket.Number(index), held.MemberSince, held.IsContinuous})
+			saved.memberships = append(saved.memberships, membership{bucket.Number(index), held.MemberSince, false, held.LastMembers})
 		}
 	}
 	return saved

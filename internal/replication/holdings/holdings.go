@@ -27,6 +27,7 @@ type Holding struct {
 	// MemberSince orders the members of a bucket, in Unix seconds. The newest is the first to resign as a surplus.
 	MemberSince  int64
 	IsContinuous bool          // see continuity.go
+	LastMembers  []overlay.ID  // likewise; the slice is immutable
 	Partners     []*peers.Peer // other peers that are or may be members; the slice is immutable
 	SurveyResult
 
@@ -136,7 +137,7 @@ func (t *Table) SelectBuckets(isSelected func(*Holding) bool) []bucket.Number {
 func (t *Table) setStateLocked(b bucket.Number, state bucket.State) {
 	held := &t.buckets[b]
 	if held.State.IsMember() != state.IsMember() {
-		held.MemberSince, held.IsContinuous = time.Now().Unix(), false
+		held.MemberSince, held.IsContinuous, held.LastMembers = time.Now().Unix(), false, nil
 		t.saveSignal.Notify()
 	}
 	if held.State.IsMember() || state.IsMember() {
@@ -250,7 +251,9 @@ func (t *Table) JoinBuckets(buckets []bucket.Number, state bucket.State, isConti
 			t.setStateLocked(b, bucket.Complete)
 		} else if !current.IsMember() {
 			t.setStateLocked(b, state)
-			t.buckets[b].IsContinuous = isContinuous
+			if isContinuous {
+				t.setContinuityLocked(b, true, t.listNodeIDs(partners))
+			}
 		}
 		for _, partner := range partners {
 			t.buckets[b].addPartner(partner)

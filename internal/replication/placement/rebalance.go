@@ -25,6 +25,9 @@ const (
 
 	rebalanceSampleSize = 6
 
+	// An unverified bucket stays on this peer for unverifiedPeriod after its start, while its last members may return.
+	unverifiedPeriod = 24 * time.Hour
+
 	// TrivialBytes is a size whose copying costs too little to be worth avoiding.
 	TrivialBytes = 1 << 20
 
@@ -160,7 +163,8 @@ func (p *Placer) groupSettledBuckets() []*Recruitment {
 	groups := map[peers.SetKey]*Recruitment{}
 	for _, b := range p.Layout.ListBuckets() {
 		held := p.Holdings.GetHolding(b)
-		if held.State != bucket.Complete || !held.IsSettled || len(held.Partners) != bucket.CopyCount-1 {
+		if held.State != bucket.Complete || !held.IsSettled || len(held.Partners) != bucket.CopyCount-1 ||
+			held.IsUnverified() && p.Peers.GetUptime() < unverifiedPeriod {
 			continue
 		}
 		key := peers.GetSetKey(held.Partners)

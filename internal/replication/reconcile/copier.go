@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -55,7 +56,8 @@ func New(config Config) *Copier {
 		return config.Metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	c := &Copier{
-		Config: config, repairLimiter: rate.NewLimiter(rate.Limit(config.BytesPerSecond), replicationpb.MaxBatchBytes),
+		Config: config, transferQueue: transferQueue{retryTimes: map[bucket.Number]time.Time{}},
+		repairLimiter:   rate.NewLimiter(rate.Limit(config.BytesPerSecond), replicationpb.MaxBatchBytes),
 		pulledBytes:     newCounter("pulled_bytes_total", "Bytes copied from other members, for repair or rebalancing."),
 		handedOverBytes: newCounter("handed_over_bytes_total", "Bytes of partial buckets sent to members that lacked them."),
 		releasedBlocks:  newCounter("released_blocks_total", "Copies deleted after three other peers verified theirs."),

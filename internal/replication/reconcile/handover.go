@@ -2,14 +2,21 @@ package reconcile
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 )
+
+// noSpaceRetryDelay is how long a transfer that found a peer full is not repeated.
+const noSpaceRetryDelay = time.Minute
 
 // HandOverBucket gives the blocks of a partial bucket to successors, and deletes those that three of them verify.
 //
@@ -18,6 +25,22 @@ import (
 func (c *Copier) HandOverBucket(ctx context.Context, b bucket.Number, successors []*peers.Peer) error {
 	c.Holdings.SetReleasing(b, true)
 	defer c.Holdings.SetReleasing(b, false)
+	return c.forEachBatch(ctx, b, func(hashes []id.Hash, epoch id.Epoch) error { return c.releaseBlocks(ctx, hashes, epoch, successors) })
+}
+
+// PushBucket gives members the blocks of a partial bucket that they lack, and deletes nothing.
+func (c *Copier) PushBucket(ctx context.Context, b bucket.Number, members []*peers.Peer) error {
+	return c.forEachBatch(ctx, b, func(hashes []id.Hash, epoch id.Epoch) (err error) {
+		for _, member := range members {
+			_, sendErr := c.sendMissingBlocks(ctx, member, hashes, epoch, false)
+			err = errors.Join(err, sendErr)
+		}
+		return err
+	})
+}
+
+// forEachBatch visits the blocks of b, at the repair rate and for as long as b is partial.
+func (c *Copier) forEachBatch(ctx context.Context, b bucket.Number, visit func([]id.Hash, id.Epoch) error) error {
 	entriesByEpoch := map[id.Epoch][]blockstore.Entry{}
 	first, last := c.Layout.GetRange(b).GetBounds()
 	err := c.Store.Scan(first, last, func(entry blockstore.Entry) bool {
@@ -34,7 +57,7 @@ func (c *Copier) HandOverBucket(ctx context.Context, b bucket.Number, successors
 			if c.Holdings.GetState(b) != bucket.Partial {
 				return nil
 			}
-			if err := c.releaseBlocks(ctx, listEntryHashes(batch), epoch, successors); err != nil {
+			if err := visit(listEntryHashes(batch), epoch); err != nil {
 				return err
 			}
 		}
@@ -48,7 +71,7 @@ func (c *Copier) releaseBlocks(ctx context.Context, hashes []id.Hash, epoch id.E
 	var group errgroup.Group
 	for index, successor := range successors {
 		group.Go(func() (err error) {
-			confirmations[index], err = c.handOverBlocks(ctx, successor, hashes, epoch)
+			confirmations[index], err = c.sendMissingBlocks(ctx, successor, hashes, epoch, true)
 			return err
 		})
 	}
@@ -74,12 +97,15 @@ func (c *Copier) releaseBlocks(ctx context.Context, hashes []id.Hash, epoch id.E
 	return handOverErr
 }
 
-// handOverBlocks reports for each hash whether successor has an intact copy with a stamp of at least epoch, after
+// sendMissingBlocks reports for each hash whether successor has an intact copy with a stamp of at least epoch, after
 // sending those that it lacked. The result, unless nil, is valid even with an error.
-func (c *Copier) handOverBlocks(ctx context.Context, successor *peers.Peer, hashes []id.Hash, epoch id.Epoch) ([]bool, error) {
-	areStored, err := c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, true)
+func (c *Copier) sendMissingBlocks(ctx context.Context, successor *peers.Peer, hashes []id.Hash, epoch id.Epoch, isForRelease bool) ([]bool, error) {
+	areStored, err := c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, isForRelease)
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(areStored, false) && int64(c.Peers.GetUptime()) < successor.HandoverRetryTime.Load() {
+		return areStored, errkind.NoSpace.Errorf("peer %s was full within the last %s", successor.Name, noSpaceRetryDelay)
 	}
 	var missing []blockstore.Block
 	for index, hash := range hashes {
@@ -95,8 +121,11 @@ func (c *Copier) handOverBlocks(ctx context.Context, successor *peers.Peer, hash
 		return areStored, nil
 	}
 	if _, err := c.Replicas.StoreAtPeer(successor, missing); err != nil {
+		if errors.Is(err, errkind.NoSpace) {
+			successor.HandoverRetryTime.Store(int64(c.Peers.GetUptime() + noSpaceRetryDelay))
+		}
 		return areStored, err
 	}
 	// A store succeeds even on a peer that is releasing, so it is no confirmation.
-	return c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, true)
+	return c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, isForRelease)
 }

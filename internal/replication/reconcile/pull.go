@@ -105,6 +105,9 @@ func (c *Copier) pullListed(ctx context.Context, source *peers.Peer, listing *re
 		}
 	}
 	for batch := range c.throttleBatches(ctx, missing) {
+		if err := c.Store.CheckSpace(batch); err != nil {
+			return err
+		}
 		if err := c.pullBlocks(ctx, source, batch); err != nil {
 			return err
 		}

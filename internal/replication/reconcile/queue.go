@@ -2,12 +2,16 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
@@ -31,9 +35,10 @@ type Transfer struct {
 
 // transferQueue has the transfers of the latest round. One that fails is planned again by the next.
 type transferQueue struct {
-	mu      sync.Mutex
-	waiting []Transfer
-	active  []bucket.Number
+	mu         sync.Mutex
+	waiting    []Transfer
+	active     []bucket.Number
+	retryTimes map[bucket.Number]time.Time // of the buckets whose last transfer found a peer full
 
 	// isUrgent speeds up all transfers, because an urgent one may wait for an active one.
 	isUrgent atomic.Bool
@@ -46,7 +51,10 @@ func (c *Copier) ScheduleTransfers(transfers []Transfer) {
 	queue.isUrgent.Store(len(transfers) > 0 && transfers[0].CompleteCount <= 1)
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
-	queue.waiting = slices.DeleteFunc(transfers, func(t Transfer) bool { return slices.Contains(queue.active, t.Bucket) })
+	maps.DeleteFunc(queue.retryTimes, func(_ bucket.Number, retryTime time.Time) bool { return time.Now().After(retryTime) })
+	queue.waiting = slices.DeleteFunc(transfers, func(t Transfer) bool {
+		return slices.Contains(queue.active, t.Bucket) || time.Now().Before(queue.retryTimes[t.Bucket])
+	})
 	c.startTransfersLocked()
 }
 
@@ -56,11 +64,15 @@ func (c *Copier) startTransfersLocked() {
 		next := queue.waiting[0]
 		queue.waiting, queue.active = queue.waiting[1:], append(queue.active, next.Bucket)
 		c.running.Go(func() {
-			if err := next.Run(c.Lifetime); err != nil {
+			err := next.Run(c.Lifetime)
+			if err != nil {
 				c.Logger.Debug("a bucket transfer failed", "bucket", next.Bucket, "error", err)
 			}
 			queue.mu.Lock()
 			defer queue.mu.Unlock()
+			if errors.Is(err, errkind.NoSpace) {
+				queue.retryTimes[next.Bucket] = time.Now().Add(noSpaceRetryDelay)
+			}
 			queue.active = slices.DeleteFunc(queue.active, func(b bucket.Number) bool { return b == next.Bucket })
 			c.startTransfersLocked()
 		})

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -35,8 +37,14 @@ type bucketHistory struct {
 	nextLocateTime, locateInterval time.Duration
 
 	hasDeficit, hasSurplus bool          // fewer or more than CopyCount members are reachable
-	changeTime             time.Duration // when one of those two last changed
+	isVacant               bool          // none is
+	changeTime             time.Duration // when one of those three last changed
 	hadMismatch            bool          // in the previous round, another complete member had a different digest
+
+	pushTime     time.Duration // of the last attempt to copy a partial bucket to too few members
+	pushedDigest atomic.Uint64 // this peer's digest at the last success
+
+	verifiedTime time.Time // when a continuous member last accounted for all of its last members
 }
 
 // Config holds the dependencies and settings of a Maintainer.
@@ -51,6 +59,8 @@ type Config struct {
 	Copier    *reconcile.Copier
 	Logger    *slog.Logger
 
+	// CheckRing fails unless a ring majority is reachable.
+	CheckRing         func(context.Context) error
 	GetArchive        func() Archive
 	RepairGracePeriod time.Duration
 }
@@ -94,9 +104,11 @@ func (m *Maintainer) runRound() {
 	m.discoverPartners(buckets)
 	views := m.surveyBuckets(buckets)
 	plan := newRoundPlan(&m.Config, views)
+	isConnected := sync.OnceValue(m.checkConnectivity)
 	for _, view := range views {
 		plan.planBucket(view, m.histories[view.bucket])
 		m.recordSurvey(view)
+		m.updateContinuity(view, m.histories[view.bucket], isConnected)
 	}
 	m.Copier.ScheduleTransfers(plan.transfers)
 	m.Placer.RunRecruitments(slices.Collect(maps.Values(plan.recruitments)))

@@ -52,19 +52,16 @@ func newRoundPlan(config *Config, views []*bucketView) *roundPlan {
 func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	staying := view.selectMembers(func(member memberView) bool { return member.state != bucket.Leaving })
 	hasDeficit, hasSurplus := p.Peers.CountCopies(staying) < bucket.CopyCount, len(staying) > bucket.CopyCount
-	if hasDeficit != history.hasDeficit || hasSurplus != history.hasSurplus {
-		history.hasDeficit, history.hasSurplus, history.changeTime = hasDeficit, hasSurplus, p.now
+	if isVacant := len(view.members) == 0; hasDeficit != history.hasDeficit || hasSurplus != history.hasSurplus || isVacant != history.isVacant {
+		history.hasDeficit, history.hasSurplus, history.isVacant, history.changeTime = hasDeficit, hasSurplus, isVacant, p.now
 		history.nextLocateTime, history.locateInterval = 0, 0
 	}
 	age := p.now - history.changeTime
 	view.isRepairDeferred = hasDeficit && p.shouldDeferRepair(view, age)
-	if slices.ContainsFunc(view.members, func(member memberView) bool { return member.isContinuous && member.digest == view.self.digest }) {
-		p.Holdings.MarkContinuous(view.bucket)
-	}
 
 	switch state := view.self.state; {
 	case state == bucket.Partial:
-		p.planPartial(view, age)
+		p.planPartial(view, history, age)
 		return
 	case state == bucket.Leaving:
 		p.planLeaving(view, hasDeficit && age >= 2*p.RepairGracePeriod)
@@ -88,13 +85,23 @@ func (v *bucketView) listSuccessors() []*peers.Peer {
 	return v.selectMembers(func(member memberView) bool { return member.state == bucket.Complete })
 }
 
-func (p *roundPlan) planPartial(view *bucketView, age time.Duration) {
+func (p *roundPlan) planPartial(view *bucketView, history *bucketHistory, age time.Duration) {
 	successors := view.listSuccessors()
 	switch {
 	case p.Holdings.WithdrawIfEmpty(view.bucket):
 	case p.Peers.CountCopies(successors) >= bucket.CopyCount:
 		p.transfers = append(p.transfers, reconcile.Transfer{Bucket: view.bucket, CompleteCount: bucket.CopyCount, Run: func(ctx context.Context) error {
 			return p.Copier.HandOverBucket(ctx, view.bucket, successors)
+		}})
+	case len(successors) > 0 && view.self.digest != history.pushedDigest.Load() && p.now-max(history.pushTime, history.changeTime) >= p.RepairGracePeriod:
+		// The members must have these blocks to archive them, although they are too few to take them over.
+		history.pushTime = p.now
+		p.transfers = append(p.transfers, reconcile.Transfer{Bucket: view.bucket, CompleteCount: bucket.CopyCount, Run: func(ctx context.Context) error {
+			err := p.Copier.PushBucket(ctx, view.bucket, successors)
+			if err == nil {
+				history.pushedDigest.Store(view.self.digest)
+			}
+			return err
 		}})
 	case len(view.members) == 0 && age >= p.RepairGracePeriod:
 		p.Holdings.ChangeState(view.bucket, bucket.Partial, bucket.Joining) // no member is left to repair these blocks
@@ -105,7 +112,7 @@ func (p *roundPlan) planPartial(view *bucketView, age time.Duration) {
 }
 
 func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
-	if p.Peers.CountCopies(view.listSuccessors()) >= bucket.CopyCount && !view.isOnlyContinuousMember() {
+	if p.Peers.CountCopies(view.listSuccessors()) >= bucket.CopyCount && !view.isNeededForContinuity() {
 		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Partial)
 	} else if isIrreplaceable {
 		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Complete)
@@ -129,7 +136,7 @@ func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
 		}
 	}
 	isWorthKeeping := view.self.state == bucket.Complete && view.byteCount >= placement.TrivialBytes && age < surplusPeriod && p.hasSurplusSpace
-	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isOnlyContinuousMember()
+	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isNeededForContinuity()
 }
 
 // planJoining catches up from one complete member. If there is none, as after a restart of the whole cluster, it

@@ -24,7 +24,7 @@ func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {
 	views, viewsByPartner := make([]*bucketView, len(buckets)), map[*peers.Peer][]*bucketView{}
 	for index, b := range buckets {
 		held := m.Holdings.GetHolding(b)
-		view := &bucketView{bucket: b, self: memberView{m.Peers.Self, held.State, held.Digest, held.MemberSince, held.IsContinuous}, byteCount: held.ByteCount}
+		view := &bucketView{bucket: b, self: memberView{m.Peers.Self, held.State, held.Digest, held.MemberSince, held.IsContinuous, held.LastMembers}, byteCount: held.ByteCount}
 		if views[index] = view; held.State.IsMember() {
 			view.members = append(make([]memberView, 0, bucket.CopyCount), view.self)
 		}
@@ -44,7 +44,8 @@ func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {
 				view.unreachable = append(view.unreachable, partner)
 			} else if state := bucket.State(response.States[index]); state.IsMember() {
 				isContinuous := !slices.Contains(response.DiscontinuousBuckets, uint32(view.bucket))
-				view.members = append(view.members, memberView{partner, state, response.Digests[index], response.MemberSince[index], isContinuous})
+				view.members = append(view.members, memberView{partner, state, response.Digests[index], response.MemberSince[index], isContinuous,
+					replicationpb.DecodeNodeIDs(response.LastMembers[uint32(view.bucket)])})
 			} else {
 				view.nonMembers = append(view.nonMembers, partner)
 			}
@@ -107,7 +108,8 @@ func (m *Maintainer) handleSurvey(_ context.Context, _ *rpc.Caller, request *rep
 	if len(request.States) != count {
 		return nil, errkind.Invalid.Errorf("survey has %d states for %d buckets", len(request.States), count)
 	}
-	response := &replicationpb.SurveyResponse{States: make([]byte, count), Digests: make([]uint64, count), MemberSince: make([]int64, count)}
+	response := &replicationpb.SurveyResponse{States: make([]byte, count), Digests: make([]uint64, count), MemberSince: make([]int64, count),
+		LastMembers: map[uint32][]byte{}}
 	m.Holdings.ObserveInitialization(request.IsClusterInitialized)
 	response.IsClusterInitialized, response.IsAlwaysOn = m.Holdings.IsClusterInitialized(), m.Peers.Self.IsAlwaysOn.Load()
 	for index, b := range buckets {
@@ -115,6 +117,9 @@ func (m *Maintainer) handleSurvey(_ context.Context, _ *rpc.Caller, request *rep
 		response.States[index], response.Digests[index], response.MemberSince[index] = byte(held.State), held.Digest, held.MemberSince
 		if held.State.IsMember() && !held.IsContinuous {
 			response.DiscontinuousBuckets = append(response.DiscontinuousBuckets, uint32(b))
+		}
+		if held.IsUnverified() {
+			response.LastMembers[uint32(b)] = replicationpb.EncodeNodeIDs(held.LastMembers)
 		}
 		if bucket.State(request.States[index]).IsMember() {
 			m.Holdings.AddPartner(buckets[index:index+1], sender)

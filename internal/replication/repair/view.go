@@ -1,8 +1,7 @@
 package repair
 
 import (
-	"slices"
-
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 )
@@ -14,6 +13,7 @@ type memberView struct {
 	digest       uint64
 	memberSince  int64
 	isContinuous bool
+	lastMembers  []overlay.ID // of another peer, only if it is unverified
 }
 
 // bucketView is what one survey has learned of a bucket that this peer holds.
@@ -44,15 +44,4 @@ func (v *bucketView) listMembers() []*peers.Peer {
 
 func (v *bucketView) listCompleteMembers() []*peers.Peer {
 	return v.selectMembers(func(member memberView) bool { return member.state.IsComplete() })
-}
-
-func (v *bucketView) listContinuousMembers() []*peers.Peer {
-	return v.selectMembers(func(member memberView) bool { return member.isContinuous })
-}
-
-// isOnlyContinuousMember reports whether this peer must stay a member until another has caught up from it.
-func (v *bucketView) isOnlyContinuousMember() bool {
-	return v.self.isContinuous && !slices.ContainsFunc(v.members, func(member memberView) bool {
-		return member.Peer != v.self.Peer && member.isContinuous && member.state == bucket.Complete
-	})
 }

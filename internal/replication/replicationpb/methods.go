@@ -4,6 +4,7 @@ package replicationpb
 import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -72,3 +73,19 @@ const (
 
 // IsForReader reports whether the request goes to a peer that need not have the block.
 func (m FetchMode) IsForReader() bool { return m == ModeRelay || m == ModeUpstream }
+
+// EncodeNodeIDs concatenates nodeIDs.
+func EncodeNodeIDs(nodeIDs []overlay.ID) (encoded []byte) {
+	for _, nodeID := range nodeIDs {
+		encoded = append(encoded, nodeID[:]...)
+	}
+	return encoded
+}
+
+// DecodeNodeIDs reverses EncodeNodeIDs, and ignores an incomplete last ID.
+func DecodeNodeIDs(encoded []byte) (nodeIDs []overlay.ID) {
+	for ; len(encoded) >= len(overlay.ID{}); encoded = encoded[len(overlay.ID{}):] {
+		nodeIDs = append(nodeIDs, overlay.ID(encoded))
+	}
+	return nodeIDs
+}

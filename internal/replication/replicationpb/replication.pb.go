@@ -949,6 +949,8 @@ type StatusReply struct {
 	MovingBuckets        []uint32               `protobuf:"varint,3,rep,packed,name=moving_buckets,json=movingBuckets,proto3" json:"moving_buckets,omitempty"`                      // partial, joining or leaving
 	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of the above of which it is not a continuous member, ascending
 	DeferredBuckets      []uint32               `protobuf:"varint,5,rep,packed,name=deferred_buckets,json=deferredBuckets,proto3" json:"deferred_buckets,omitempty"`                // those whose repair it leaves until the absent members return
+	UnverifiedBuckets    []uint32               `protobuf:"varint,6,rep,packed,name=unverified_buckets,json=unverifiedBuckets,proto3" json:"unverified_buckets,omitempty"`          // those of discontinuous_buckets that wait for their last members
+	QuarantinedHashes    []byte                 `protobuf:"bytes,7,opt,name=quarantined_hashes,json=quarantinedHashes,proto3" json:"quarantined_hashes,omitempty"`                  // corrupt copies that have not been replaced
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1014,6 +1016,20 @@ func (x *StatusReply) GetDiscontinuousBuckets() []uint32 {
 func (x *StatusReply) GetDeferredBuckets() []uint32 {
 	if x != nil {
 		return x.DeferredBuckets
+	}
+	return nil
+}
+
+func (x *StatusReply) GetUnverifiedBuckets() []uint32 {
+	if x != nil {
+		return x.UnverifiedBuckets
+	}
+	return nil
+}
+
+func (x *StatusReply) GetQuarantinedHashes() []byte {
+	if x != nil {
+		return x.QuarantinedHashes
 	}
 	return nil
 }
@@ -1147,6 +1163,7 @@ type SurveyResponse struct {
 	DiscontinuousBuckets []uint32               `protobuf:"varint,4,rep,packed,name=discontinuous_buckets,json=discontinuousBuckets,proto3" json:"discontinuous_buckets,omitempty"` // those of which it is a member, but not a continuous one
 	IsClusterInitialized bool                   `protobuf:"varint,5,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
 	IsAlwaysOn           bool                   `protobuf:"varint,6,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
+	LastMembers          map[uint32][]byte      `protobuf:"bytes,7,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each unverified bucket: concatenated node IDs
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1221,6 +1238,13 @@ func (x *SurveyResponse) GetIsAlwaysOn() bool {
 		return x.IsAlwaysOn
 	}
 	return false
+}
+
+func (x *SurveyResponse) GetLastMembers() map[uint32][]byte {
+	if x != nil {
+		return x.LastMembers
+	}
+	return nil
 }
 
 // ListRequest names the hashes whose first bits equal those of prefix.
@@ -1471,13 +1495,15 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eAssignResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12,\n" +
-	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xed\x01\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xcb\x02\n" +
 	"\vStatusReply\x12,\n" +
 	"\x04load\x18\x01 \x01(\v2\x18.pumalo.replication.LoadR\x04load\x12)\n" +
 	"\x10complete_buckets\x18\x02 \x03(\rR\x0fcompleteBuckets\x12%\n" +
 	"\x0emoving_buckets\x18\x03 \x03(\rR\rmovingBuckets\x123\n" +
 	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\x12)\n" +
-	"\x10deferred_buckets\x18\x05 \x03(\rR\x0fdeferredBuckets\"-\n" +
+	"\x10deferred_buckets\x18\x05 \x03(\rR\x0fdeferredBuckets\x12-\n" +
+	"\x12unverified_buckets\x18\x06 \x03(\rR\x11unverifiedBuckets\x12-\n" +
+	"\x12quarantined_hashes\x18\a \x01(\fR\x11quarantinedHashes\"-\n" +
 	"\x11AcceptLossRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\"\xc4\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
@@ -1485,7 +1511,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06sender\x18\x02 \x01(\v2\x1b.pumalo.replication.ContactR\x06sender\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x16\n" +
 	"\x06states\x18\x04 \x01(\fR\x06states\x124\n" +
-	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\xf2\x01\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\x8a\x03\n" +
 	"\x0eSurveyResponse\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12!\n" +
@@ -1493,7 +1519,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x15discontinuous_buckets\x18\x04 \x03(\rR\x14discontinuousBuckets\x124\n" +
 	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\x12 \n" +
 	"\fis_always_on\x18\x06 \x01(\bR\n" +
-	"isAlwaysOn\"9\n" +
+	"isAlwaysOn\x12V\n" +
+	"\flast_members\x18\a \x03(\v23.pumalo.replication.SurveyResponse.LastMembersEntryR\vlastMembers\x1a>\n" +
+	"\x10LastMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"9\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\x06R\x06prefix\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"y\n" +
@@ -1517,7 +1547,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Empty)(nil),             // 0: pumalo.replication.Empty
 	(*Contact)(nil),           // 1: pumalo.replication.Contact
@@ -1540,6 +1570,7 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*ListRequest)(nil),       // 18: pumalo.replication.ListRequest
 	(*ListResponse)(nil),      // 19: pumalo.replication.ListResponse
 	(*RebalanceResponse)(nil), // 20: pumalo.replication.RebalanceResponse
+	nil,                       // 21: pumalo.replication.SurveyResponse.LastMembersEntry
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
@@ -1551,11 +1582,12 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	11, // 6: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
 	11, // 7: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
 	1,  // 8: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	21, // 9: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1569,7 +1601,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
