@@ -72,7 +72,8 @@ func (c *Client) Open(ctx context.Context, path string, options ...ReadOption) (
 }
 
 // OpenVersion opens a version by its ID, which needs no ring. The caller needs read permission in that version's
-// own mode, and in the file's newest known one. ctx governs every read of the file.
+// own mode, and today's permissions of the file and its
+// directories. ctx governs every read of the file.
 func (c *Client) OpenVersion(ctx context.Context, versionID VersionID) (*File, error) {
 	file, err := c.openTarget(ctx, &localapipb.Target{Version: versionID[:]})
 	return file, addPath(err, versionID.String())

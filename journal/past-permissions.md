@@ -8,9 +8,10 @@ By path alone, `mv show private/` or a rename before the `chmod` escapes. By ide
 since it makes a new identity. So both apply. `chmod 700 show; rm -r show` leaves neither, so a deleted identity keeps its
 last retained version's. The owner is exempt, or an accidental `chmod 000` would block the `restore` that undoes it.
 
-A file's version does not name its directory. A read by version ID, and a file that was moved by itself into a private
-directory, are therefore checked against the file's own mode only. Closing that needs a parent in the stored format, and a
-rule for hard links.
+A version ID has no path, and a file that moves by itself leaves no trace at its old one. I took that for a change of the
+stored format, but every root already has a field for the parent, which earlier releases ignore in a file. It is now set
+whenever a file receives its only name. A hard link clears it, since no single directory then guards the file. An old peer
+would rename a file and leave the field wrong, which would deny permitted readers, so it is set only at format level 2.
 
 Reads of the past must continue without a majority, so the check then uses the newer of the last known pointer and the one
 that the peer saw last. The first read of an outage waits up to 3 s; a background probe spares the later ones.

@@ -13,7 +13,7 @@ import (
 // The cluster's format level says which stored formats its nodes may write. It rises once every enrolled node has
 // reported that it reads them, and nodes that do not are refused from then on.
 const (
-	// FormatLevelPatches allows format version 2 of internal/version.
+	// FormatLevelPatches allows format version 2 of internal/version, and a parent directory in the root of a file.
 	FormatLevelPatches = 2
 
 	clusterLevelKey = "format/cluster"

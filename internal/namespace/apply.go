@@ -239,10 +239,13 @@ func (a *application) placeMoved(node, directory tree.Node, name string, replace
 }
 
 // AddEntry drafts name for node in directory, and counts a subdirectory in the directory's link count.
+// The link count of a file must include name already.
 func AddEntry(change *tree.Change, directory tree.Node, name string, node tree.Node) {
 	change.SetEntry(directory, version.Entry{Name: name, Identity: node.Identity, Kind: node.Root.Kind})
 	if node.IsDirectory() {
 		change.Modify(directory).LinkCount++
+	} else {
+		change.SetFileParent(node, directory)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 //
 //   - those of the current file or directory at that path, if it has the same type
 //   - those of the current version of the same identity, wherever it is now, or of its last version if it was deleted
-//   - search permission on the current ancestors of a directory that has moved
+//   - search permission on the current ancestors of that identity, if it has moved or was found by its version ID
 //
 // See journal/past-permissions.md.
 
@@ -218,7 +218,7 @@ func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, at
 			access.Revoked |= entry.getRevokedAccess(current.Root)
 		}
 	}
-	if sameIdentity.IsDirectory() && (entry.Parent == nil || sameIdentity.Root.ParentDirectory != entry.Parent.identity) {
+	if sameIdentity.Exists() && (entry.Parent == nil || sameIdentity.Root.ParentDirectory != entry.Parent.identity) {
 		if err := e.applyAncestors(ctx, sameIdentity, &access); err != nil {
 			return access, err
 		}
@@ -229,19 +229,19 @@ func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, at
 	return access, nil
 }
 
-// applyAncestors restricts access by the search permission on the current ancestors of directory.
-func (e *pastEvaluation) applyAncestors(ctx context.Context, directory tree.Node, access *PastAccess) error {
-	for depth := 0; depth < maxDirectoryDepth && directory.Identity != id.RootIdentity; depth++ {
-		nodes, err := e.load(ctx, []id.Identity{directory.Root.ParentDirectory})
+// applyAncestors restricts access by the search permission on the current ancestors of node, if it records its parent.
+func (e *pastEvaluation) applyAncestors(ctx context.Context, node tree.Node, access *PastAccess) error {
+	for depth := 0; depth < maxDirectoryDepth && node.Identity != id.RootIdentity && !node.Root.ParentDirectory.IsZero(); depth++ {
+		nodes, err := e.load(ctx, []id.Identity{node.Root.ParentDirectory})
 		if err != nil {
 			return err
 		}
-		directory = nodes[0]
-		if err := e.loadLastVersion(ctx, &directory); err != nil || !directory.Exists() {
+		node = nodes[0]
+		if err := e.loadLastVersion(ctx, &node); err != nil || !node.Exists() {
 			return err
 		}
-		access.IsReachable = access.IsReachable && e.getGrantedAccess(directory.Root)&AccessExecute != 0
-		if directory.Root.Mode&modeAnyExecute != modeAnyExecute {
+		access.IsReachable = access.IsReachable && e.getGrantedAccess(node.Root)&AccessExecute != 0
+		if node.Root.Mode&modeAnyExecute != modeAnyExecute {
 			access.Revoked = allAccess
 		}
 	}

@@ -57,8 +57,9 @@ func (p *peer) start(ctx context.Context) error {
 	versions.AllowPatchesIf(func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches })
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
-		Tree:           tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions}),
-		Transport:      p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
+		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions,
+			RecordsFileParents: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches }}),
+		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})

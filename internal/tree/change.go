@@ -136,6 +136,15 @@ func (c *Change) Modify(node Node) *version.Root {
 	return drafted.root
 }
 
+// SetFileParent drafts directory as the parent of file, which has just received a name there. A file with several names
+// has no parent.
+func (c *Change) SetFileParent(file, directory Node) {
+	root := c.Modify(file)
+	if root.ParentDirectory = (id.Identity{}); root.LinkCount == 1 && c.snapshot.tree.RecordsFileParents() {
+		root.ParentDirectory = directory.Identity
+	}
+}
+
 // Delete drafts the deletion of node. It changes no directory.
 func (c *Change) Delete(node Node) {
 	drafted := c.drafts[node.Identity]

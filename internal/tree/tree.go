@@ -35,6 +35,8 @@ type Config struct {
 	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
 	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
 	NeedsLease func(identity id.Identity) bool
+	// RecordsFileParents reports whether every peer keeps the ParentDirectory of a file up to date. Nil means true.
+	RecordsFileParents func() bool
 }
 
 // Tree is one peer's access to the shared tree. It is safe for concurrent use.
@@ -85,6 +87,9 @@ func New(config Config) *Tree {
 	}
 	if config.NeedsLease == nil {
 		config.NeedsLease = func(id.Identity) bool { return false }
+	}
+	if config.RecordsFileParents == nil {
+		config.RecordsFileParents = func() bool { return true }
 	}
 	return &Tree{
 		Config:        config,

@@ -41,7 +41,7 @@ type Root struct {
 
 	AccessTime, ModifyTime, ChangeTime time.Time
 
-	ParentDirectory id.Identity // directories only
+	ParentDirectory id.Identity // zero for a file whose directory is not recorded
 	Xattrs          []Xattr     // sorted by name
 	Author, Host    string
 	Content         Content

@@ -18,20 +18,21 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 	_, shell := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
 	for name, example := range map[string]struct {
 		change string
-		// isFileProtected states that the file's own mode changes, which also protects its version IDs.
-		isFileProtected bool
+		// isPathOnly states that only another file at the path is protected. A version ID does not name that path.
+		isPathOnly bool
 	}{
 		"directory-mode":         {change: `chmod 700 show`},
 		"directory-group":        {change: `chgrp ` + fmt.Sprint(testshell.OrdinaryUID) + ` show; chmod 705 show`},
 		"file-deleted":           {change: `chmod 700 show; rm show/shot/script`},
 		"directory-deleted":      {change: `chmod 700 show; rm -r show`},
-		"directory-replaced":     {change: `mv show old; mkdir -m 700 show`},
+		"directory-replaced":     {change: `mv show old; mkdir -m 700 show`, isPathOnly: true},
 		"directory-renamed":      {change: `mv show renamed; chmod 700 renamed`},
 		"directory-moved":        {change: `mkdir -m 700 private; mv show private; mkdir show`},
-		"file-replaced":          {change: `(umask 077; echo new >new); mv new show/shot/script`},
-		"file-mode":              {change: `chmod 600 show/shot/script`, isFileProtected: true},
-		"file-renamed":           {change: `mv show/shot/script moved; chmod 600 moved`, isFileProtected: true},
-		"protected-file-deleted": {change: `chmod 600 show/shot/script; rm show/shot/script`, isFileProtected: true},
+		"file-replaced":          {change: `(umask 077; echo new >new); mv new show/shot/script`, isPathOnly: true},
+		"file-moved":             {change: `mkdir -m 700 private; mv show/shot/script private`},
+		"file-mode":              {change: `chmod 600 show/shot/script`},
+		"file-renamed":           {change: `mv show/shot/script moved; chmod 600 moved`},
+		"protected-file-deleted": {change: `chmod 600 show/shot/script; rm show/shot/script`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,7 +43,7 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 			user := root.WithUser(testshell.OrdinaryUID)
 			reads := []string{`cat $B/.pumalo/at/$WHEN$SCRIPT`, `cat $B/.pumalo/at/$CASE$SCRIPT`, `pumalo get --at $WHEN $SCRIPT`, `pumalo get /.pumalo/at/$WHEN$SCRIPT`,
 				`rm -rf out; pumalo export --at $WHEN /$CASE out >/dev/null; cat out/show/shot/script`}
-			if example.isFileProtected {
+			if !example.isPathOnly {
 				reads = append(reads, `cat $B/.pumalo/versions/$VERSION`, `pumalo get --version $VERSION`)
 			}
 			for _, read := range append(reads, `cat $PINS/warm$SCRIPT`) { // This also fills the kernel's caches.
@@ -58,7 +59,7 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 				assert.NotContains(t, result.Stdout, "secret", read)
 				assert.Regexp(t, `(?i)(permission|access) denied`, result.Stderr, read)
 			}
-			if name[:4] == "file" && name != "file-deleted" || example.isFileProtected {
+			if name[:4] == "file" && name != "file-deleted" || name == "protected-file-deleted" {
 				return
 			}
 			for _, listing := range []string{`ls $B/.pumalo/at/$WHEN/$CASE/show/shot`, `ls $PINS/cold/$CASE/show/shot`, `pumalo ls --at $WHEN /$CASE/show/shot`,
@@ -92,4 +93,14 @@ func TestHistoryStaysReadableForPermittedUsers(t *testing.T) {
 	checkVersion()
 	cluster.Kill("ring3")
 	checkVersion()
+}
+
+func TestVersionIsReadableThroughAnyNameOfItsFile(t *testing.T) {
+	_, root := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
+	user := root.WithUser(testshell.OrdinaryUID)
+	root.MustRun(`cd $A; mkdir -m 700 private; for name in private/moved private/linked public; do echo text >$name; done
+		mv private/moved .; ln private/linked .; ln public private`)
+	for _, name := range []string{"moved", "linked", "public"} {
+		user.AssertOutput(`pumalo get --version $(pumalo stat --json /`+name+` | grep -oE '[0-9a-f]{64}')`, "text")
+	}
 }
