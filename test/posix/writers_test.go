@@ -1,0 +1,190 @@
+package posix
+
+import (
+	"testing"
+
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/testcluster"
+)
+
+func TestUnsavedWritesBelongToTheirWriters(t *testing.T) {
+	runProcessScripts(t, map[string]string{
+		"denied rename and link": `
+os.mkdir(A + "/d", 0o755); write_file(A + "/d/f", b"whole"); os.chmod(A + "/d/f", 0o666)
+outsider = Process(user_id=65534)
+for writer in Process(), Process(user_id=65534):
+    writer.run("d = os.open(A + '/d/f', os.O_WRONLY | os.O_TRUNC); os.write(d, b'half')")
+    outsider.run("os.rename(A + '/d/f', A + '/d/g')", "EACCES")
+    assert_content(B + "/d/f", b"whole")
+writer.run("os.rename(A + '/d/f', A + '/d/g')", "EACCES").run("os.link(A + '/d/f', A + '/d/g')", "EACCES")
+assert_content(B + "/d/f", b"whole")`,
+		"calls of a bystander": `
+write_file(A + "/f", b"whole")
+writer = Process().run("d = os.open(A + '/f', TRUNCATE); os.write(d, b'half')")
+Process().run("""
+d = os.open(A + "/f", os.O_RDWR); fcntl.flock(d, fcntl.LOCK_EX); fcntl.flock(d, fcntl.LOCK_UN); os.fsync(d); os.close(d)
+os.utime(A + "/f"); os.link(A + "/f", A + "/link"); os.rename(A + "/f", A + "/g")""")
+assert_content(B + "/g", b"whole")
+writer.run("os.write(d, b' and half'); os.close(d)")
+assert_content(B + "/g", b"half and half")`,
+		"two writers in place": `
+write_file(A + "/f", b"........")
+first, second = (Process().run("d = os.open(A + '/f', os.O_RDWR)") for _ in range(2))
+first.run("os.pwrite(d, b'aaa', 0)"); second.run("os.pwrite(d, b'bbb', 2)")
+assert_content(A + "/f", b"aabbb...")
+first.run("os.close(d)")
+assert_content(B + "/f", b"aaa.....")
+second.run("os.close(d)")
+assert_content(B + "/f", b"aabbb...")`,
+		"overlapping truncating saves": `
+for begin in "d = os.open(A + '/s.blend', TRUNCATE)", "d = os.open(A + '/f', TRUNCATE)", "d = os.open(A + '/f', os.O_RDWR); os.ftruncate(d, 0)":
+    name, last_result = ("/s.blend", "ESTALE") if "blend" in begin else ("/f", "ok")
+    save_file(A + name, b"base")
+    first = Process().run(begin + "; os.write(d, b'AAAA')")
+    Process().run(begin + "; os.write(d, b'BB'); os.close(d)")
+    assert_content(B + name, b"BB")
+    first.run("os.write(d, b'AAAA'); os.close(d)", last_result)
+    assert_content(B + name, b"AAAAAAAA" if last_result == "ok" else b"BB")`,
+		"killed writer": `
+for number, flags in enumerate(["TRUNCATE", "os.O_RDWR"]):
+    save_file(A + "/f", b"whole")
+    Process().run(f"d = os.open(A + '/f', {flags}); os.write(d, b'half')").kill()
+    wait_until(lambda: len(list_conflicts()) == number + 1)
+    for mount in A, B: assert_content(mount + "/f", b"whole")
+assert list_conflicts() == [("killed", b"halfe"), ("killed", b"half")]`,
+		"killed writer of a mapping": `
+write_file(A + "/f", b"whole")
+Process().run("m = mmap.mmap(os.open(A + '/f', os.O_RDWR), 0); m[:4] = b'half'").kill()
+wait_until(lambda: list_conflicts() == [("killed", b"halfe")])
+assert_content(B + "/f", b"whole")`,
+		"killed command with a redirection": `
+write_file(A + "/f", b"whole")
+for command in "kill -9 $$", "printf half; kill -TERM $$":
+    subprocess.run(["bash", "-c", f"sh -c '{command}' >$A/f; true"], stderr=subprocess.DEVNULL)
+    output = open(A + "/f", "wb")
+    subprocess.run(["sh", "-c", "printf half; kill -9 $$"], stdout=output)
+    assert_errno(errno.EIO, output.close)
+    assert_content(B + "/f", b"whole")
+subprocess.run(["bash", "-c", "{ sh -c 'printf one; kill -9 $$'; echo two; } >$A/f"], stderr=subprocess.DEVNULL)
+assert_content(B + "/f", b"onetwo\n")`,
+		"failing exit": `
+subprocess.run(["bash", "-c", "sh -c 'printf report; exit 137' >$A/f"])
+assert_content(B + "/f", b"report")`,
+		"refused descriptor does not block a rename": `
+for _ in range(20):
+    save_file(A + "/f", b"base")
+    writer = Process().run("d = os.open(A + '/f', os.O_WRONLY); os.write(d, b'mine')")
+    save_file(B + "/f", b"colleague")
+    writer.run("os.fsync(d)", "ESTALE")
+    mover = subprocess.Popen(["mv", A + "/f", A + "/g"])
+    writer.run("os.close(d)", "ESTALE")
+    assert mover.wait() == 0
+    assert_content(B + "/g", b"colleague")`,
+		"removal by another user": `
+writer = Process(user_id=61001).run("d = os.open(A + '/f', TRUNCATE); os.write(d, b'work')")
+os.unlink(A + "/f")
+writer.run("os.close(d)", "ESTALE")
+assert list_conflicts() == [("stale", b"work")]`,
+		"start of a child with many unsaved files": `
+for index in range(300): os.write(os.open(f"{A}/{index}", TRUNCATE), b"partial")
+subprocess.run("true")
+assert {os.path.getsize(f"{B}/{index}") for index in range(300)} == {0}
+os._exit(0)`,
+	})
+}
+
+func TestOneUserOnOneWorkstationHasALocalDisk(t *testing.T) {
+	runProcessScripts(t, map[string]string{
+		"saves of other processes": `
+wrapper, tool = Process(), Process()
+wrapper.run("write_file(A + '/f', b'queued'); read_file(A + '/f')")
+for change in ["write_file(A + '/f', b'running')", "write_file(A + '/t', b'renamed'); os.rename(A + '/t', A + '/f')",
+               "os.unlink(A + '/f'); write_file(A + '/f', b'new')", "open(A + '/f', 'ab', buffering=0).write(b'more')",
+               "subprocess.run('echo socket >t; mkdir -p d; mv t d/f; pumalo import --overwrite d $A >/dev/null 2>&1', shell=True, check=True)"]:
+    tool.run(change)
+    wrapper.run("write_file(A + '/f', b'done')")
+assert list_conflicts() == []`,
+		"replaced directory": `
+os.mkdir(A + "/build"); write_file(A + "/build/f", b"one"); read_file(A + "/build/f")
+for command in "rm -r build; mkdir build; echo two >build/f", "mkdir new; echo three >new/f; mv build old; mv new build":
+    subprocess.run(f"cd $A; {command}", shell=True, check=True)
+    write_file(A + "/build/f", b"mine")`,
+		"scene and the saver's children": `
+exporter = Process().run("write_file(A + '/a.usda', b'exported'); os.system('sed -i s/ex/im/ $A/a.usda')")
+exporter.run("write_file(A + '/a.usda', b'again'); os.system('echo child >$A/a.usda'); os.unlink(A + '/a.usda'); write_file(A + '/a.usda', b'last')")
+Process().run("write_file(A + '/a.usda', b'other program')")
+exporter.run("write_file(A + '/a.usda', b'refused')", "ESTALE")`,
+		"temporary file that a tool rewrites": `
+import tempfile
+with tempfile.NamedTemporaryFile(dir=A) as file:
+    file.write(b"a longer input"); file.flush()
+    subprocess.run(f"printf output >{file.name}", shell=True, check=True)
+    file.seek(0)
+    assert file.read() == b"output"
+    os.fsync(file)
+    assert_content(B + "/" + os.path.basename(file.name), b"output")
+with open(A + "/f", "wb"): save_file(A + "/f", b"from the tool")
+assert_content(B + "/f", b"from the tool")`,
+		"both streams with separate redirections": `
+subprocess.run(["bash", "-c", "sh -c 'echo out; echo err >&2' >$A/f 2>>$A/f; sh -c 'echo a; echo b >>/dev/stdout' >$A/g"], check=True)
+assert_content(B + "/f", b"out\nerr\n")
+assert_content(B + "/g", b"a\nb\n")`,
+		"attributes by path during renames": `
+source = "for _ in range(50): name = '%s/%d' % (mount, os.getpid()); write_file(name, b''); os.rename(name, mount + '/f'); os.chmod(mount + '/f', 0o664); os.utime(mount + '/f')"
+import concurrent.futures
+workers = [Process().run(f"mount = {mount}") for mount in "ABAB"]
+list(concurrent.futures.ThreadPoolExecutor().map(lambda worker: worker.run(source), workers))`,
+		"bind mount and watch": `
+import ctypes, select
+libc = ctypes.CDLL(None)
+write_file(A + "/f", b"one"); write_file("target", b"")
+watcher = libc.inotify_init()
+IN_MODIFY = 2
+assert libc.inotify_add_watch(watcher, (A + "/f").encode(), IN_MODIFY) > 0
+save_file(B + "/f", b"two"); os.stat(A + "/f"); save_file(A + "/f", b"three")
+assert select.select([watcher], [], [], 10)[0]
+if os.geteuid() == 0:
+    script = "mount --bind $A/f target; cat target; printf longer | dd of=$B/f status=none; cat target; echo 4 >$B/f; echo 5 >>target; cat target"
+    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"threelonger4\n5\n"`,
+	})
+}
+
+func TestFailedSaveIsNotRenamedOverAGoodFile(t *testing.T) {
+	options := configurePeers(func(config *node.PeerConfig) { config.Capacity = 40 << 20 })
+	options.Peers = 3
+	runWithSteps(t, options, `
+write_file(A + "/t.exr", b"good")
+d = os.open(A + "/t.exr.tmp", os.O_WRONLY | os.O_CREAT)
+with contextlib.suppress(OSError):
+    for _ in range(50): os.write(d, os.urandom(1 << 20))
+assert_errno(errno.ENOSPC, os.close, d)
+assert_errno(errno.EIO, os.rename, A + "/t.exr.tmp", A + "/t.exr")
+Process().run("d = os.open(A + '/killed.tmp', TRUNCATE); os.write(d, b'half')").kill()
+Process().run("os.rename(A + '/killed.tmp', A + '/t.exr')", "EIO")
+assert_content(B + "/t.exr", b"good")
+write_file(A + "/t.exr.tmp", b"saved")
+os.rename(A + "/t.exr.tmp", A + "/t.exr")`, nil)
+}
+
+func TestPeerRestartKeepsBasesAndUnsavedWrites(t *testing.T) {
+	runWithSteps(t, testcluster.Options{}, `
+for name in "/s.blend", "/notes", "/cache.bin": save_file(B + name, b"base")
+reader = Process().run("read_file(A + '/s.blend'); read_file(A + '/notes')")
+holder = Process().run("lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)")
+exporter = Process().run("d = os.open(A + '/t.tmp', TRUNCATE); os.write(d, b'half')")
+save_file(B + "/s.blend", b"colleague")
+run_step("kill")
+reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE").run("write_file(A + '/notes', b'current')")
+exporter.run("os.rename(A + '/t.tmp', A + '/notes')", "EIO")
+holder.run("write_file(A + '/guarded', b'')", "EIO").run("os.close(lock)", "ENOTCONN").run("write_file(A + '/guarded', b'')")
+
+writer = Process().run("d = os.open(A + '/cache.bin', TRUNCATE); os.write(d, b'unsaved'); os.write(os.open(A + '/job.log', TRUNCATE), b'line')")
+run_step("stop")
+assert_content(B + "/cache.bin", b"base")
+assert_content(B + "/job.log", b"line")
+assert list_conflicts() == [("stopped", b"unsaved")]
+reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE")`, map[string]func(*testcluster.Cluster){
+		"kill": func(cluster *testcluster.Cluster) { cluster.Kill("peer1"); cluster.Restart("peer1") },
+		"stop": func(cluster *testcluster.Cluster) { cluster.Stop("peer1"); cluster.Restart("peer1") },
+	})
+}
