@@ -86,7 +86,10 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 	}
 	hasHandle := input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	if file.Poll(hasHandle); hasHandle && state.ChecksEachRead {
-		err = r.fs.files.get(input.Fh()).CheckRead()
+		if err := r.fs.files.get(input.Fh()).PrepareRead(r); err != nil {
+			return state, err
+		}
+		state, _, err = file.GetState(r)
 	}
 	return state, err
 }

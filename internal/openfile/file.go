@@ -109,7 +109,7 @@ type State struct {
 	AccessTime, ModifyTime, ChangeTime time.Time
 	// IsUnlinked reports that this mount has removed the last name.
 	IsUnlinked bool
-	// ChecksEachRead asks for a call of Handle.CheckRead before each read, also one from the page cache.
+	// ChecksEachRead asks for a call of Handle.PrepareRead before each read, also one from the page cache.
 	ChecksEachRead bool
 }
 
@@ -132,7 +132,7 @@ func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, 
 	node, inodeNumber := tree.Node{Identity: f.group.identity, Pointer: f.pointer}, f.inodeNumber
 	if isOpen = f.openState != nil; isOpen {
 		state = f.state
-		state.ChecksEachRead = f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
+		state.ChecksEachRead = (f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
 	}
 	f.table.mu.Unlock()
 	if isOpen {

@@ -112,8 +112,25 @@ func (h *Handle) GetState() State {
 	return state
 }
 
-// CheckRead fails if a read through the handle would mix two versions.
-func (h *Handle) CheckRead() error {
+// PrepareRead precedes a read of the page cache. It commits pending appends, because the read must not end before them
+// if others have appended too.
+func (h *Handle) PrepareRead(ctx context.Context) error {
+	f := h.file
+	previous, view := f.getView()
+	if err := h.checkVersion(); err != nil || !h.intent.Reads || view != viewClean || !previous.HasUnsavedContent {
+		return err
+	}
+	f.group.editMu.Lock()
+	err := f.settleAppends(ctx)
+	f.group.editMu.Unlock()
+	if err != nil || h.GetState().Size == previous.Size {
+		return err
+	}
+	return f.replacePages(ctx, previous.Node.Root.Content.Size)
+}
+
+// checkVersion fails if a read through the handle would mix two versions.
+func (h *Handle) checkVersion() error {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
 	if h.hasLostVersion {
@@ -125,7 +142,7 @@ func (h *Handle) CheckRead() error {
 // Read returns up to length bytes at offset, as slices that must not be modified. It may use buffer, which has room for
 // length bytes.
 func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
-	if err := h.CheckRead(); err != nil {
+	if err := h.checkVersion(); err != nil {
 		return nil, err
 	}
 	parts, err := h.file.read(ctx, buffer, offset, length)

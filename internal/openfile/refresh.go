@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -79,15 +80,22 @@ func (r *LockRequest) moveFile(ctx context.Context, current tree.Node, commitCou
 		err = r.advanceBases(ctx)
 	}
 	f.group.editMu.Unlock()
-	// A mapping is served up to the kernel's cached size even when the attributes are invalid. The last byte raises it.
-	if state, _ := f.getView(); state.Size > 0 && err == nil {
-		var lastByte [][]byte
-		if lastByte, err = f.read(ctx, make([]byte, 1), state.Size-1, 1); err == nil {
-			t.Kernel.StorePages(f.ID, state.Size-1, slices.Concat(lastByte...))
-		}
+	return true, cmp.Or(f.replacePages(ctx, 0), err)
+}
+
+// replacePages drops the pages from offset on, after the view has moved. The kernel may go on to use its cached size
+// although the attributes are invalid, so the last byte is stored first, which raises that size.
+func (f *File) replacePages(ctx context.Context, offset int64) error {
+	defer f.table.Kernel.InvalidatePages(f.ID, offset)
+	state, _ := f.getView()
+	if state.Size == 0 {
+		return nil
 	}
-	t.Kernel.InvalidatePages(f.ID, 0)
-	return true, err
+	lastByte, err := f.read(ctx, make([]byte, 1), state.Size-1, 1)
+	if err == nil {
+		f.table.Kernel.StorePages(f.ID, state.Size-1, slices.Concat(lastByte...))
+	}
+	return err
 }
 
 // rebaseView makes the view current with every change set that can still be saved, and refuses the others. The caller

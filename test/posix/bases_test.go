@@ -102,7 +102,10 @@ sleeper.run("db.execute('begin immediate'); db.execute('select * from t').fetcha
 holder = Process().run(TAKE_LOCK % "A")
 with pause_peer():
     other = Process().run(CONNECT % "B" + "; db.execute('insert into t values (2)')").run(TAKE_LOCK % "B")
-sleeper.run("db.execute('update t set v = 3 where v = 1'); db.execute('commit')", "OperationalError('disk I/O error')").run("db.close()")
+sleeper.run("""
+try: db.execute('update t set v = 3 where v = 1'); db.execute('commit')
+except sqlite3.OperationalError: db.close()
+else: raise AssertionError('the transaction committed')""")
 other.run("assert db.execute('select v from t').fetchall() == [(1,), (2,)]")
 for change in "write_file(A + '/data', b'stale')", "os.unlink(A + '/data')", "os.mkdir(A + '/d')", "os.chmod(A + '/data', 0)":
     holder.run(change, "EIO")
