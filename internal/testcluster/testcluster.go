@@ -6,6 +6,7 @@ package testcluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"syscall"
@@ -34,6 +35,8 @@ type Options struct {
 	Configure func(name string, config *node.Config)
 	// Environment holds additional NAME=VALUE variables for the nodes.
 	Environment []string
+	// PreviousProgram, if set, creates the cluster and runs each node until Upgrade. Configure and Retention do not apply.
+	PreviousProgram Program
 }
 
 // Cluster is a running cluster that is removed when its test ends.
@@ -57,10 +60,8 @@ func Start(t testing.TB, options Options) *Cluster {
 		}
 	}
 	program := InstallProgram(t)
-	local, err := localcluster.Create(MakeDirectory(t), localcluster.Layout{RingSize: cmp.Or(options.Ring, 3),
-		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention, Configure: options.Configure})
-	require.NoError(t, err)
-	local.Executable, local.Environment, local.StopWithParent = string(program), options.Environment, true
+	local := createCluster(t, options)
+	local.Executable, local.Environment, local.StopWithParent = string(cmp.Or(options.PreviousProgram, program)), options.Environment, true
 	c := &Cluster{Cluster: local, Program: program, Mounts: local.GetMounts(), t: t, configure: options.Configure}
 	t.Cleanup(func() {
 		assert.NoError(t, local.Kill(context.Background(), local.Nodes...))
@@ -69,6 +70,29 @@ func Start(t testing.TB, options Options) *Cluster {
 	})
 	require.NoError(t, local.Up(t.Context()))
 	return c
+}
+
+func createCluster(t testing.TB, options Options) *localcluster.Cluster {
+	t.Helper()
+	directory, layout := MakeDirectory(t), localcluster.Layout{RingSize: cmp.Or(options.Ring, 3),
+		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention, Configure: options.Configure}
+	if options.PreviousProgram == "" {
+		local, err := localcluster.Create(directory, layout)
+		require.NoError(t, err)
+		return local
+	}
+	options.PreviousProgram.MustRun(t, "cluster", "up", "--dir", directory,
+		fmt.Sprint("--ring=", layout.RingSize), fmt.Sprint("--peers=", layout.PeerCount), fmt.Sprint("--mounts=", layout.MountCount))
+	local, err := localcluster.Open(directory)
+	require.NoError(t, err)
+	return local
+}
+
+// Upgrade restarts nodes of a cluster that Options.PreviousProgram created with the current program.
+func (c *Cluster) Upgrade(names ...string) {
+	c.t.Helper()
+	c.Executable = string(c.Program)
+	c.Restart(names...)
 }
 
 func (c *Cluster) checkLogs() {

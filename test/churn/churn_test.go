@@ -1,9 +1,8 @@
-// Package churn checks T14 on real processes: every peer is replaced by an empty one while files are saved and read.
+// Package churn checks on real processes that files stay readable when peers leave, one by one or many at once.
 package churn
 
 import (
 	"bytes"
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -18,7 +17,7 @@ import (
 )
 
 var (
-	peerCount       = flag.Int("peers", 0, "number of peers; 0 skips the test")
+	peerCount       = flag.Int("peers", 0, "number of peers; 0 selects the short form of a test, or skips one that has none")
 	failureInterval = flag.Duration("failure-interval", 18*time.Second, "time between two replacements")
 )
 
@@ -42,13 +41,7 @@ type churnRun struct {
 
 func getPath(index int) string { return fmt.Sprintf("/file-%d", index) }
 
-func getContent(index int) []byte {
-	var seed [32]byte
-	binary.BigEndian.PutUint64(seed[:], uint64(index))
-	content := make([]byte, fileSize)
-	_, _ = rand.NewChaCha8(seed).Read(content) // cannot fail
-	return content
-}
+func getContent(index int) []byte { return generateContent(uint64(index), fileSize) }
 
 func (r *churnRun) saveFile() {
 	_, err := r.client.Put(r.t.Context(), getPath(r.fileCount), bytes.NewReader(getContent(r.fileCount)), client.PutOptions{})
