@@ -5,6 +5,11 @@
 // SimulateCluster recorded. EstimateUnarchivedLossRate covers new blocks. Times are in seconds, and rates per second.
 package durability
 
+import (
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/archive/placement"
+)
+
 const copyCount = 3
 
 // Config describes a cluster in which peers leave independently and without notice. An empty peer replaces each at once.
@@ -41,6 +46,17 @@ type Code struct {
 	ReadRate, SendRate float64
 	// GroupCount is the number of distinct sets of fragment holders.
 	GroupCount int
+}
+
+// NewProductCode returns the code and the repair policy that Pumalo uses for the data blocks of such a cluster.
+func NewProductCode(config Config, archiveDelay float64) Code {
+	const absenceGraceFactor, backgroundRateDivisor = 60, 4
+	code := fragment.ChooseCode(config.PeerCount)
+	return Code{
+		RequiredCount: code.DataCount, FragmentCount: code.Width, FragmentShare: 1 / float64(code.DataCount),
+		RepairThreshold: code.GetRepairThreshold(), RepairDelay: absenceGraceFactor*config.GracePeriod + archiveDelay/2,
+		ReadRate: config.RepairRate, SendRate: config.RepairRate / backgroundRateDivisor, GroupCount: 1 << placement.MaxGroupBits,
+	}
 }
 
 // GetStorageFactor returns the stored bytes for each byte of data, while no fragment is missing.

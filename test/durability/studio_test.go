@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/archive"
 )
 
 const (
@@ -21,11 +25,15 @@ var (
 	comparesLayouts = flag.Bool("layouts", false, "run TestCompareLayouts")
 )
 
+// studioBlockRate is two blocks for each of 108 million commits a day.
+const studioBlockRate = 2500
+
 // studio is the cluster that Pumalo is designed for, with default settings and no archive.
 var studio = Config{
 	PeerCount: 600, HolderSetCount: 861, BucketCount: 4096, DataBytes: 40e12, DepartureRate: 0.05 / hour,
 	LinkRate: 125e6, RepairRate: 50 << 20, UrgentRateFactor: 8, MaxActiveTransfers: 4,
-	DetectionTime: 5.5, GracePeriod: minute, UrgentDelay: 5, RestoreDelay: 5 * minute,
+	DetectionTime: 5.5, GracePeriod: minute, UrgentDelay: 5,
+	RestoreDelay: 40 * minute, // includes the download of twice the 48 GB of a holder set by one peer
 }
 
 // stripeWithinBlock splits each block into requiredCount fragments. A holder of a whole copy regenerates missing ones.
@@ -48,6 +56,26 @@ func getLinkShare(config Config, result ClusterResult) float64 {
 
 func formatLossRate(rate Estimate) string {
 	return fmt.Sprintf("%.2g years ±%.0f%%", 1/rate.Mean/year, 100*rate.StandardError/rate.Mean)
+}
+
+// TestStudioMeetsTargets models the product's defaults.
+func TestStudioMeetsTargets(t *testing.T) {
+	config := studio
+	config.Code = NewProductCode(config, archive.DefaultDelay.Seconds())
+	result := SimulateCluster(config, *simulatedDays*day, *seed)
+	archived := EstimateArchivedLossRate(config, result, *trajectoryCount, *seed)
+	// Besides the wait for the next probe and its timeout, a survivor needs up to 0.5 s for the measured rest of the
+	// exposure, and as much for the listings and the waiting blocks of the studio's large buckets.
+	window := Window{CopyCount: copyCount, BlockRate: studioBlockRate, ArchiveDelay: archive.DefaultDelay.Seconds(),
+		DrawReactionTime: func(random *rand.Rand) float64 { return 0.5*random.Float64() + 0.5 + 0.5*random.Float64() + 0.5 }}
+	unarchived := EstimateUnarchivedLossRate(config, window, 1e5, *seed)
+	t.Logf("a bucket has no whole copy every %.0f hours; %.1f%% of the fragments are missing", result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare)
+	t.Logf("a loss of archived data every %s, and of unarchived data every %s", formatLossRate(archived), formatLossRate(unarchived))
+	t.Logf("data blocks take %.2f times their size, and repair %.1f%% of a link", config.Code.GetStorageFactor(), 100*getLinkShare(config, result))
+	require.Positive(t, archived.Mean, "the splitting did not reach a loss")
+	require.Greater(t, 1/(archived.Mean+unarchived.Mean), 1000*year)
+	require.LessOrEqual(t, config.Code.GetStorageFactor(), 5.0)
+	require.Less(t, getLinkShare(config, result), 0.1)
 }
 
 func TestCompareLayouts(t *testing.T) {
@@ -76,12 +104,12 @@ func TestCompareLayouts(t *testing.T) {
 	}
 	for _, copies := range []int{3, 4, 5} {
 		for _, delay := range []float64{1, 2, 10, 30, minute, 5 * minute} {
-			window := Window{CopyCount: copies, BlockRate: 2500, ArchiveDelay: delay}
+			window := Window{CopyCount: copies, BlockRate: studioBlockRate, ArchiveDelay: delay}
 			t.Logf("%d copies for %g s: a loss every %s", copies, delay, formatLossRate(EstimateUnarchivedLossRate(studio, window, 1e5, *seed)))
 		}
 	}
 	for _, interval := range []float64{0.5, 1, 5} {
-		window := Window{CopyCount: 3, BlockRate: 2500, ArchiveDelay: 5 * minute, DrawReactionTime: func(random *rand.Rand) float64 { return interval*random.Float64() + min(interval, 3) + 0.2 }}
+		window := Window{CopyCount: 3, BlockRate: studioBlockRate, ArchiveDelay: 5 * minute, DrawReactionTime: func(random *rand.Rand) float64 { return interval*random.Float64() + min(interval, 3) + 0.2 }}
 		t.Logf("3 copies, archived when a probe every %g s fails: a loss every %s", interval, formatLossRate(EstimateUnarchivedLossRate(studio, window, 1e5, *seed)))
 	}
 }
