@@ -107,6 +107,12 @@ func (t *inodeTable) prunePendingRepliesLocked() {
 	maps.DeleteFunc(t.pendingReplies, func(_ uint32, reply pendingReply) bool { return reply.expiryTick <= tick })
 }
 
+func (t *inodeTable) hasCachedEntry(entry dentry) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return entry.parent.entryCache.entries[entry.name] != nil
+}
+
 // dropCachedEntry records that the kernel removes entry.
 func (t *inodeTable) dropCachedEntry(entry dentry) {
 	t.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -60,6 +61,9 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	}
 	if child.IsDirectory() {
 		timeout := r.fs.HoldName(child.Identity) - timeoutMargin
+		if timeout <= 0 && !inodes.hasCachedEntry(entry) {
+			timeout = lease.MaxHold - timeoutMargin // The lease is on its way. Without it, a move delays this mount instead of the mover.
+		}
 		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parentVersion, changeCount, r.caller.Pid, timeout) {
 			out.SetEntryTimeout(timeout)
 		}
