@@ -12,7 +12,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,pointer,process,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:

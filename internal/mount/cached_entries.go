@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -168,29 +169,41 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 	return time.Now().Before(cached.expiryTime)
 }
 
-// waitForOutdatedEntries returns once the kernel has no entry in the request's directory that its version lacks.
-func (r *request) waitForOutdatedEntries(directory tree.Node) error {
+// readDirectoryAfterOutdatedEntries returns the request's directory once the kernel has no entry there that it lacks.
+// It reads the directory again while it waits, because an entry may be newer than the version that it has read.
+func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err error) {
+	for {
+		err := r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error {
+			directory = current
+			return nil
+		})
+		if err != nil {
+			return tree.Node{}, err
+		}
+		if isOutdated, err := r.hasOutdatedEntry(directory); err != nil || !isOutdated {
+			return directory, err
+		}
+		if !goroutine.Sleep(r, expiryPollInterval) {
+			return tree.Node{}, r.Err()
+		}
+	}
+}
+
+func (r *request) hasOutdatedEntry(directory tree.Node) (bool, error) {
 	t := &r.fs.inodes
 	for name, cached := range t.listUncheckedEntries(r.inode, directory.Pointer.Version) {
-		isCurrent, err := r.hasEntry(directory, name, cached.identity)
-		if err != nil {
-			return err
-		}
-		if isCurrent {
+		switch isCurrent, err := r.hasEntry(directory, name, cached.identity); {
+		case err != nil:
+			return false, err
+		case isCurrent:
 			t.mu.Lock()
 			cached.parentVersion = directory.Pointer.Version
 			t.mu.Unlock()
-			continue
-		}
-		for t.isUsable(dentry{r.inode, name}, cached) {
-			select {
-			case <-r.Done():
-				return r.Err()
-			case <-time.After(expiryPollInterval):
-			}
+		case t.isUsable(dentry{r.inode, name}, cached):
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 func (r *request) hasEntry(directory tree.Node, name string, identity id.Identity) (bool, error) {

@@ -26,14 +26,7 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 	if err != nil {
 		return err
 	}
-	var directory tree.Node
-	err = r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error {
-		directory = current
-		return nil
-	})
-	if err == nil {
-		err = r.waitForOutdatedEntries(directory)
-	}
+	directory, err := r.readDirectoryAfterOutdatedEntries()
 	switch {
 	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable:
 		out.Attr = *fs.rootAttributes.Load() // .pumalo is reached through the root.

@@ -164,6 +164,33 @@ func TestHoldOutlastsAFailover(t *testing.T) {
 	})
 }
 
+func TestWatcherIsInvalidatedBeforeAChangeIsAcknowledged(t *testing.T) {
+	for name, change := range map[string]func(h *holder){
+		"another peer's commit": func(h *holder) { h.incrementCounter() },
+		"the holder's commit": func(h *holder) {
+			h.counter++
+			_, err := h.reader.Commit(h.newContext(), newSwap(h.identity, h.counter-1, h.counter))
+			require.NoError(h.t, err)
+		},
+		"a commit after a failover": func(h *holder) {
+			h.waitForLeader().Kill()
+			h.incrementCounter()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHolder(t, func(h *holder) {
+				var isInvalidated atomic.Bool
+				version, invalidate := newVersion(h.counter), func() { isInvalidated.Store(true) }
+				require.Zero(h.t, h.reader.WatchPointer(h.identity, newVersion(h.counter+1), 1, invalidate))
+				require.Positive(h.t, h.reader.WatchPointer(h.identity, version, 1, invalidate))
+				change(h)
+				require.True(h.t, isInvalidated.Load())
+				require.Zero(h.t, h.reader.WatchPointer(h.identity, version, 1, invalidate))
+			})
+		})
+	}
+}
+
 func TestWriterKeepsItsLease(t *testing.T) {
 	runWithHolder(t, func(h *holder) {
 		h.counter++

@@ -7,9 +7,10 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// The kernel answers a few calls from a directory's cached entry alone, and cannot safely be made to drop it. So a
-// peer holds the lease on the directory's name for as long as its kernel keeps the entry, and acknowledges a
-// revocation only afterwards. Only a transaction that moves or removes the directory revokes that lease.
+// The kernel cannot safely be made to drop a directory's cached entry, so its peer would have to delay every call in the
+// parent until an outdated one expires. To delay the mover instead, a peer holds the lease on the directory's name for
+// as long as its kernel keeps the entry, and acknowledges a revocation only afterwards.
+// Only a transaction that moves or removes the directory revokes that lease.
 
 // MaxHold is the longest hold, and so the longest that one delays a transaction.
 const MaxHold = renewalMargin
