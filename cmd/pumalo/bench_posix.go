@@ -36,6 +36,8 @@ func init() {
 			workload.RunMetadata, workload.Config{ThreadCount: 16, Duration: duration, FileCount: 200_000, FileSize: 4096}, true},
 		{"large-file", "Write one large file on the first mount, and read it on the second",
 			workload.RunLargeFile, workload.Config{FileSize: 2 << 30}, false},
+		{"texture-reads", "Read random tiles of 8 to 32 KiB from uncached textures, with one reader on each mount",
+			workload.RunTextureReads, workload.Config{FileCount: 8, FileSize: 64 << 20, ReadCount: 300}, false},
 		{"search-path", "Import modules along 200 search directories, as an interpreter does at start-up",
 			workload.RunSearchPath, workload.Config{ThreadCount: 8, FileCount: 200}, false},
 	} {
@@ -57,6 +59,12 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 	}
 	if config.ReadRate != 0 {
 		flags.Var((*byteCountFlag)(&config.ReadRate), "read-rate", "bytes read per second on all mounts together")
+	}
+	if config.ReadCount != 0 {
+		flags.IntVar(&config.ReadCount, "reads", config.ReadCount, "reads of each mount")
+		flags.BoolVar(&config.UseMapping, "mmap", false, "read through mappings instead of by pread")
+	}
+	if config.ReadRate != 0 || config.ReadCount != 0 {
 		addMetricsFlag(command, &config.Options)
 	}
 	if config.FileSize != 0 {

@@ -12,6 +12,8 @@ import (
 
 const (
 	servedBytesCounter = "bytes_served"
+	peerBytesCounter   = "bytes_read_from_peers"
+	storeBytesCounter  = "bytes_read_from_own_store"
 	servedBytesRatio   = "bytes_served_max_over_mean"
 	scrapeTimeout      = 10 * time.Second
 )
@@ -19,8 +21,8 @@ const (
 // counterNames maps a peer's metric to its name in a report.
 var counterNames = map[string]string{
 	`pumalo_replication_served_bytes_total`:                      servedBytesCounter,
-	`pumalo_replication_read_bytes_total{source="peer"}`:         "bytes_read_from_peers",
-	`pumalo_replication_read_bytes_total{source="store"}`:        "bytes_read_from_own_store",
+	`pumalo_replication_read_bytes_total{source="peer"}`:         peerBytesCounter,
+	`pumalo_replication_read_bytes_total{source="store"}`:        storeBytesCounter,
 	`pumalo_replication_read_bytes_total{source="disk_cache"}`:   "bytes_read_from_disk_cache",
 	`pumalo_replication_read_bytes_total{source="memory_cache"}`: "bytes_read_from_memory_cache",
 }
@@ -60,6 +62,14 @@ func (r *Run) MeasureCounters(ctx context.Context, traffic func()) error {
 		r.Recorder.addCountersLocked(increases)
 		return nil
 	})
+}
+
+// CompareFetchedBytes adds the bytes that the workload read, and how many times as much the peers fetched for it.
+func (r *Report) CompareFetchedBytes(requestedBytes int64) {
+	r.Values["bytes_requested"] = float64(requestedBytes)
+	if fetchedBytes := r.Values[peerBytesCounter] + r.Values[storeBytesCounter]; fetchedBytes > 0 {
+		r.Values["bytes_fetched_over_requested"] = fetchedBytes / float64(requestedBytes)
+	}
 }
 
 // scrapeCounters returns the values of counterNames at a Prometheus endpoint.

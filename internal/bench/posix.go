@@ -100,29 +100,49 @@ func ReadExtent(descriptor int, extent *Extent) error {
 	}
 }
 
-// readMapping copies extents out of a private mapping. The copy is made by process_vm_readv, so the
-// page faults happen inside a system call: a fault in Go code would hold its processor and block
-// every garbage collection until the file system answers, and a truncated file would raise SIGBUS.
 func readMapping(descriptor int, extents []Extent) error {
 	var length int64
 	for _, extent := range extents {
 		length = max(length, extent.Offset+int64(len(extent.Data)))
 	}
-	address, err := unix.MmapPtr(descriptor, 0, nil, uintptr(length), unix.PROT_READ, unix.MAP_PRIVATE)
+	mapping, err := MapFile(descriptor, length)
 	if err != nil {
-		return os.NewSyscallError("mmap", err)
+		return err
 	}
 	for index := 0; index < len(extents) && err == nil; index++ {
-		data := extents[index].Data
-		local := []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}
-		remote := []unix.RemoteIovec{{Base: uintptr(address) + uintptr(extents[index].Offset), Len: len(data)}}
-		var copied int
-		copied, err = unix.ProcessVMReadv(processID, local, remote, 0)
-		if errors.Is(err, unix.EFAULT) || err == nil && copied < len(data) {
-			err = ErrMappingFault
-		}
+		err = mapping.ReadExtent(&extents[index])
 	}
-	return errors.Join(os.NewSyscallError("process_vm_readv", err), os.NewSyscallError("munmap", unix.MunmapPtr(address, uintptr(length))))
+	return errors.Join(err, mapping.Close())
+}
+
+// Mapping is a private, read-only mapping of the start of a file.
+type Mapping struct {
+	address unsafe.Pointer
+	length  uintptr
+}
+
+// MapFile maps the first length bytes of descriptor.
+func MapFile(descriptor int, length int64) (Mapping, error) {
+	address, err := unix.MmapPtr(descriptor, 0, nil, uintptr(length), unix.PROT_READ, unix.MAP_PRIVATE)
+	return Mapping{address, uintptr(length)}, os.NewSyscallError("mmap", err)
+}
+
+// ReadExtent copies an extent that lies within the mapping. The copy is made by process_vm_readv, so the
+// page faults happen inside a system call: a fault in Go code would hold its processor and block
+// every garbage collection until the file system answers, and a truncated file would raise SIGBUS.
+func (m Mapping) ReadExtent(extent *Extent) error {
+	local := []unix.Iovec{{Base: &extent.Data[0], Len: uint64(len(extent.Data))}}
+	remote := []unix.RemoteIovec{{Base: uintptr(m.address) + uintptr(extent.Offset), Len: len(extent.Data)}}
+	copied, err := unix.ProcessVMReadv(processID, local, remote, 0)
+	if errors.Is(err, unix.EFAULT) || err == nil && copied < len(extent.Data) {
+		err = ErrMappingFault
+	}
+	return os.NewSyscallError("process_vm_readv", err)
+}
+
+// Close removes the mapping.
+func (m Mapping) Close() error {
+	return os.NewSyscallError("munmap", unix.MunmapPtr(m.address, m.length))
 }
 
 // WriteFile implements FileSystem.

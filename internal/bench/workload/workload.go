@@ -33,6 +33,9 @@ type Config struct {
 	SaveByRename bool
 	// ReadRate is the bytes per second of uncached files that all mounts together read during the saves.
 	ReadRate int64
+	// ReadCount is the number of reads of each mount, which go through mmap if UseMapping is set.
+	ReadCount  int
+	UseMapping bool
 	// ImportDirectory, if not nil, copies localDirectory to path on mount faster than POSIX calls do.
 	// It only creates data sets, and is called concurrently.
 	ImportDirectory func(ctx context.Context, localDirectory string, mount bench.Mount, path string) error

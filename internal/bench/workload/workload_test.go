@@ -15,13 +15,16 @@ import (
 
 var workloads = map[string]func(context.Context, Config, []bench.Mount) (*bench.Report, error){
 	"saves": RunSaves, "create": RunCreate, "shared-directory": RunSharedDirectory,
-	"large-file": RunLargeFile, "search-path": RunSearchPath, "metadata": RunMetadata,
+	"large-file": RunLargeFile, "search-path": RunSearchPath, "metadata": RunMetadata, "texture-reads": RunTextureReads,
 }
 
 func getSmallConfig(workloadName string) Config {
 	config := Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: minTreeFileSize, ReadRate: 1 << 30}
 	if workloadName == "large-file" {
 		config.FileSize = 10 << 20
+	}
+	if workloadName == "texture-reads" {
+		config.FileCount, config.FileSize, config.ReadCount = 4, 2<<20, 30
 	}
 	return config
 }
@@ -56,7 +59,9 @@ func TestWorkloadsFailOnMountsThatShareNothing(t *testing.T) {
 	for name, run := range workloads {
 		t.Run(name, func(t *testing.T) {
 			config := getSmallConfig(name)
-			config.FileCount = 210
+			if name != "texture-reads" {
+				config.FileCount = 210
+			}
 			report, err := run(t.Context(), config, []bench.Mount{bench.Mount(t.TempDir()), bench.Mount(t.TempDir())})
 			require.NoError(t, err)
 			require.Positive(t, report.Failures[bench.Stale])
