@@ -11,7 +11,9 @@ import (
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -102,6 +104,21 @@ func TestNewBlockSurvivesItsHoldersFailingTwoSecondsApart(t *testing.T) {
 		time.Sleep(1100 * time.Millisecond)
 		f.killPeers(holders...)
 		require.Equal(t, 1, f.countReconstructed(hashes))
+	})
+}
+
+func TestSubstituteArchivesItsBlockAtOnce(t *testing.T) {
+	runWithFixture(t, options{peerCount: 13, delay: time.Hour}, func(t *testing.T, f *fixture) {
+		f.waitUntil("an active archive", time.Minute, func() bool { return f.getStatus().State == archive.StateActive })
+		block := f.newBlocks(1, largeSize)[0]
+		hash := id.HashBlock(block)
+		substitute := f.Peers[slices.IndexFunc(f.Peers, func(peer *testPeer) bool {
+			return !slices.ContainsFunc(peer.Service.ListHeldBuckets(), func(held replication.BucketMembers) bool { return held.Bucket == uint32(hash[0]>>2) })
+		})]
+		require.NoError(t, substitute.Store.Put(t.Context(), []blockstore.Block{{Hash: hash, Data: block, Epoch: 1}}))
+		time.Sleep(10 * time.Millisecond)
+		f.killPeers(substitute)
+		require.Equal(t, 1, f.countReconstructed([]id.Hash{hash}))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // comparison is the difference between this peer's copy of a bucket and its fragments. A mask has a bit for each slot.
@@ -69,7 +70,7 @@ type listing struct {
 }
 
 // fetchListings lists one set of each width and digest.
-func (r *round) fetchListings(ctx context.Context, c *comparison) (listings []*listing, isComplete bool) {
+func (r *round) fetchListings(ctx context.Context, c *comparison, entries []blockstore.Entry) (listings []*listing, isComplete bool) {
 	for position, set := range slices.Concat(c.slots, c.formerSets) {
 		if set == nil {
 			continue
@@ -83,6 +84,11 @@ func (r *round) fetchListings(ctx context.Context, c *comparison) (listings []*l
 			c.answeredMask |= 1 << position
 		}
 	}
+	// An urgent round only sends, so a substitute with a few blocks of a large bucket asks for just those.
+	var hashes [][]byte
+	if r.isUrgent && len(entries) <= maxListedHashes {
+		hashes = sliceutil.Map(entries, func(entry blockstore.Entry) []byte { return entry.Hash[:] })
+	}
 	for _, l := range listings {
 		digest := l.sets[0].digest
 		if digest == 0 || digest == c.digest && len(l.sets) == bits.OnesCount64(l.slotMask) {
@@ -90,7 +96,7 @@ func (r *round) fetchListings(ctx context.Context, c *comparison) (listings []*l
 		}
 		// Another holder serves if the first has failed or changed.
 		isListed := slices.ContainsFunc(l.sets[:min(len(l.sets), 3)], func(set *remoteSet) bool {
-			l.headers = r.listSet(ctx, set)
+			l.headers = r.listSet(ctx, set, hashes)
 			return l.headers != nil
 		})
 		if !isListed && len(l.sets) > 3 {
@@ -116,21 +122,15 @@ func (r *round) forgetSets(c *comparison, l *listing) {
 }
 
 // listSet returns nil unless the listing has the digest that the survey found.
-func (r *round) listSet(ctx context.Context, set *remoteSet) []fragment.Header {
+func (r *round) listSet(ctx context.Context, set *remoteSet, hashes [][]byte) []fragment.Header {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var response archivepb.ListResponse
-	if r.Transport.Call(ctx, set.holder.address, listMethod, encodeSet(set.Set), &response) != nil {
+	err := r.Transport.Call(ctx, set.holder.address, listMethod, &archivepb.ListRequest{Set: encodeSet(set.Set), Hashes: hashes}, &response)
+	if err != nil || response.Digest != set.digest {
 		return nil
 	}
-	headers, _ := fragment.DecodeHeaders(response.Headers) // a malformed listing fails the digest
-	var digest uint64
-	for _, h := range headers {
-		digest += fragment.GetDigestTerm(h.Hash, h.Epoch)
-	}
-	if digest != set.digest {
-		return nil
-	}
+	headers, _ := fragment.DecodeHeaders(response.Headers) // nil if malformed
 	return headers
 }
 
@@ -145,7 +145,7 @@ func (r *round) compareBucket(ctx context.Context, c *comparison) {
 	c.digest, err = r.scanBucket(c.number, func(entry blockstore.Entry) {
 		entries, c.storedBytes = append(entries, entry), c.storedBytes+int64(entry.Size)
 	})
-	listings, isComplete := r.fetchListings(ctx, c)
+	listings, isComplete := r.fetchListings(ctx, c, entries)
 	if err != nil || !isComplete {
 		c.hasFailure, c.isUnknown = true, true
 		return
@@ -165,7 +165,9 @@ func (r *round) compareBucket(ctx context.Context, c *comparison) {
 		}
 	}
 	acceptingMask := r.planSending(c, entries, presentMasks)
-	r.planRemovals(ctx, c, listings, entries, presentMasks, acceptingMask)
+	if !r.isUrgent {
+		r.planRemovals(ctx, c, listings, entries, presentMasks, acceptingMask)
+	}
 }
 
 // planSending lists the blocks that some holder lacks, and returns the slots that accept fragments.

@@ -42,7 +42,7 @@ type bucketRecord struct {
 type encoder struct {
 	*peer
 	reader           *reader
-	partners         *partnerTable
+	partnerTable     *partnerTable
 	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
 	// backgroundLimiter paces encoding. urgentLimiter paces the work for blocks that have lost whole copies.
 	backgroundLimiter, urgentLimiter *rate.Limiter
@@ -53,7 +53,7 @@ type encoder struct {
 
 func newEncoder(p *peer, r *reader) *encoder {
 	return &encoder{
-		peer: p, reader: r, partners: newPartnerTable(p), records: map[uint32]bucketRecord{},
+		peer: p, reader: r, partnerTable: newPartnerTable(p), records: map[uint32]bucketRecord{},
 		backgroundLimiter: rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond)/backgroundRateDivisor, batchCost),
 		urgentLimiter:     rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond), urgentBurstCost),
 	}
@@ -127,7 +127,7 @@ func (e *encoder) needsPromptRound(current *view, bucket uint32) bool {
 
 // listOwnBuckets returns the buckets that this peer encodes, and forgets the records of all others.
 func (e *encoder) listOwnBuckets(ctx context.Context) []replication.BucketMembers {
-	own := e.partners.selectOwnBuckets(ctx, e.Replicas.ListHeldBuckets())
+	own := e.partnerTable.selectOwnBuckets(ctx, e.Replicas.ListHeldBuckets())
 	isOwn := make(map[uint32]bool, len(own))
 	for _, bucket := range own {
 		isOwn[bucket.Bucket] = true

@@ -14,7 +14,6 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -152,9 +151,19 @@ func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archive
 	return response, nil
 }
 
-func (h *holder) handleList(_ context.Context, _ *rpc.Caller, request *archivepb.Set) (*archivepb.ListResponse, error) {
-	headers, err := h.fragments.List(decodeSet(request))
-	return &archivepb.ListResponse{Headers: fragment.EncodeHeaders(headers)}, err
+func (h *holder) handleList(_ context.Context, _ *rpc.Caller, request *archivepb.ListRequest) (*archivepb.ListResponse, error) {
+	hashes, err := decodeHashes(request.Hashes, maxListedHashes)
+	if err != nil {
+		return nil, err
+	}
+	var headers []fragment.Header
+	var digest uint64
+	if len(hashes) == 0 {
+		headers, digest, err = h.fragments.List(decodeSet(request.Set))
+	} else {
+		headers, digest, err = h.fragments.Find(decodeSet(request.Set), hashes)
+	}
+	return &archivepb.ListResponse{Headers: fragment.EncodeHeaders(headers), Digest: digest}, err
 }
 
 func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.AddRequest) (*archivepb.AddResponse, error) {
@@ -223,14 +232,14 @@ func (h *holder) handleRemove(_ context.Context, _ *rpc.Caller, request *archive
 }
 
 func (h *holder) handleFetch(ctx context.Context, _ *rpc.Caller, request *archivepb.FetchRequest) (*archivepb.FetchResponse, error) {
-	if len(request.Hashes) > blocksPerFetch {
-		return nil, errkind.TooLarge.Errorf("request names %d blocks, and the limit is %d", len(request.Hashes), blocksPerFetch)
+	hashes, err := decodeHashes(request.Hashes, blocksPerFetch)
+	if err != nil {
+		return nil, err
 	}
 	response := &archivepb.FetchResponse{}
-	for _, encoded := range request.Hashes {
-		hash, err := id.HashFromBytes(encoded)
-		if err != nil || ctx.Err() != nil {
-			return nil, errors.Join(err, ctx.Err())
+	for _, hash := range hashes {
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
 		fragments, err := h.fragments.Get(hash)
 		if err != nil {

@@ -3,12 +3,17 @@ package archive
 import (
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 const (
 	censusTopic = "archive.Census"
 	statusTopic = "archive.Status"
+
+	// maxListedHashes limits the blocks that a listing names. For more, listing the whole set is cheaper.
+	maxListedHashes = 256
 )
 
 // Add is not a bulk method: its requests must not queue ahead of the blocks that readers and writers wait for, and an
@@ -27,6 +32,17 @@ func encodeSet(set fragmentstore.Set) *archivepb.Set {
 
 func decodeSet(message *archivepb.Set) fragmentstore.Set {
 	return fragmentstore.Set{Bucket: message.GetBucket(), Width: uint8(message.GetWidth()), Index: uint8(message.GetIndex())}
+}
+
+func decodeHashes(encoded [][]byte, maxCount int) (hashes []id.Hash, err error) {
+	if len(encoded) > maxCount {
+		return nil, errkind.TooLarge.Errorf("request names %d blocks, and the limit is %d", len(encoded), maxCount)
+	}
+	hashes = make([]id.Hash, len(encoded))
+	for index := 0; index < len(encoded) && err == nil; index++ {
+		hashes[index], err = id.HashFromBytes(encoded[index])
+	}
+	return hashes, err
 }
 
 // bitmap is a set of small numbers. Missing bytes are zero.

@@ -84,9 +84,7 @@ func newRound(e *encoder, current *view, buckets []uint32, options roundOptions)
 func (r *round) run(ctx context.Context) {
 	r.surveyHolders(ctx)
 	runConcurrently(r.buckets, r.getConcurrency(), func(compared *comparison) { r.compareBucket(ctx, compared) })
-	if !r.isUrgent {
-		r.removeFragments(ctx)
-	}
+	r.removeFragments(ctx)
 	if r.restores {
 		r.restoreBlocks(ctx)
 	}

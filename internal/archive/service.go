@@ -138,7 +138,7 @@ func New(config Config) (_ *Service, err error) {
 
 // Start begins the background work.
 func (s *Service) Start() {
-	for _, run := range []func(){s.holder.runHousekeeping, s.holder.runSpaceChecks, s.encoder.runRounds, s.encoder.runPartnerWatch, s.coordinator.runCensuses} {
+	for _, run := range []func(){s.holder.runHousekeeping, s.holder.runSpaceChecks, s.encoder.runRounds, s.encoder.runWatch, s.coordinator.runCensuses} {
 		s.peer.background.Go(run)
 	}
 }

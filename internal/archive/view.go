@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // The plan file is planFileHeader | BLAKE3 hash of the body (32) | body, an encoded archivepb.Plan. It is not synced,
@@ -35,6 +36,12 @@ type view struct {
 func (v *view) isAbsent(peer overlay.ID) bool {
 	_, isAbsent := v.absences[peer]
 	return isAbsent
+}
+
+// hasWriteQuorum reports whether the last census found enough holders of a group to send them fragments.
+func (v *view) hasWriteQuorum(group int) bool {
+	present := sliceutil.Filter(v.plan.GetSlots(group), func(member placement.Member) bool { return !member.IsVacant() && !v.isAbsent(member.ID) })
+	return len(present) >= v.plan.Code.GetWriteQuorum()
 }
 
 func (v *view) getToken(group int) uint64 {

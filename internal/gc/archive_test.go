@@ -34,7 +34,7 @@ func TestCycleRemovesTheFragmentsOfGarbage(t *testing.T) {
 		garbage, current := f.saveGarbageAndCurrent()
 		require.Equal(t, len(garbage.hashes), f.countReconstructed(garbage.hashes))
 		f.collectGarbage()
-		require.Zero(t, f.countReconstructed(garbage.hashes)) // one fragment would suffice for these small blocks
+		require.Zero(t, f.countReconstructed(garbage.hashes))
 		require.Equal(t, len(current.hashes), f.countReconstructed(current.hashes))
 		time.Sleep(5 * archivetest.Delay)
 		f.requireDeleted(garbage.hashes)

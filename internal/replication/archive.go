@@ -36,6 +36,7 @@ func (s *Service) getArchive() Archive { return *s.archive.Load() }
 type BucketMembers struct {
 	Bucket     uint32
 	ByteCount  int64
+	IsMember   bool
 	IsComplete bool // this peer is among Members
 	// Members are the reachable complete members. Partners are all reachable members but this peer.
 	Members, Partners []overlay.Contact
@@ -47,7 +48,8 @@ func (s *Service) ListHeldBuckets() []BucketMembers {
 	return sliceutil.Map(s.holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State != bucket.None }), func(b bucket.Number) BucketMembers {
 		held := s.holdings.GetHolding(b)
 		return BucketMembers{
-			Bucket: uint32(b), ByteCount: held.ByteCount, IsComplete: held.State.IsComplete() && slices.Contains(held.CompleteMembers, s.peers.Self),
+			Bucket: uint32(b), ByteCount: held.ByteCount,
+			IsMember: held.State.IsMember(), IsComplete: held.State.IsComplete() && slices.Contains(held.CompleteMembers, s.peers.Self),
 			Members:  sliceutil.Map(held.CompleteMembers, getContact),
 			Partners: sliceutil.Map(sliceutil.Filter(held.Members, func(member *peers.Peer) bool { return member != s.peers.Self }), getContact),
 		}

@@ -866,16 +866,69 @@ func (x *SetSummary) GetDigest() uint64 {
 	return 0
 }
 
+type ListRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Set           *Set                   `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"` // if not empty, only these blocks are listed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListRequest) GetSet() *Set {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *ListRequest) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Headers       []byte                 `protobuf:"bytes,1,opt,name=headers,proto3" json:"headers,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the whole set, at the time of the listing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[12]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +940,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[12]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +953,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{12}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetHeaders() []byte {
@@ -908,6 +961,13 @@ func (x *ListResponse) GetHeaders() []byte {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *ListResponse) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type AddRequest struct {
@@ -919,7 +979,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[13]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +991,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[13]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1004,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{13}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddRequest) GetAdditions() []*Addition {
@@ -965,7 +1025,7 @@ type Addition struct {
 
 func (x *Addition) Reset() {
 	*x = Addition{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[14]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1037,7 @@ func (x *Addition) String() string {
 func (*Addition) ProtoMessage() {}
 
 func (x *Addition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[14]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1050,7 @@ func (x *Addition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addition.ProtoReflect.Descriptor instead.
 func (*Addition) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{14}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Addition) GetExpectedDigest() uint64 {
@@ -1016,7 +1076,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[15]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1088,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[15]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1101,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{15}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddResponse) GetDigests() []uint64 {
@@ -1062,7 +1122,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[16]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1134,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[16]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1147,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{16}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveRequest) GetGarbageHeaders() []byte {
@@ -1120,7 +1180,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[17]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1192,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[17]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1205,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{17}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchRequest) GetHashes() [][]byte {
@@ -1164,7 +1224,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[18]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1236,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[18]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1249,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{18}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchResponse) GetFragments() [][]byte {
@@ -1209,7 +1269,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[19]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1281,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[19]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1294,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{19}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusReply) GetFragmentBytes() int64 {
@@ -1263,7 +1323,7 @@ type BucketStatus struct {
 
 func (x *BucketStatus) Reset() {
 	*x = BucketStatus{}
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[20]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1335,7 @@ func (x *BucketStatus) String() string {
 func (*BucketStatus) ProtoMessage() {}
 
 func (x *BucketStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[20]
+	mi := &file_internal_archive_archivepb_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1348,7 @@ func (x *BucketStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStatus.ProtoReflect.Descriptor instead.
 func (*BucketStatus) Descriptor() ([]byte, []int) {
-	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{20}
+	return file_internal_archive_archivepb_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BucketStatus) GetBucket() uint32 {
@@ -1380,9 +1440,13 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
 	"SetSummary\x12%\n" +
 	"\x03set\x18\x01 \x01(\v2\x13.pumalo.archive.SetR\x03set\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"(\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"L\n" +
+	"\vListRequest\x12%\n" +
+	"\x03set\x18\x01 \x01(\v2\x13.pumalo.archive.SetR\x03set\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashes\"@\n" +
 	"\fListResponse\x12\x18\n" +
-	"\aheaders\x18\x01 \x01(\fR\aheaders\"D\n" +
+	"\aheaders\x18\x01 \x01(\fR\aheaders\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"D\n" +
 	"\n" +
 	"AddRequest\x126\n" +
 	"\tadditions\x18\x01 \x03(\v2\x18.pumalo.archive.AdditionR\tadditions\"Q\n" +
@@ -1428,7 +1492,7 @@ func file_internal_archive_archivepb_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_archive_archivepb_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_archive_archivepb_archive_proto_goTypes = []any{
 	(State)(0),             // 0: pumalo.archive.State
 	(*Empty)(nil),          // 1: pumalo.archive.Empty
@@ -1443,15 +1507,16 @@ var file_internal_archive_archivepb_archive_proto_goTypes = []any{
 	(*SurveyResponse)(nil), // 10: pumalo.archive.SurveyResponse
 	(*Set)(nil),            // 11: pumalo.archive.Set
 	(*SetSummary)(nil),     // 12: pumalo.archive.SetSummary
-	(*ListResponse)(nil),   // 13: pumalo.archive.ListResponse
-	(*AddRequest)(nil),     // 14: pumalo.archive.AddRequest
-	(*Addition)(nil),       // 15: pumalo.archive.Addition
-	(*AddResponse)(nil),    // 16: pumalo.archive.AddResponse
-	(*RemoveRequest)(nil),  // 17: pumalo.archive.RemoveRequest
-	(*FetchRequest)(nil),   // 18: pumalo.archive.FetchRequest
-	(*FetchResponse)(nil),  // 19: pumalo.archive.FetchResponse
-	(*StatusReply)(nil),    // 20: pumalo.archive.StatusReply
-	(*BucketStatus)(nil),   // 21: pumalo.archive.BucketStatus
+	(*ListRequest)(nil),    // 13: pumalo.archive.ListRequest
+	(*ListResponse)(nil),   // 14: pumalo.archive.ListResponse
+	(*AddRequest)(nil),     // 15: pumalo.archive.AddRequest
+	(*Addition)(nil),       // 16: pumalo.archive.Addition
+	(*AddResponse)(nil),    // 17: pumalo.archive.AddResponse
+	(*RemoveRequest)(nil),  // 18: pumalo.archive.RemoveRequest
+	(*FetchRequest)(nil),   // 19: pumalo.archive.FetchRequest
+	(*FetchResponse)(nil),  // 20: pumalo.archive.FetchResponse
+	(*StatusReply)(nil),    // 21: pumalo.archive.StatusReply
+	(*BucketStatus)(nil),   // 22: pumalo.archive.BucketStatus
 }
 var file_internal_archive_archivepb_archive_proto_depIdxs = []int32{
 	3,  // 0: pumalo.archive.Plan.id:type_name -> pumalo.archive.PlanID
@@ -1464,13 +1529,14 @@ var file_internal_archive_archivepb_archive_proto_depIdxs = []int32{
 	3,  // 7: pumalo.archive.CensusReply.plan_id:type_name -> pumalo.archive.PlanID
 	12, // 8: pumalo.archive.SurveyResponse.sets:type_name -> pumalo.archive.SetSummary
 	11, // 9: pumalo.archive.SetSummary.set:type_name -> pumalo.archive.Set
-	15, // 10: pumalo.archive.AddRequest.additions:type_name -> pumalo.archive.Addition
-	21, // 11: pumalo.archive.StatusReply.buckets:type_name -> pumalo.archive.BucketStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 10: pumalo.archive.ListRequest.set:type_name -> pumalo.archive.Set
+	16, // 11: pumalo.archive.AddRequest.additions:type_name -> pumalo.archive.Addition
+	22, // 12: pumalo.archive.StatusReply.buckets:type_name -> pumalo.archive.BucketStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_archive_archivepb_archive_proto_init() }
@@ -1478,15 +1544,15 @@ func file_internal_archive_archivepb_archive_proto_init() {
 	if File_internal_archive_archivepb_archive_proto != nil {
 		return
 	}
-	file_internal_archive_archivepb_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_archive_archivepb_archive_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_archive_archivepb_archive_proto_rawDesc), len(file_internal_archive_archivepb_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,25 +42,31 @@ func getEncoder(h Header) reedsolomon.Encoder {
 	return encoder
 }
 
-func computeShards(h Header, block []byte) [][]byte {
-	shardSize := h.getShardSize()
-	buffer := make([]byte, int(h.Width)*shardSize)
-	copy(buffer, block)
-	shards := slices.Collect(slices.Chunk(buffer, shardSize))
+var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// visitShards encodes block. The shards are valid until visit returns.
+func visitShards(h Header, block []byte, visit func(shards [][]byte)) {
+	shardSize, buffer := h.getShardSize(), shardBuffers.Get().(*[]byte)
+	defer shardBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(h.Width)*shardSize)[:int(h.Width)*shardSize]
+	clear((*buffer)[copy(*buffer, block) : int(h.DataCount)*shardSize])
+	shards := slices.Collect(slices.Chunk(*buffer, shardSize))
 	if err := getEncoder(h).Encode(shards); err != nil {
 		panic(err) // the shards have the encoder's count and one size
 	}
-	return shards
+	visit(shards)
 }
 
 // Encode returns the fragments of block whose indexes are the bits of indexMask. It ignores h.Index and h.BlockSize.
 func Encode(h Header, block []byte, indexMask uint64) (fragments []Fragment) {
 	h.BlockSize = uint32(len(block))
-	for index, shard := range computeShards(h, block) {
-		if h.Index = uint8(index); indexMask>>index&1 == 1 {
-			fragments = append(fragments, New(h, shard))
+	visitShards(h, block, func(shards [][]byte) {
+		for index, shard := range shards {
+			if h.Index = uint8(index); indexMask>>index&1 == 1 {
+				fragments = append(fragments, New(h, shard))
+			}
 		}
-	}
+	})
 	return fragments
 }
 
@@ -112,8 +118,10 @@ func (d *Decoder) Decode() (block []byte, wrong []Fragment) {
 			block = decodeSubset(e.fragments)
 		}
 		if block != nil {
-			shards := computeShards(e.fragments[0].Header, block)
-			return block, slices.DeleteFunc(slices.Clone(e.fragments), func(f Fragment) bool { return bytes.Equal(f.getShard(), shards[f.Index]) })
+			visitShards(e.fragments[0].Header, block, func(shards [][]byte) {
+				wrong = slices.DeleteFunc(slices.Clone(e.fragments), func(f Fragment) bool { return bytes.Equal(f.getShard(), shards[f.Index]) })
+			})
+			return block, wrong
 		}
 	}
 	return nil, nil

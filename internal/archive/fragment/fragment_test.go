@@ -77,7 +77,7 @@ func TestEachCodeSurvivesTheStatedLosses(t *testing.T) {
 	for machineCount := fragment.MinWidth; machineCount < fragment.MaxWidth; machineCount++ {
 		code := fragment.ChooseCode(machineCount)
 		require.GreaterOrEqual(t, code.Width-max(3, machineCount*3/10), code.DataCount, machineCount)
-		require.GreaterOrEqual(t, code.Width-machineCount/2, code.SmallDataCount, machineCount)
+		require.GreaterOrEqual(t, code.Width-(machineCount+1)/2, code.SmallDataCount, machineCount)
 		require.LessOrEqual(t, code.Width, 2*code.DataCount, machineCount)
 	}
 	require.Zero(t, fragment.ChooseCode(fragment.MinWidth-1))

@@ -297,8 +297,28 @@ func (s *Store) findSet(set Set) []location {
 	return s.findLocations(first, first|^uint64(0)>>s.config.BucketBits, func(h fragment.Header) bool { return s.GetSet(h) == set })
 }
 
-// List returns the headers of a set. It deletes the duplicates that a crash during compaction leaves.
-func (s *Store) List(set Set) (headers []fragment.Header, err error) {
+func (s *Store) findBlock(hash id.Hash) []location {
+	return s.findLocations(getPrefix(hash), getPrefix(hash), func(h fragment.Header) bool { return h.Hash == hash })
+}
+
+// Find returns the headers that a set has for the given blocks, and the set's digest.
+func (s *Store) Find(set Set, hashes []id.Hash) (headers []fragment.Header, digest uint64, err error) {
+	err = s.runLocked(shared, func() error {
+		for _, hash := range hashes {
+			for _, l := range s.findBlock(hash) {
+				if s.GetSet(l.Header) == set {
+					headers = append(headers, l.Header)
+				}
+			}
+		}
+		digest = s.GetDigests(set.Bucket)[set]
+		return nil
+	})
+	return headers, digest, err
+}
+
+// List returns the headers of a set, and their digest. It deletes the duplicates that a crash during compaction leaves.
+func (s *Store) List(set Set) (headers []fragment.Header, digest uint64, err error) {
 	var duplicates []location
 	err = s.runLocked(shared, func() error {
 		isListed := map[fragment.Header]bool{}
@@ -307,6 +327,7 @@ func (s *Store) List(set Set) (headers []fragment.Header, err error) {
 				duplicates = append(duplicates, l)
 			} else {
 				isListed[l.Header], headers = true, append(headers, l.Header)
+				digest += fragment.GetDigestTerm(l.Hash, l.Epoch)
 			}
 		}
 		return nil
@@ -314,14 +335,14 @@ func (s *Store) List(set Set) (headers []fragment.Header, err error) {
 	if len(duplicates) > 0 {
 		err = s.runLocked(exclusive, func() error { return s.deleteLocations(duplicates) })
 	}
-	return headers, err
+	return headers, digest, err
 }
 
 // Get returns the intact fragments of a block, and drops the corrupt ones.
 func (s *Store) Get(hash id.Hash) (fragments []fragment.Fragment, err error) {
 	var corrupt []location
 	err = s.runLocked(shared, func() error {
-		fragments, corrupt = s.readLocations(s.findLocations(getPrefix(hash), getPrefix(hash), func(h fragment.Header) bool { return h.Hash == hash }))
+		fragments, corrupt = s.readLocations(s.findBlock(hash))
 		return nil
 	})
 	s.dropCorrupt(corrupt)

@@ -83,7 +83,7 @@ func (f *fixture) removeFragments(percent int) {
 // listHeaders also checks that the digests match the listings, and that each listed fragment is readable.
 func (f *fixture) listHeaders() (all []fragment.Header) {
 	for _, set := range f.ListSets() {
-		headers, err := f.List(set)
+		headers, listedDigest, err := f.List(set)
 		require.NoError(f.t, err)
 		var digest uint64
 		for _, h := range headers {
@@ -94,6 +94,7 @@ func (f *fixture) listHeaders() (all []fragment.Header) {
 			require.Equal(f.t, h, fragments[0].Header)
 		}
 		require.Equal(f.t, digest, f.GetDigests(set.Bucket)[set])
+		require.Equal(f.t, digest, listedDigest)
 		all = append(all, headers...)
 	}
 	return sortHeaders(all)

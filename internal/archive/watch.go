@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication"
+)
+
+const (
+	// A block that is not yet archived is lost if its other two holders fail before they have noticed the first failure and
+	// sent its fragments. That risk grows with the square of these times (journal/archive-policy.md).
+	probeInterval, probeTimeout = 500 * time.Millisecond, 500 * time.Millisecond
+	// partnerListLifetime is how long the watch uses one list of the partners while no block arrives.
+	partnerListLifetime = 2 * time.Second
+
+	maxUrgentRoundCount = 3
+	urgentRoundDuration = 5 * time.Second
+	urgentBurstCost     = 64 << 20
+)
+
+// watch protects the blocks that wait for their encoder's next round. While this peer may have any, it probes the other
+// members of its buckets. When one falls silent, every remaining holder archives the new blocks of the shared buckets at
+// once. So does a substitute with each block that it takes, because no member watches it.
+type watch struct {
+	*encoder
+	storeState int64
+	buckets    []replication.BucketMembers
+	partners   []overlay.Contact
+	listExpiry time.Time
+	byteCounts map[uint32]int64 // of buckets
+	wasSilent  map[overlay.ID]bool
+}
+
+func (e *encoder) runWatch() {
+	w, changeSignal := &watch{encoder: e}, e.Store.Subscribe()
+	for changeSignal.Wait(e.lifetime) {
+		for e.views.get().plan.Code.Width == 0 {
+			if !e.views.watchSignal.Wait(e.lifetime) {
+				return
+			}
+		}
+		for isNeeded := e.getStoreState() != w.storeState; isNeeded; {
+			startTime := time.Now()
+			isNeeded = w.checkPartners()
+			if !goroutine.Sleep(e.lifetime, probeInterval-time.Since(startTime)) {
+				return
+			}
+		}
+		w.buckets, w.partners, w.wasSilent = nil, nil, nil
+	}
+}
+
+// refreshBuckets returns the buckets of which this peer has taken blocks as a substitute since the last call.
+func (w *watch) refreshBuckets() (substituted []uint32) {
+	w.buckets, w.listExpiry = w.Replicas.ListHeldBuckets(), time.Now().Add(partnerListLifetime)
+	w.partners = listPartners(w.buckets)
+	byteCounts := make(map[uint32]int64, len(w.buckets))
+	for _, held := range w.buckets {
+		if byteCounts[held.Bucket] = held.ByteCount; !held.IsMember && held.ByteCount > w.byteCounts[held.Bucket] {
+			substituted = append(substituted, held.Bucket)
+		}
+	}
+	w.byteCounts = byteCounts
+	return substituted
+}
+
+// checkPartners reports whether this peer or a partner still has blocks to encode.
+func (w *watch) checkPartners() bool {
+	probedBuckets, probed := w.buckets, w.partners
+	if storeState := w.getStoreState(); storeState != w.storeState || !time.Now().Before(w.listExpiry) {
+		w.storeState = storeState
+		w.runUrgentRounds(w.refreshBuckets(), w.wasSilent)
+		// The old list is probed once more, because the new one omits a partner that has just failed.
+		probedBuckets = slices.Concat(probedBuckets, w.buckets)
+		probed = listPartners(probedBuckets)
+	}
+	isSilent, hasNewBlocks := w.partnerTable.probePartners(w.lifetime, probed, probeTimeout)
+	var endangered []uint32
+	for index := 0; index < len(probedBuckets) && len(isSilent) > 0; index++ {
+		if slices.ContainsFunc(probedBuckets[index].Partners, func(partner overlay.Contact) bool { return isSilent[partner.ID] && !w.wasSilent[partner.ID] }) {
+			endangered = append(endangered, probedBuckets[index].Bucket)
+		}
+	}
+	slices.Sort(endangered)
+	w.wasSilent = isSilent
+	w.runUrgentRounds(slices.Compact(endangered), isSilent)
+	return hasNewBlocks || w.storeState != w.encodedState.Load()
+}
+
+// runUrgentRounds sends the fragments of the blocks that have too few. It does not wait long for any holder at first.
+func (w *watch) runUrgentRounds(buckets []uint32, isSilent map[overlay.ID]bool) {
+	for attempt := range maxUrgentRoundCount {
+		current := w.views.get()
+		buckets = slices.DeleteFunc(buckets, func(bucket uint32) bool {
+			return !current.hasWriteQuorum(w.getGroup(bucket)) || !w.isDue(current, bucket, false)
+		})
+		if len(buckets) == 0 {
+			return
+		}
+		r := newRound(w.encoder, current, buckets, roundOptions{
+			limiter: w.urgentLimiter, isUrgent: true, deadline: time.Now().Add(urgentRoundDuration), surveyTimeout: probeTimeout << attempt, isSilent: isSilent,
+		})
+		r.run(w.lifetime)
+		buckets = nil
+		for _, compared := range r.buckets {
+			if compared.hasFailure && (bits.OnesCount64(compared.answeredMask) < r.code.GetSafeCount() || compared.hasUnsentNewBlock()) {
+				buckets = append(buckets, compared.number)
+			}
+		}
+	}
+}
