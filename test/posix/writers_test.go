@@ -12,7 +12,8 @@ func TestUnsavedWritesBelongToTheirWriters(t *testing.T) {
 		"denied rename and link": `
 os.mkdir(A + "/d", 0o755); write_file(A + "/d/f", b"whole"); os.chmod(A + "/d/f", 0o666)
 outsider = Process(user_id=65534)
-for writer in Process(), Process(user_id=65534):
+writers = Process(), Process(user_id=65534)  # A process exits, and so saves, when its last reference is dropped.
+for writer in writers:
     writer.run("d = os.open(A + '/d/f', os.O_WRONLY | os.O_TRUNC); os.write(d, b'half')")
     outsider.run("os.rename(A + '/d/f', A + '/d/g')", "EACCES")
     assert_content(B + "/d/f", b"whole")
