@@ -18,7 +18,7 @@ import (
 type fileGroup struct {
 	identity id.Identity
 	// editMu serializes this peer's writes, saves and lock updates of the identity.
-	editMu sync.Mutex
+	editMu editMutex
 	// commitCount is odd during a commit.
 	commitCount atomic.Uint64
 
