@@ -121,26 +121,35 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 	case !o.current.Exists() || o.isUnchecked:
 		return nil
 	}
-	return o.checkOpenerBase(ctx, o.current)
+	return o.checkOpenerBase(ctx, o.getNameBase(), o.current)
 }
 
-// checkOpenerBase fails if a save through the handle would replace node although its opener has read something older.
-func (h *Handle) checkOpenerBase(ctx context.Context, node tree.Node) error {
+// checkOpenerBase fails if a save through the handle would replace node although its opener knows something older.
+func (h *Handle) checkOpenerBase(ctx context.Context, known base, node tree.Node) error {
 	if h.intent.IsNew || h.readsFirst() || h.rule == namespace.RuleDescriptorOnly {
 		return nil
 	}
-	known := h.getOpenerBase()
 	if known.Identity == node.Identity && known.ContentSequence > node.Root.ContentSequence {
 		return nil // Another thread has saved since node was read.
 	}
 	return h.file.table.checkBase(ctx, h.credentials, known, h.rule, node)
 }
 
+func (o *opening) getNameBase() base {
+	name := o.getName()
+	o.file.table.mu.Lock()
+	defer o.file.table.mu.Unlock()
+	return o.opener.bases.get(name)
+}
+
+// getOpenerBase returns what the opener knows of the open file, which may have left its name since the open.
 func (h *Handle) getOpenerBase() base {
-	name := h.getName()
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
-	return h.opener.bases.get(name)
+	if known := h.opener.bases.getContent(h.file.group.identity); known.isKnown() {
+		return known
+	}
+	return h.initialBase
 }
 
 // recordOpen updates the opener's base for a handle that shows node.
@@ -157,10 +166,7 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 	bases, known, isScene := &o.opener.bases, o.opener.bases.get(name), o.rule == namespace.RuleScene
 	switch reads := !o.intent.Writes || o.readsFirst(); {
 	case o.intent.IsNew:
-		key := name.getEntryKey()
-		o.displaced = o.opener.displaced[key]
-		delete(o.opener.displaced, key)
-	case known.Base != o.previousBase.Base:
+	case known.Base != o.initialBase.Base:
 		// Another thread has saved or read since the open began, and the base must not move backward.
 	case reads && o.intent.Writes && node.Root.Content.Size == 0:
 		// Two renderers can claim one frame by touching its empty file in this way. Either may then write it.
@@ -168,7 +174,7 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 	case reads && known.Base == opened && !known.isUnconfirmed && !known.isInherited:
 	case reads:
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
-	case !o.isUnchecked && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
+	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
 		bases.set(name, base{Base: opened, isUnconfirmed: known.isUnconfirmed}, isScene)
 	}
 }

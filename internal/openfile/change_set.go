@@ -32,6 +32,8 @@ type changeSet struct {
 	sourceIndex         id.CommitIndex
 	// editor has the written bytes once the File's view also has those of another set.
 	editor *version.FileEditor
+	// overwrittenBy has, for each other set of the File, the ranges that it has changed later than this one.
+	overwrittenBy map[*changeSet]*rangeSet
 
 	// sharedLocks are the files whose locks let other processes join and acknowledge the set.
 	sharedLocks     []id.Identity
@@ -187,6 +189,9 @@ func (f *File) removeChangeSet(removed *changeSet) {
 	if removed.editor != nil {
 		removed.editor.Close()
 	}
+	for _, other := range f.changeSets {
+		delete(other.overwrittenBy, removed)
+	}
 	for _, handle := range f.getHandles() {
 		if handle.changes == removed {
 			handle.changes = nil
@@ -194,24 +199,58 @@ func (f *File) removeChangeSet(removed *changeSet) {
 	}
 }
 
-// followSavedChanges gives the other sets of the saver's user the newest bytes of the ranges that saved has changed, so
-// that their saves do not undo it. A set that replaces the whole file keeps its own content.
+// recordOrder notes that newer has changed a range after every other set of the File.
+func (f *File) recordOrder(newer *changeSet, changed byteRange) {
+	for _, other := range f.changeSets {
+		if other == newer {
+			continue
+		}
+		if other.overwrittenBy == nil {
+			other.overwrittenBy = map[*changeSet]*rangeSet{}
+		}
+		if other.overwrittenBy[newer] == nil {
+			other.overwrittenBy[newer] = new(rangeSet)
+		}
+		if overwritten := other.overwrittenBy[newer]; len(*overwritten) < maxRangeCount {
+			overwritten.add(changed.start, changed.end)
+		}
+		if own := newer.overwrittenBy[other]; own != nil {
+			own.remove(changed.start, changed.end)
+		}
+	}
+}
+
+// followSavedChanges keeps the other sets of the saver's user from undoing what saved has changed after them. A set
+// that replaces the whole file keeps its own content, unless its opener reads what a child writes.
 func (f *File) followSavedChanges(ctx context.Context, saved *changeSet) error {
-	view, err := f.flushView(ctx)
-	changed := saved.getChangedRanges()
 	for _, other := range f.changeSets {
 		f.table.mu.Lock()
 		follows := other.author.credentials.UID == saved.author.credentials.UID &&
 			(!other.isWhole() || (other.handle.intent.Reads && saved.author.isOrDescendsFrom(other.handle.opener)))
 		f.table.mu.Unlock()
-		if err != nil || !follows {
-			continue
+		if overwritten := other.overwrittenBy[saved]; follows && overwritten != nil && len(*overwritten) > 0 {
+			if err := other.withdrawRanges(ctx, *overwritten); err != nil {
+				return tree.ClassifyBlockError(err)
+			}
 		}
-		if saved.truncatedSize != endOfFile {
-			other.written.remove(view.Size, endOfFile)
-			other.truncatedSize, other.size = endOfFile, min(other.size, view.Size)
-		}
-		err = copyRanges(ctx, other.editor, view, other.written.intersect(changed))
 	}
-	return tree.ClassifyBlockError(err)
+	return nil
+}
+
+// withdrawRanges makes the changes leave ranges alone. A truncation before their end becomes zeros between them.
+func (c *changeSet) withdrawRanges(ctx context.Context, ranges rangeSet) error {
+	last := ranges[len(ranges)-1]
+	if c.truncatedSize < last.start {
+		if err := c.editor.Truncate(ctx, max(c.editor.Size(), last.start)); err != nil {
+			return err
+		}
+		c.recordWrite(c.truncatedSize, last.start)
+	}
+	for _, r := range ranges {
+		c.written.remove(r.start, r.end)
+	}
+	if c.truncatedSize = max(c.truncatedSize, last.end); last.end == endOfFile {
+		c.size = min(c.size, last.start)
+	}
+	return nil
 }

@@ -66,6 +66,9 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 			if handle.base == previous && isOwn {
 				handle.base = next
 			}
+			if own := handle.ownVersion; handle.isReplacing() && (handle == s.handle || (file == f && own.Exists() && namespace.GetBase(own) == previous)) {
+				handle.ownVersion = saved
+			}
 			if changes := handle.changes; changes != nil && changes.base == previous && isOwn {
 				changes.base, changes.isSuperseded = next, file != f && changes.isOnlyTruncation()
 			}
@@ -106,10 +109,15 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 				if err := f.checkChanges(ctx, changes, current); err != nil {
 					return version.Content{}, err
 				}
-				if isViewSaved = f.isViewResult(changes, node, current); isViewSaved {
+				target := changes.findTarget(current)
+				isViewTarget := target.Root.ContentSequence == node.Root.ContentSequence
+				if isViewSaved = changes.editor == nil && !f.isDiverged() && (changes.isWhole() || isViewTarget); isViewSaved {
 					return source, nil
 				}
-				return mergeChanges(ctx, changes, source, f.table.tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload()))
+				if !isViewTarget && target.Root.ContentSequence != current.Root.ContentSequence {
+					change.RequireSource(target.Pointer.Index) // Only the retention period keeps its blocks.
+				}
+				return mergeChanges(ctx, changes, source, f.table.tree.Versions.NewFileEditor(target.Root.Content, change.GetUpload()))
 			},
 		}})
 	}
@@ -132,8 +140,8 @@ func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tre
 	}
 	var locked rangeSet
 	for _, lock := range f.findWriterLocks(changes) {
-		for _, r := range lock.exclusive {
-			isEqual, err := f.table.tree.Versions.IsRangeEqual(ctx, lock.content, current.Root.Content, r.start, r.end-r.start)
+		for _, r := range lock.exclusive.intersect(lock.refreshed) {
+			isEqual, err := f.isRangeUnchanged(ctx, lock.content, current.Root.Content, r)
 			if err != nil {
 				return tree.ClassifyBlockError(err)
 			}
@@ -149,11 +157,24 @@ func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tre
 	return nil
 }
 
-// isViewResult reports whether the view, which is based on node, is what changes make of current. A handle that replaces
-// the file always saves its whole view, so that no save of the same user is mixed into it.
-func (f *File) isViewResult(changes *changeSet, node, current tree.Node) bool {
-	return changes.editor == nil && !f.isDiverged() && (changes.isWhole() || current.Root.ContentSequence == node.Root.ContentSequence ||
-		(changes.handle.isReplacing() && changes.base == namespace.GetBase(current)))
+// isRangeUnchanged does not count the zeros that a write beyond r has added to it.
+func (f *File) isRangeUnchanged(ctx context.Context, previous, current version.Content, r byteRange) (isUnchanged bool, err error) {
+	if previous.Size < min(r.end, current.Size) {
+		extension := changeSet{truncatedSize: endOfFile, size: current.Size}
+		if previous, err = mergeChanges(ctx, &extension, previous, f.newEditor(previous)); err != nil {
+			return false, err
+		}
+	}
+	return f.table.tree.Versions.IsRangeEqual(ctx, previous, current, r.start, r.end-r.start)
+}
+
+// findTarget returns the version to which changes apply, once checkChanges has passed. A handle that replaces the file
+// continues its own content, so that no other save of the same user is mixed into it.
+func (c *changeSet) findTarget(current tree.Node) tree.Node {
+	if own := c.handle.ownVersion; own.Exists() && c.base == namespace.GetBase(current) {
+		return own
+	}
+	return current
 }
 
 func mergeChanges(ctx context.Context, changes *changeSet, source version.Content, target *version.FileEditor) (version.Content, error) {
@@ -170,13 +191,14 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, saved tree
 	for _, lock := range f.findWriterLocks(changes) {
 		lock.content = saved.Root.Content
 	}
+	followErr := f.followSavedChanges(ctx, changes)
 	f.removeChangeSet(changes)
 	follows := isViewSaved
 	if len(f.changeSets) > 0 {
 		follows = isConsecutive && !f.isDiverged()
-		if err := f.followSavedChanges(ctx, changes); err != nil {
+		if followErr != nil {
 			for len(f.changeSets) > 0 {
-				_ = f.failChanges(ctx, f.changeSets[0], err, tree.Node{}) // Their handles report it.
+				_ = f.failChanges(ctx, f.changeSets[0], followErr, tree.Node{}) // Their handles report it.
 			}
 			follows = false
 		}

@@ -64,10 +64,12 @@ func (t *Table) Create(ctx context.Context, caller Caller, name Name, node names
 		return tree.Node{}, err
 	}
 	created, err := t.Namespace.Create(ctx, c.credentials, name.getEntry(), node)
-	if err == nil {
-		c.recordPlacement(c.useName(name), absentBase, created)
+	if err != nil {
+		return created, err
 	}
-	return created, err
+	target := c.useName(name)
+	c.recordPlacement(target, absentBase, created)
+	return created, c.listDisplaced(ctx, target, func() error { return nil })
 }
 
 // Link gives file an additional name.

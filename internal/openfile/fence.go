@@ -33,8 +33,10 @@ type heldLock struct {
 	session *filelock.Session
 
 	locked, exclusive rangeSet
-	// content is the version that the owner locked or saved last. It needs only editMu.
-	content version.Content
+	// content is the version that the owner locked or saved last, and refreshed the exclusive ranges that it had then.
+	// They need only editMu.
+	content   version.Content
+	refreshed rangeSet
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 }

@@ -54,6 +54,8 @@ type Handle struct {
 	credentials *namespace.Credentials
 	getName     func() Name
 	openTime    time.Time
+	// initialBase is the opener's base for the name, from before the open read the current version.
+	initialBase base
 
 	// These are guarded by Table.mu.
 	// released is made on demand, and closed once isReleased is set.
@@ -72,11 +74,11 @@ type Handle struct {
 	// These are guarded by editMu.
 	// base is the content that a save through the handle replaces.
 	base namespace.Base
+	// ownVersion is the last save of a handle that replaces the file, with the writes of those that share its pages.
+	ownVersion tree.Node
 	// isUnchecked reports an open for appending, which was not checked against the opener's base.
 	isUnchecked bool
-	// displaced is the colleague's version that the opener removed, unread, to create this file.
-	displaced *displacedVersion
-	changes   *changeSet
+	changes     *changeSet
 	// logOffset is the descriptor's offset after its last append to a log.
 	logOffset int64
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.

@@ -67,8 +67,6 @@ type opening struct {
 	retry *openRetry
 	// mayKeepVersion and mustTruncateInPlace are set once no other File can serve the call.
 	mayKeepVersion, mustTruncateInPlace bool
-	// previousBase is the opener's base from before current was read.
-	previousBase base
 }
 
 // Open adds a handle to the File. readCurrent returns the current version of its identity. getName returns the name
@@ -84,7 +82,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 		delete(t.retries, caller.ThreadID)
 		o.mayKeepVersion = o.retry.hasLookedUp
 	}
-	o.previousBase = o.opener.bases.get(name)
+	o.initialBase = o.opener.bases.get(name)
 	t.mu.Unlock()
 
 	var err error
@@ -248,7 +246,7 @@ func (o *opening) beginWriting(ctx context.Context) error {
 	o.base, o.logOffset = namespace.GetBase(state.Node), state.Size
 	if o.current.Exists() && o.base != namespace.GetBase(o.current) && !o.isUnchecked {
 		// The File is not at the version that was checked.
-		if err := o.checkOpenerBase(ctx, state.Node); err != nil {
+		if err := o.checkOpenerBase(ctx, o.getNameBase(), state.Node); err != nil {
 			return err
 		}
 	}

@@ -146,8 +146,8 @@ func (r *LockRequest) rebaseView(ctx context.Context, current tree.Node) error {
 // advanceBases records that the locker and the handle's opener know the File's version. The caller holds editMu.
 func (r *LockRequest) advanceBases(ctx context.Context) error {
 	h, f, t := r.handle, r.handle.file, r.handle.file.table
-	node, name := f.getNode(), h.getName()
-	if changes := h.changes; changes != nil {
+	node := f.getNode()
+	if changes := h.changes; changes != nil && !h.isDiscardingWrites() {
 		// Another lock has moved the File. Writes that were made before that are not excused by this one.
 		if err := f.checkChanges(ctx, changes, node); err != nil {
 			return f.failChanges(ctx, changes, err, node)
@@ -160,14 +160,17 @@ func (r *LockRequest) advanceBases(ctx context.Context) error {
 	for _, other := range f.handles {
 		if other == h || other.opener == r.locker {
 			other.base, other.hasLostVersion, other.reload = current, false, nil
+			if other.ownVersion.Exists() {
+				other.ownVersion = node
+			}
 		}
 	}
 	if held := f.group.locks[getOwner(r.lock)]; held != nil {
-		held.content = node.Root.Content
+		held.content, held.refreshed = node.Root.Content, slices.Clone(held.exclusive)
 	}
 	for _, reader := range []*process{r.locker, h.opener} {
-		if known := reader.bases.get(name); known.Identity == current.Identity {
-			reader.bases.set(name, base{Base: current}, h.rule == namespace.RuleScene)
+		if reader.bases.getContent(current.Identity).isKnown() {
+			reader.bases.setContent(base{Base: current})
 		}
 	}
 	return nil

@@ -102,10 +102,6 @@ func (t *Table) mayOverwriteUnread(credentials *namespace.Credentials, known bas
 // listOverwrite lists the version that a save through the handle may overwrite unread, if any. The caller holds editMu.
 func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	t := h.file.table
-	if displaced := h.displaced; displaced != nil {
-		h.displaced = nil
-		return t.recordOverwrite(ctx, h.credentials, h.getName(), displaced)
-	}
 	known := h.getOpenerBase()
 	if !known.isUnconfirmed {
 		return nil

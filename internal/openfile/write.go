@@ -241,6 +241,7 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 		return f.failChanges(ctx, changes, err, tree.Node{})
 	}
 	change.record(changes)
+	f.recordOrder(changes, change.affected)
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	changes.hasMappedWrites = changes.hasMappedWrites || change.isMapped
@@ -271,11 +272,12 @@ func (h *Handle) prepareChangeSet(ctx context.Context, sharedLocks []id.Identity
 		return nil
 	}
 	node := f.getNode()
-	if known := h.getOpenerBase(); known.Base == namespace.GetBase(node) && !known.isUnconfirmed && known.ContentSequence > h.base.ContentSequence {
+	known := h.getOpenerBase()
+	if known.Base == namespace.GetBase(node) && !known.isUnconfirmed && known.ContentSequence > h.base.ContentSequence {
 		h.base = known.Base // The opener has read this version through another descriptor.
 	}
-	if h.isUnchecked {
-		if err := h.checkOpenerBase(ctx, node); err != nil {
+	if h.isUnchecked && !h.isDiscardingWrites() {
+		if err := h.checkOpenerBase(ctx, known, node); err != nil {
 			return err
 		}
 	}
