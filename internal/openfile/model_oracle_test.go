@@ -1,0 +1,730 @@
+package openfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// oracle checks the promises of docs/posix.md. It sees the system calls, their results, and the versions and conflicts
+// that an uninvolved peer reads. It knows nothing of the Table's state.
+type oracle struct {
+	profile
+	t         *testing.T
+	observer  *namespace.Namespace
+	directory id.Identity
+	pageSize  int
+
+	stepIndex int
+	trace     []string
+	violation string // the first
+
+	writes       []*writeRecord // by writeID
+	files        map[id.Identity]*fileRecord
+	entries      map[string]*entryRecord
+	descriptions map[*description]*descriptionRecord
+	knowledge    map[*fakeProcess]*knowledge
+	locks        []*lockRecord
+}
+
+type stepKind uint8
+
+const (
+	stepOther stepKind = iota
+	stepOpen
+	stepSync
+	stepLock
+	stepClose
+	stepRelease
+	stepPlace // rename or link
+	stepTruncateName
+)
+
+// step is one system call or event.
+type step struct {
+	kind             stepKind
+	kernel           *fakeKernel
+	process          *fakeProcess
+	description      *description
+	name, targetName string
+	lock             filelock.Lock
+	// inode and size are those of a stepTruncateName.
+	inode *fakeInode
+	size  int
+	err   error
+}
+
+type writeRecord struct {
+	writer      *fakeProcess
+	description *descriptionRecord
+	index       int
+	// isMapped pages are not attributed to a process by the kernel.
+	isMapped, isDirty bool
+	// mayBeAppend allows the write to be published at any time and offset.
+	mayBeAppend bool
+	guards      []*lockRecord
+
+	hasFailed, isSuperseded bool
+	publicationStep         int // zero until then
+}
+
+type fileRecord struct {
+	node     tree.Node
+	versions [][]writeID
+	remover  *fakeProcess // of its last name
+	// failedPeers have failed to save the file.
+	failedPeers []*fakeKernel
+}
+
+type entryRecord struct {
+	file *fileRecord
+	// placers has the process that brought a write to this name by rename or link.
+	placers map[writeID]*fakeProcess
+}
+
+type descriptionRecord struct {
+	*description
+	file     *fileRecord
+	name     string
+	opener   *fakeProcess
+	openStep int
+	// unreadWrites were protected from the opener at the open.
+	unreadWrites []writeID
+
+	// These describe the changes that are not published yet.
+	writers                        []*fakeProcess
+	lockedFiles                    []*fileRecord
+	hasTruncation, hasMappedWrites bool
+	isAbandoned, hasFailed         bool
+	// isReplacing reports a truncation to zero, after which a save publishes only the description's own content.
+	isReplacing bool
+
+	// readPages must all be of one version, from firstVersion on. That has at most maxSize pages.
+	readPages             map[int]writeID
+	firstVersion, maxSize int
+	// sharesWrites reports that the inode has had a writer with which, as on a local disk, a reader shares its pages.
+	sharesWrites bool
+}
+
+// knowledge is what a process has read.
+type knowledge struct {
+	writes map[writeID]bool
+	names  map[string]bool
+	// removedNames were emptied by the process or on its behalf, so that its next open is its first of the new file.
+	removedNames map[string]bool
+	// displacedWrites were protected from the process when it removed them from a name.
+	displacedWrites map[string][]writeID
+}
+
+type lockRecord struct {
+	holder      *fakeProcess
+	description *descriptionRecord
+	lock        filelock.Lock
+	isLost      bool
+}
+
+func newOracle(t *testing.T, profile profile, observer *namespace.Namespace, directory id.Identity, pageSize int) *oracle {
+	return &oracle{
+		profile: profile, t: t, observer: observer, directory: directory, pageSize: pageSize, writes: []*writeRecord{nil},
+		files: map[id.Identity]*fileRecord{}, entries: map[string]*entryRecord{},
+		descriptions: map[*description]*descriptionRecord{}, knowledge: map[*fakeProcess]*knowledge{},
+	}
+}
+
+func (o *oracle) reportViolation(kind, format string, arguments ...any) {
+	o.violation = cmp.Or(o.violation, kind+": "+fmt.Sprintf(format, arguments...))
+}
+
+func (o *oracle) extendTrace(format string, arguments ...any) {
+	if o.violation == "" {
+		o.trace[len(o.trace)-1] += fmt.Sprintf(format, arguments...)
+	}
+}
+
+// runStep runs s, and checks its effects.
+func (o *oracle) runStep(s *step, text string, run func() error) error {
+	if o.stepIndex++; o.violation == "" {
+		o.trace = append(o.trace, fmt.Sprint(o.stepIndex, " ", s.kernel.namespace.GetAuthor(superuser).Host))
+	}
+	if s.process != nil {
+		o.extendTrace(" user %d pid %d", s.process.credentials.UID, s.process.id)
+		if s.process.parent != nil {
+			o.extendTrace(" (child of %d)", s.process.parent.id)
+		}
+	}
+	if d := s.description; d != nil {
+		o.extendTrace(" %s#%d", o.descriptions[d].name, d.id)
+	}
+	o.extendTrace(" %s", text)
+	s.kernel.mu.Lock()
+	s.err = run()
+	s.kernel.mu.Unlock()
+	if s.err != nil {
+		o.extendTrace(": %.110v", s.err)
+	}
+	time.Sleep(time.Millisecond)
+	synctest.Wait()
+	o.checkStep(s)
+	return s.err
+}
+
+func (o *oracle) checkStep(s *step) {
+	d := o.descriptions[s.description]
+	switch kind := errkind.Of(s.err); {
+	case kind == errkind.None, kind == errkind.NotFound, kind == errkind.Exists, kind == errkind.AccessDenied, kind == errkind.WouldBlock:
+	case kind == errkind.Stale && d != nil && !d.intent.Writes: // A read or a lock fails rather than mix two versions.
+	case o.forbidsRefusals:
+		o.reportViolation("refusal", "%v", s.err)
+	case !o.hasFaults && kind != errkind.Stale && !strings.Contains(s.err.Error(), "its save failed"):
+		o.reportViolation("unexpected error", "%v", s.err)
+	}
+	if s.kind == stepClose && s.process.isKilled && !errors.Is(s.err, errDisconnected) {
+		o.recordDeath(s.process, d)
+	}
+	if s.kind == stepTruncateName && s.err == nil {
+		d = o.addDescription(s.process, &description{kernel: s.kernel, inode: s.inode, intent: Intent{Writes: true}}, s.name)
+		s.description = d.description
+		o.recordTruncation(s.process, d, s.size, true)
+	}
+	o.observeTree(s)
+	if s.err == nil && (s.kind == stepSync || (s.kind == stepClose && !s.process.isKilled) || (s.lock.Type == filelock.Unlock && o.holdsLock(s, d))) {
+		o.checkAcknowledgement(s.process, d)
+	}
+	if d != nil && s.err != nil && (s.kind == stepSync || s.kind == stepClose) && o.hasUnsavedWrites(d) && !d.isAbandoned && (d.hasMappedWrites || slices.Contains(d.writers, s.process)) {
+		d.hasFailed, d.file.failedPeers = true, append(d.file.failedPeers, d.kernel)
+	}
+	o.updateLocks(s, d)
+	if s.kind == stepRelease || (s.kind == stepTruncateName && d != nil) {
+		delete(o.descriptions, d.description)
+	}
+}
+
+func (p *fakeProcess) isOrDescendsFrom(ancestor *fakeProcess) bool {
+	return p != nil && (p == ancestor || p.parent.isOrDescendsFrom(ancestor))
+}
+
+func (p *fakeProcess) isSameUser(other *fakeProcess) bool {
+	return other != nil && p.kernel == other.kernel && p.credentials.UID == other.credentials.UID
+}
+
+func isSceneName(name string) bool { return strings.HasSuffix(name, ".blend") }
+
+// isSomeoneElse reports whether a change of name by other makes a save of p stale.
+func (p *fakeProcess) isSomeoneElse(other *fakeProcess, name string) bool {
+	return !p.isSameUser(other) || (isSceneName(name) && !other.isOrDescendsFrom(p))
+}
+
+func (f *fileRecord) getPages() []writeID {
+	if f == nil {
+		return nil
+	}
+	return f.versions[len(f.versions)-1]
+}
+
+func (o *oracle) getKnowledge(p *fakeProcess) *knowledge {
+	if o.knowledge[p] == nil {
+		o.knowledge[p] = &knowledge{writes: map[writeID]bool{0: true}, names: map[string]bool{}, removedNames: map[string]bool{}, displacedWrites: map[string][]writeID{}}
+	}
+	return o.knowledge[p]
+}
+
+func (k *knowledge) addWrites(writes []writeID) {
+	for _, write := range writes {
+		k.writes[write] = true
+	}
+}
+
+// findUnreadWrites returns what someone else has put under name since p read it, and p has not read.
+func (o *oracle) findUnreadWrites(p *fakeProcess, name string) (unread []writeID) {
+	known, entry := o.getKnowledge(p), o.entries[name]
+	if entry == nil || !known.names[name] {
+		return nil
+	}
+	for _, write := range entry.file.getPages() {
+		if !known.writes[write] && p.isSomeoneElse(cmp.Or(entry.placers[write], o.writes[write].description.opener), name) {
+			unread = append(unread, write)
+		}
+	}
+	return unread
+}
+
+func (o *oracle) getFile(identity id.Identity) *fileRecord {
+	if o.files[identity] == nil {
+		o.files[identity] = &fileRecord{versions: [][]writeID{nil}}
+	}
+	return o.files[identity]
+}
+
+func (o *oracle) addDescription(opener *fakeProcess, opened *description, name string) *descriptionRecord {
+	d := &descriptionRecord{
+		description: opened, file: o.getFile(opened.inode.file.GetIdentity()), name: name, opener: opener, openStep: o.stepIndex,
+		unreadWrites: o.findUnreadWrites(opener, name),
+	}
+	d.resetReads()
+	for _, other := range o.descriptions {
+		if other.inode == d.inode {
+			d.sharesWrites = d.sharesWrites || other.intent.Writes || other.sharesWrites
+			other.sharesWrites = other.sharesWrites || (d.intent.Writes && !d.intent.Truncates)
+		}
+	}
+	o.descriptions[opened] = d
+	return d
+}
+
+func (d *descriptionRecord) resetReads() {
+	d.readPages, d.firstVersion, d.maxSize = map[int]writeID{}, len(d.file.versions)-1, endOfFile
+}
+
+func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name string) {
+	d, known := o.addDescription(opener, opened, name), o.getKnowledge(opener)
+	o.extendTrace(" = #%d on inode %d", d.id, d.inode.file.ID&^fileIDBit)
+	switch {
+	case d.intent.Truncates:
+		o.recordTruncation(opener, d, 0, false)
+	case d.intent.Reads && d.intent.Writes && len(d.file.getPages()) == 0 && !isSceneName(name):
+		delete(known.names, name) // This is how a renderer claims a frame.
+	case d.intent.Reads && !d.intent.IsNew && (!known.names[name] || known.removedNames[name]):
+		known.names[name], known.removedNames[name] = true, false
+		known.addWrites(d.file.getPages())
+	}
+}
+
+// supersedeWrites exempts the unpublished writes that a change by p through d has overwritten, as on a local disk.
+func (o *oracle) supersedeWrites(p *fakeProcess, d *descriptionRecord, isOverwritten func(*writeRecord) bool) {
+	for _, earlier := range o.writes[1:] {
+		if earlier.description.inode == d.inode && (earlier.isDirty || earlier.description == d || p.isSameUser(earlier.writer)) && isOverwritten(earlier) {
+			earlier.isSuperseded = true
+		}
+	}
+}
+
+func (o *oracle) recordChange(p *fakeProcess, d *descriptionRecord) {
+	d.writers, d.isAbandoned = appendMissing(d.writers, p), false
+	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(p, d.file)...)
+}
+
+func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, isMapped bool) writeID {
+	d, write := o.descriptions[through], writeID(len(o.writes))
+	o.extendTrace(" w%d at %d", write, index)
+	if !d.intent.Appends {
+		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index })
+	}
+	isLog := strings.HasSuffix(d.name, ".log")
+	record := &writeRecord{writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && !d.intent.Reads)}
+	if !isMapped && (!record.mayBeAppend || !isLog) {
+		record.guards = slices.DeleteFunc(slices.Clone(o.locks), func(held *lockRecord) bool {
+			return held.holder != p && (!held.lock.IsFlock || !p.isOrDescendsFrom(held.holder))
+		})
+	}
+	if o.writes, o.getKnowledge(p).writes[write] = append(o.writes, record), true; !isMapped {
+		o.recordChange(p, d)
+	}
+	return write
+}
+
+func (o *oracle) recordWriteback(write writeID, through *description) {
+	record, d := o.writes[write], o.descriptions[through]
+	o.extendTrace(" (writeback of w%d through #%d)", write, d.id)
+	record.description, record.isDirty, d.hasMappedWrites = d, false, true
+	record.hasFailed = d.hasFailed
+	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(d.opener, d.file)...)
+}
+
+// recordTruncation counts p as a writer only if isWrite, which an open with O_TRUNC is not.
+func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int, isWrite bool) {
+	o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index >= size || earlier.mayBeAppend })
+	if d.hasTruncation, d.isReplacing = true, d.isReplacing || size == 0; isWrite {
+		o.recordChange(p, d)
+	}
+}
+
+// recordDeath notes that a killed process has closed d.
+func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
+	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && (len(d.writers) == 0 || d.hasMappedWrites))
+	for _, other := range o.descriptions {
+		if other.inode == d.inode && other.opener != killed && other != d && other.intent.Writes && o.sharesChanges(other.opener, other, d) {
+			return
+		}
+	}
+	d.isAbandoned = d.isAbandoned || (isWriter && (d.hasTruncation || o.hasUnsavedWrites(d)))
+}
+
+func (o *oracle) hasUnsavedWrites(d *descriptionRecord) bool {
+	return slices.ContainsFunc(o.writes[1:], func(write *writeRecord) bool {
+		return write.description == d && write.publicationStep == 0 && !write.mayBeAppend && !write.isSuperseded && !write.isDirty
+	})
+}
+
+func (o *oracle) recordStop(k *fakeKernel) {
+	for _, d := range o.descriptions {
+		d.hasFailed = d.hasFailed || d.kernel == k
+	}
+	for p, known := range o.knowledge {
+		if p.kernel == k {
+			clear(known.displacedWrites) // The stop has interrupted that save.
+		}
+	}
+}
+
+func (o *oracle) recordSessionLoss(k *fakeKernel) {
+	for _, held := range o.locks {
+		held.isLost = held.isLost || held.holder.kernel == k
+	}
+}
+
+func (o *oracle) findOtherLockedFiles(p *fakeProcess, excluded *fileRecord) (files []*fileRecord) {
+	for _, held := range o.locks {
+		if held.holder == p && held.description.file != excluded {
+			files = append(files, held.description.file)
+		}
+	}
+	return files
+}
+
+// holdsLock reports whether s is an unlock of a lock that has not ended at a close of the file.
+func (o *oracle) holdsLock(s *step, d *descriptionRecord) bool {
+	return s.kind == stepLock && slices.ContainsFunc(o.locks, func(held *lockRecord) bool { return held.holder == s.process && held.description == d })
+}
+
+func (o *oracle) updateLocks(s *step, d *descriptionRecord) {
+	o.locks = slices.DeleteFunc(o.locks, func(held *lockRecord) bool {
+		isOwn := held.description == d
+		if !held.lock.IsFlock && s.kind != stepRelease {
+			isOwn = d != nil && held.holder == s.process && held.description.file == d.file
+		}
+		switch {
+		case s.kind == stepClose && held.description.isOrphaned:
+			return !slices.Contains(held.holder.descriptors, held.description.description)
+		case s.kind == stepClose:
+			return isOwn && !held.lock.IsFlock && d.intent.Writes
+		case s.kind == stepLock && s.lock.IsFlock == held.lock.IsFlock && s.lock.Start == held.lock.Start:
+			return isOwn && !held.isLost && (s.err == nil || s.lock.Type == filelock.Unlock)
+		}
+		return isOwn && s.kind == stepRelease
+	})
+	if s.kind != stepLock || s.err != nil || s.lock.Type == filelock.Unlock {
+		return
+	}
+	o.locks = append(o.locks, &lockRecord{holder: s.process, description: d, lock: s.lock})
+	o.getKnowledge(s.process).addWrites(d.file.getPages())
+	for _, other := range o.descriptions {
+		// A process that takes locks expects its pages to move.
+		if other.inode == d.inode && (s.process.isOrDescendsFrom(other.opener) || slices.ContainsFunc(o.locks, func(held *lockRecord) bool { return held.description == other })) {
+			firstVersion := other.firstVersion
+			if other.resetReads(); d.file.remover != nil {
+				other.firstVersion = firstVersion // No version is current.
+			}
+		}
+	}
+}
+
+func (o *oracle) recordRead(p *fakeProcess, through *description, index int, write writeID) {
+	d := o.descriptions[through]
+	o.extendTrace(" w%d", write)
+	if write == tornPage {
+		o.reportViolation("torn page", "page %d has the bytes of several writes", index)
+		return
+	}
+	o.getKnowledge(p).writes[write] = true
+	if record := o.writes[write]; write != 0 && record.description.inode == d.inode && (d.sharesWrites || d.intent.Writes) {
+		return
+	}
+	if previous, isRead := d.readPages[index]; isRead && previous != write && write != 0 && previous != 0 {
+		o.reportViolation("mixed read", "page %d was w%d and is w%d", index, previous, write)
+	}
+	if write != 0 || (!d.sharesWrites && !d.intent.Writes) {
+		d.readPages[index] = write
+	}
+}
+
+func (o *oracle) recordEndOfFile(through *description, size int) {
+	// A descriptor may move on to a version that extends its own, so only the first end counts.
+	if d := o.descriptions[through]; !d.sharesWrites && !d.intent.Writes && d.maxSize == endOfFile {
+		d.maxSize = size
+	}
+}
+
+// checkReads requires that one version has every page that was read through d, and is no older than its open or lock.
+func (o *oracle) checkReads(d *descriptionRecord) {
+	versions := d.file.versions[d.firstVersion:]
+	if !slices.ContainsFunc(versions, func(pages []writeID) bool { return len(pages) <= d.maxSize }) {
+		o.reportViolation("outdated read", "#%d ended at page %d, and the versions are %v", d.id, d.maxSize, versions)
+	}
+	if !slices.ContainsFunc(versions, func(pages []writeID) bool {
+		for index, write := range d.readPages {
+			if index >= len(pages) || pages[index] != write {
+				return false
+			}
+		}
+		return true
+	}) {
+		o.reportViolation("mixed read", "#%d has read %v, and the versions are %v", d.id, d.readPages, versions)
+	}
+}
+
+func (o *oracle) loadPages(node tree.Node) []writeID {
+	data := make([]byte, node.Root.Content.Size)
+	_, err := o.observer.Tree.Versions.ReadAt(o.t.Context(), node.Root.Content, data, 0)
+	assert.NoError(o.t, err)
+	return decodePages(data, o.pageSize)
+}
+
+// observeTree checks the versions and names that s has committed.
+func (o *oracle) observeTree(s *step) {
+	var children []tree.Child
+	ctx := o.t.Context()
+	snapshot, err := o.observer.Tree.Pin(ctx)
+	if err == nil {
+		var directory tree.Node
+		if directory, err = snapshot.Load(ctx, o.directory); err == nil {
+			children, err = snapshot.List(ctx, directory, "", 1000)
+		}
+	}
+	assert.NoError(o.t, err)
+	current := map[string]*fileRecord{}
+	for _, child := range children {
+		current[child.Name] = o.getFile(child.Identity)
+		o.observeVersions(s, current[child.Name], child.Node)
+	}
+	replacedNames := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(o.entries)) {
+		if previous := o.entries[name].file; previous != current[name] {
+			replacedNames[name] = true
+			o.getKnowledge(s.process).displacedWrites[name] = o.findUnreadWrites(s.process, name)
+			for p, known := range o.knowledge {
+				known.removedNames[name] = known.removedNames[name] || (current[name] == nil && !p.isSomeoneElse(s.process, name))
+			}
+			if delete(o.entries, name); !slices.Contains(slices.Collect(maps.Values(current)), previous) {
+				previous.remover = s.process
+			}
+		}
+	}
+	for name, file := range current {
+		if o.entries[name] == nil {
+			o.entries[name] = &entryRecord{file: file, placers: map[writeID]*fakeProcess{}}
+			for _, write := range file.getPages() {
+				o.entries[name].placers[write] = s.process
+			}
+			o.checkDisplacedWrites(s.process, name, file.getPages())
+			if len(file.versions) == 1 && slices.Contains(file.failedPeers, s.kernel) && replacedNames[name] {
+				o.reportViolation("failed save renamed", "%s was replaced by a file that is empty because its save failed", name)
+			}
+		}
+	}
+	if d := o.descriptions[s.description]; d != nil {
+		o.checkReads(d)
+	}
+}
+
+func (o *oracle) observeVersions(s *step, file *fileRecord, node tree.Node) {
+	if file.node.Exists() && node.Root.Sequence == file.node.Root.Sequence {
+		return
+	}
+	if parent := (tree.Node{}); node.Root.Sequence > 1 {
+		var err error
+		parent.Root, err = o.observer.Tree.Versions.LoadRoot(o.t.Context(), node.Root.Parent)
+		if assert.NoError(o.t, err) {
+			o.observeVersions(s, file, parent)
+		}
+	}
+	if file.node = node; node.Root.ContentSequence == node.Root.Sequence && node.Root.Sequence > 1 {
+		pages := o.loadPages(node)
+		o.extendTrace(" => %v", pages)
+		o.checkVersion(s, file, pages)
+		file.versions = append(file.versions, pages)
+	}
+}
+
+// checkDisplacedWrites requires that what p has removed unread from name is listed, now that p has put saved there.
+func (o *oracle) checkDisplacedWrites(p *fakeProcess, name string, saved []writeID) {
+	known := o.getKnowledge(p)
+	for _, write := range known.displacedWrites[name] {
+		if !known.writes[write] && !slices.Contains(saved, write) && !o.loadListedWrites()[write] {
+			o.reportViolation("silent overwrite", "pid %d has not read w%d of %s", p.id, write, name)
+		}
+	}
+	delete(known.displacedWrites, name)
+}
+
+// sharesChanges reports whether p, through own, takes part in the changes of d although it may not have written them.
+func (o *oracle) sharesChanges(p *fakeProcess, own, d *descriptionRecord) bool {
+	lockedFiles := slices.Concat(own.lockedFiles, o.findOtherLockedFiles(p, d.file), o.findOtherLockedFiles(own.opener, d.file))
+	return own.inode == d.inode && ((d.hasMappedWrites && own.intent.Reads && own.opener.isSameUser(d.opener)) ||
+		slices.ContainsFunc(lockedFiles, func(file *fileRecord) bool { return slices.Contains(d.lockedFiles, file) }))
+}
+
+// isAcknowledgedBy reports whether s may publish the changes of d.
+func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
+	own, p := o.descriptions[s.description], s.process
+	if d.kernel != s.kernel || d.isAbandoned || d.hasFailed {
+		return false
+	}
+	if s.kind == stepPlace {
+		return errkind.Of(s.err) != errkind.AccessDenied && errkind.Of(s.err) != errkind.Exists && (p.isOrDescendsFrom(d.opener) || slices.ContainsFunc(d.writers, p.isOrDescendsFrom))
+	}
+	if own == nil || own.file != d.file {
+		return false
+	}
+	switch s.kind {
+	case stepOpen:
+		return own == d && strings.HasSuffix(d.name, ".log")
+	case stepClose:
+		isLastOfOpener := own == d && p == d.opener && len(d.writers) == 0 && !slices.Contains(p.descriptors, d.description)
+		return !p.isKilled && (isLastOfOpener || slices.Contains(d.writers, p) || o.sharesChanges(p, own, d))
+	case stepSync, stepLock, stepRelease, stepTruncateName:
+		return own == d || slices.Contains(d.writers, p) || o.sharesChanges(cmp.Or(p, own.opener), own, d)
+	}
+	return false
+}
+
+// checkVersion checks pages, which s has made the next version of file.
+func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
+	previous := file.getPages()
+	var savers, truncatingWriters []*descriptionRecord
+	for _, d := range o.descriptions {
+		if d.file == file && (len(d.writers) > 0 || d.hasTruncation || d.hasMappedWrites) && o.isAcknowledgedBy(d, s) {
+			savers = append(savers, d)
+		}
+	}
+	for index, write := range pages {
+		if write == tornPage || (write != 0 && slices.Index(pages, write) != index) {
+			o.reportViolation("duplicated or torn page", "page %d of %v", index, pages)
+			return
+		}
+		if write == 0 {
+			continue
+		}
+		record := o.writes[write]
+		d := record.description
+		if d.intent.Truncates && !record.mayBeAppend && !d.intent.Reads {
+			truncatingWriters = appendMissing(truncatingWriters, d)
+		}
+		if !slices.Contains(previous, write) {
+			o.checkPublishedWrite(write, index, savers)
+		}
+	}
+	if len(truncatingWriters) > 1 {
+		o.reportViolation("torn save", "%v mixes the truncating saves #%d and #%d", pages, truncatingWriters[0].id, truncatingWriters[1].id)
+	}
+	for _, write := range previous {
+		if write == 0 || slices.Contains(pages, write) {
+			continue
+		}
+		if len(savers) == 0 {
+			o.reportViolation("publication by a non-writer", "w%d was removed", write)
+		} else if !slices.ContainsFunc(savers, func(d *descriptionRecord) bool { return o.mayOverwrite(d, write) }) && !o.loadListedWrites()[write] {
+			o.reportViolation("silent overwrite", "the writer of #%d has not read w%d", savers[0].id, write)
+		} else if record := o.writes[write]; !record.isSuperseded && !record.mayBeAppend && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
+			return d.isReplacing || d.inode != record.description.inode || !d.opener.isSameUser(record.writer) || record.description.opener != record.writer && record.isMapped
+		}) {
+			o.reportViolation("undone write", "an older change through #%d has removed w%d", savers[0].id, write)
+		}
+	}
+	for _, reader := range o.descriptions {
+		if (reader.sharesWrites || reader.intent.Writes) && slices.ContainsFunc(savers, func(d *descriptionRecord) bool { return d.inode == reader.inode }) {
+			maps.DeleteFunc(reader.readPages, func(_ int, write writeID) bool {
+				return slices.Contains(previous, write) && !slices.Contains(pages, write)
+			})
+		}
+	}
+	// The save of a scene counts as a read.
+	if len(savers) == 1 && isSceneName(savers[0].name) && savers[0].intent.Truncates {
+		known := o.getKnowledge(savers[0].opener)
+		known.names[savers[0].name] = true
+		known.addWrites(pages)
+	}
+}
+
+func (o *oracle) checkPublishedWrite(write writeID, index int, savers []*descriptionRecord) {
+	record := o.writes[write]
+	d := record.description
+	switch {
+	case record.publicationStep != 0:
+		if !slices.ContainsFunc(savers, func(saver *descriptionRecord) bool {
+			return saver.opener.isSameUser(d.opener) || o.getKnowledge(saver.opener).writes[write]
+		}) {
+			o.reportViolation("restored write", "w%d was published again", write)
+		}
+		return
+	case record.hasFailed:
+		o.reportViolation("publication of a failed write", "w%d", write)
+	case slices.ContainsFunc(record.guards, func(guard *lockRecord) bool { return guard.isLost }):
+		o.reportViolation("publication after a lost lock", "w%d", write)
+	case record.mayBeAppend:
+	case d.isAbandoned:
+		o.reportViolation("publication for a killed writer", "w%d", write)
+	case !slices.Contains(savers, d):
+		o.reportViolation("publication by a non-writer", "w%d of #%d", write, d.id)
+	case index != record.index:
+		o.reportViolation("misplaced write", "w%d is at %d", write, index)
+	}
+	record.publicationStep = o.stepIndex
+}
+
+// mayOverwrite reports whether a save through d may remove write without listing it.
+func (o *oracle) mayOverwrite(d *descriptionRecord, write writeID) bool {
+	record := o.writes[write]
+	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool { return o.getKnowledge(p).writes[write] }) || record.description == d {
+		return true
+	}
+	if record.publicationStep > d.openStep {
+		return !d.opener.isSomeoneElse(record.description.opener, d.name)
+	}
+	return !slices.Contains(d.unreadWrites, write)
+}
+
+// needsAccounting is false for a write that a local disk would not have kept either.
+func (r *writeRecord) needsAccounting() bool {
+	return r.publicationStep == 0 && !r.hasFailed && !r.isSuperseded && !r.description.opener.isSameUser(r.description.file.remover)
+}
+
+// checkAcknowledgement requires that the writes of p through d are published.
+func (o *oracle) checkAcknowledgement(p *fakeProcess, d *descriptionRecord) {
+	for write, record := range o.writes {
+		if write != 0 && record.description == d && record.writer == p && !record.isDirty && record.needsAccounting() {
+			o.reportViolation("lost write", "w%d is acknowledged and not published", write)
+		}
+	}
+}
+
+func (o *oracle) loadListedWrites() map[writeID]bool {
+	conflicts, err := o.observer.ListConflicts(o.t.Context(), superuser)
+	assert.NoError(o.t, err)
+	listed := map[writeID]bool{}
+	for _, conflict := range conflicts {
+		root, err := o.observer.Tree.Versions.LoadRoot(o.t.Context(), conflict.Version)
+		assert.NoError(o.t, err)
+		pages := o.loadPages(tree.Node{Root: root})
+		for _, write := range pages {
+			listed[write] = true
+		}
+		if o.forbidsRefusals {
+			o.reportViolation("conflict", "%s %v is listed as %s", conflict.Path, pages, conflict.Reason)
+		}
+	}
+	return listed
+}
+
+// checkEveryWriteIsAccountedFor runs once every description is released.
+func (o *oracle) checkEveryWriteIsAccountedFor() {
+	listed := o.loadListedWrites()
+	for write, record := range o.writes {
+		if write != 0 && record.needsAccounting() && !record.isDirty && !listed[writeID(write)] {
+			o.reportViolation("unlisted write", "w%d is neither published nor listed", write)
+		}
+	}
+}
