@@ -37,6 +37,7 @@ mounts a further phase loads pinned trees.`,
 	flags.Float64Var(&config.SaveRate, "save-rate", config.SaveRate, "saves per second on all mounts together")
 	flags.DurationVar(&config.PublishInterval, "publish-interval", config.PublishInterval, "time between publishes of a new shot; 0 omits them")
 	flags.BoolVar(&config.WarmUp, "warm-up", false, "load every shot on every mount before the traffic")
+	flags.BoolVar(&config.VariesTasks, "vary-tasks", false, "make the loads of a shot read different ranges, and differ in a fifth of their files")
 	flags.DurationVar(&config.TargetP99, "target-p99", 0, "search for the highest rate, from --rate, whose p99 is at most this")
 	useHistoryDirectory := flags.Bool("history-directory", false, "load pinned trees under .pumalo/at instead of through pinned mounts")
 	addShotFlags(command, &config)

@@ -44,11 +44,13 @@ type span struct{ offset, length int64 }
 
 type file struct {
 	bench.File
-	// spans are the same in every load, so that a repeated load is warm.
+	// spans are the same in every load unless Config.VariesTasks is set, so that a repeated load is warm.
 	spans    []span
 	isMapped bool
 	// editor is nil for a file that keeps generation 0.
 	editor *editor
+	// variants, if any, are the files of which each task reads one in place of this one. They include it.
+	variants []reference
 }
 
 type editor struct {
@@ -129,17 +131,23 @@ func newFile(random *rand.Rand, pathWithoutSuffix string, size int64) *file {
 	if size <= wholeReadSize {
 		return &file{File: bench.NewFile(pathWithoutSuffix+".usda", size), spans: []span{{0, size + bench.MaxSizeGrowth}}}
 	}
-	f := &file{spans: []span{{0, smallFileSize}}, isMapped: random.IntN(mappedFileInterval) == 0}
-	for len(f.spans) < sparseExtentCount {
-		offset := random.Int64N((size-maxExtentSize)/pattern.PageSize) * pattern.PageSize
-		f.spans = append(f.spans, span{offset, maxExtentSize >> random.IntN(3)})
-	}
+	f := &file{isMapped: random.IntN(mappedFileInterval) == 0}
+	f.spans = drawSparseSpans(random, size)
 	suffix := ".tx"
 	if f.isMapped {
 		suffix = ".usdc"
 	}
 	f.File = bench.NewFile(pathWithoutSuffix+suffix, size)
 	return f
+}
+
+func drawSparseSpans(random *rand.Rand, size int64) []span {
+	spans := []span{{0, smallFileSize}}
+	for len(spans) < sparseExtentCount {
+		offset := random.Int64N((size-maxExtentSize)/pattern.PageSize) * pattern.PageSize
+		spans = append(spans, span{offset, maxExtentSize >> random.IntN(3)})
+	}
+	return spans
 }
 
 // newShot lays out a shot of fileCount files, of which up to a third are library assets.
@@ -182,6 +190,9 @@ func (d *dataset) populateShot(s *shot, shapeIndex, fileCount int, maxSize int64
 		parent.files = append(parent.files, f)
 		s.addReference(f)
 	}
+	if d.config.VariesTasks {
+		s.addVariants(random, fileCount)
+	}
 	for _, assetIndex := range assetIndexes {
 		for _, f := range d.library[assetIndex].files {
 			s.addReference(f)
@@ -193,12 +204,14 @@ func (d *dataset) populateShot(s *shot, shapeIndex, fileCount int, maxSize int64
 	return s
 }
 
-func (s *shot) addReference(f *file) {
+func (s *shot) addReference(f *file) { s.references = append(s.references, s.newReference(f)) }
+
+func (s *shot) newReference(f *file) reference {
 	r := reference{file: f}
 	for index, path := range searchDirectories {
 		r.missingPaths[index] = s.path + "/" + path + f.Path[strings.LastIndexByte(f.Path, '/'):]
 	}
-	s.references = append(s.references, r)
+	return r
 }
 
 func (d *dataset) listDirectories() []directory {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bench"
@@ -71,6 +72,8 @@ type Config struct {
 	Timeout time.Duration
 	// WarmUp loads every shot on every mount before the traffic starts.
 	WarmUp bool
+	// VariesTasks makes two loads of a shot differ in a fifth of their files, and in the ranges of sparsely read ones.
+	VariesTasks bool
 	// TargetP99, if positive, searches for the highest rate, from LoadRate, that meets it.
 	TargetP99 time.Duration
 
@@ -116,6 +119,7 @@ type job struct {
 	loadSlots      []chan struct{}
 	publishedShots []*shot
 	phaseCount     uint64
+	loadCount      atomic.Uint64
 	values         map[string]float64
 }
 

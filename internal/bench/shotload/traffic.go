@@ -75,13 +75,17 @@ func (j *job) drawLoad(random *rand.Rand, views []view) (*shot, view) {
 func (p phase) loadShot(ctx context.Context, s *shot, v view, intended time.Time, threadCount int, classes ...string) {
 	deadline := intended.Add(p.timeout)
 	p.loadSlots[v.mountIndex] <- struct{}{}
+	references := s.references
+	if p.VariesTasks {
+		references = drawReferences(rand.New(rand.NewPCG(p.Seed+p.loadCount.Add(1)<<32, uint64(p.run.MachineIndex))), references)
+	}
 	var err error
 	if threadCount == 1 {
-		err = loadReferences(ctx, p.run, v, s.references, deadline)
+		err = loadReferences(ctx, p.run, v, references, deadline)
 	} else {
 		err = bench.RunParallel(ctx, threadCount, threadCount, func(index int) error {
-			count := len(s.references)
-			return loadReferences(ctx, p.run, v, s.references[index*count/threadCount:(index+1)*count/threadCount], deadline)
+			count := len(references)
+			return loadReferences(ctx, p.run, v, references[index*count/threadCount:(index+1)*count/threadCount], deadline)
 		})
 	}
 	latency := time.Since(intended)
