@@ -151,7 +151,7 @@ func (s *Store) compactSegment(victim *segment) error {
 }
 
 func (s *Store) runScrub() {
-	for delay := firstScrubDelay; goroutine.Sleep(s.lifetime, delay); delay = scrubInterval {
+	for delay := firstScrubDelay; s.scrubSignal.WaitWithTimeout(s.lifetime, delay); delay = scrubInterval {
 		_, _, _ = s.verifySegments(s.lifetime, time.Second/scrubBytesPerSecond) // it logs and drops what is damaged
 	}
 }

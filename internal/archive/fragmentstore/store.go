@@ -72,16 +72,19 @@ type Store struct {
 
 	diskBytes, lossCount atomic.Int64
 
-	changeSignal goroutine.Signal
-	lifetime     context.Context
-	stop         context.CancelFunc
-	background   sync.WaitGroup
+	changeSignal, scrubSignal goroutine.Signal
+	lifetime                  context.Context
+	stop                      context.CancelFunc
+	background                sync.WaitGroup
 }
 
 // Open opens the store in config.Directory, and creates it if necessary.
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{config: config, lock: semaphore.NewWeighted(exclusive), summaries: map[uint32][]summary{}, changeSignal: goroutine.NewSignal()}
+	s := &Store{
+		config: config, lock: semaphore.NewWeighted(exclusive), summaries: map[uint32][]summary{},
+		changeSignal: goroutine.NewSignal(), scrubSignal: goroutine.NewSignal(),
+	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	if err := s.recoverSegments(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open fragment store %s: %w", config.Directory, err), s.Close())
@@ -345,7 +348,9 @@ func (s *Store) Get(hash id.Hash) (fragments []fragment.Fragment, err error) {
 		fragments, corrupt = s.readLocations(s.findBlock(hash))
 		return nil
 	})
-	s.dropCorrupt(corrupt)
+	if s.dropCorrupt(corrupt); len(corrupt) > 0 {
+		s.scrubSignal.Notify() // a disk rarely damages just one fragment
+	}
 	return fragments, err
 }
 

@@ -221,6 +221,21 @@ func TestScrubDropsCorruptFragment(t *testing.T) {
 	})
 }
 
+func TestCorruptReadStartsTheScrub(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.addFragments(1)
+		first := f.listHeaders()[0]
+		f.addFragments(499)
+		f.flipByte(f.listSegments()[0], 0)
+		f.flipByte(f.listSegments()[1], 1000)
+		fragments, err := f.Get(first.Hash)
+		require.NoError(t, err)
+		require.Empty(t, fragments)
+		time.Sleep(time.Second)
+		require.EqualValues(t, 2, f.GetLossCount())
+	})
+}
+
 func TestDamagedIndexCostsAtMostItsSegment(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.addFragments(1000)
