@@ -68,7 +68,14 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 			out.SetEntryTimeout(timeout)
 		}
 	}
-	return r.replyWithCurrentEntry(name, child, out)
+	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
+		return err
+	}
+	if inodes.get(out.NodeId).file.ReplaceKernelOwner(out.Uid, out.Gid) {
+		r.fs.Forget(out.NodeId, 1)
+		return syscall.ESTALE // The kernel looks the name up again.
+	}
+	return nil
 }
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.

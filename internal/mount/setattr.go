@@ -31,10 +31,13 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 		default:
 			state, err = r.editAttributes(attributes.Apply)
 		}
-		if err == nil {
-			r.replyWithAttributes(state, out)
+		if err != nil {
+			return err
 		}
-		return err
+		if r.replyWithAttributes(state, out); r.inode.kind == currentFile {
+			r.inode.file.ReplaceKernelOwner(out.Uid, out.Gid)
+		}
+		return nil
 	})
 }
 

@@ -172,6 +172,9 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 		// Two renderers can claim one frame by touching its empty file in this way. Either may then write it.
 		bases.set(name, base{}, false)
 	case reads && known.Base == opened && !known.isUnconfirmed && !known.isInherited:
+		if o.opener.lastReload.base == opened {
+			o.opener.lastReload = completedReload{} // A backup explains only one of two reads.
+		}
 	case reads:
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
 	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):

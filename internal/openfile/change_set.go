@@ -226,7 +226,7 @@ func (f *File) followSavedChanges(ctx context.Context, saved *changeSet) error {
 	for _, other := range f.changeSets {
 		f.table.mu.Lock()
 		follows := other.author.credentials.UID == saved.author.credentials.UID &&
-			(!other.isWhole() || (other.handle.intent.Reads && saved.author.isOrDescendsFrom(other.handle.opener)))
+			(!other.isWhole() || ((other.handle.intent.Reads || other.isOnlyTruncation()) && saved.author.isOrDescendsFrom(other.handle.opener)))
 		f.table.mu.Unlock()
 		if overwritten := other.overwrittenBy[saved]; follows && overwritten != nil && len(*overwritten) > 0 {
 			if err := other.withdrawRanges(ctx, *overwritten); err != nil {

@@ -57,12 +57,15 @@ type File struct {
 	sequence, contentSequence uint64
 	inodeNumber               uint64
 	cache                     cacheState
+	kernelOwner               fileOwner
 	// isReserved marks a File that was made for one thread's truncating open.
 	isReserved bool
 
 	// openState is nil while the File has no handle.
 	*openState
 }
+
+type fileOwner struct{ uid, gid uint32 }
 
 // cacheState is what the kernel may have cached of a File.
 type cacheState uint8

@@ -32,6 +32,17 @@ func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*F
 	return file, state, nil
 }
 
+// ReplaceKernelOwner records the owner in a reply to the kernel, and reports whether the previous reply had another.
+// The kernel discards the attributes of a lookup that has invalidated them, and checks chmod, utimes and sticky
+// directories against its cached owner without a refresh. So such a lookup must be repeated.
+func (f *File) ReplaceKernelOwner(uid, gid uint32) (hasChanged bool) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	previous := f.kernelOwner
+	f.kernelOwner = fileOwner{uid, gid}
+	return previous != f.kernelOwner
+}
+
 // findFile returns a referenced File for node. If it would have to add one beside an outdated File and mayAdd is false,
 // it returns that one instead.
 func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, outdated *File) {
@@ -72,8 +83,8 @@ func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) 
 		switch {
 		case file.isReserved:
 		case file.openState == nil:
-			// The kernel keeps a symlink's target for as long as its inode.
-			if selected == nil && (node.Root.Kind == version.KindFile || node.Root.ContentSequence <= file.contentSequence) {
+			// The oldest inode has the watches and bind mounts.
+			if (selected == nil || file.ID < selected.ID) && file.canShowLocked(node) {
 				selected = file
 			}
 		case file.representsLocked(node):
@@ -88,6 +99,11 @@ func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) 
 	return selected, outdated
 }
 
+// canShowLocked is false for another target of a symlink, which the kernel keeps for as long as the inode.
+func (f *File) canShowLocked(node tree.Node) bool {
+	return node.Root.Kind == version.KindFile || node.Root.ContentSequence <= f.contentSequence
+}
+
 func (g *fileGroup) moveToEndLocked(file *File) {
 	if g.files[len(g.files)-1] != file {
 		g.files = append(deleteValue(g.files, file), file)
@@ -100,7 +116,7 @@ func deleteValue[Value comparable](values []Value, deleted Value) []Value {
 
 func (t *Table) addFileLocked(group *fileGroup, node tree.Node) *File {
 	t.lastFileID++
-	file := &File{ID: fileIDBit | t.lastFileID, table: t, group: group}
+	file := &File{ID: fileIDBit | t.lastFileID, table: t, group: group, kernelOwner: fileOwner{node.Root.UID, node.Root.GID}}
 	file.setVersionLocked(node)
 	file.chooseInodeNumberLocked()
 	group.files = append(group.files, file)
@@ -125,7 +141,7 @@ func (f *File) advanceLocked(node tree.Node) bool {
 // as through a bind mount.
 func (f *File) Advance(ctx context.Context, current tree.Node) (State, error) {
 	f.table.mu.Lock()
-	isChanged := current.Exists() && current.Root.Kind == version.KindFile && f.advanceLocked(current)
+	isChanged := current.Exists() && f.canShowLocked(current) && f.advanceLocked(current)
 	f.table.mu.Unlock()
 	if isChanged {
 		f.table.Kernel.InvalidateAttributes(f.ID)

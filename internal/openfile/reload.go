@@ -103,7 +103,7 @@ func (t *Table) mayOverwriteUnread(credentials *namespace.Credentials, known bas
 func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	t := h.file.table
 	known := h.getOpenerBase()
-	if !known.isUnconfirmed {
+	if !known.isUnconfirmed || h.isLockedSQLiteJournal(changes) {
 		return nil
 	}
 	t.mu.Lock()

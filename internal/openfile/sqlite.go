@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 )
 
 // The connections to an SQLite database in WAL mode hold only shared locks on it, and coordinate through a mapped file.
@@ -22,4 +23,11 @@ func (f *File) isWALDatabase(ctx context.Context) (bool, error) {
 	parts, err := f.read(ctx, make([]byte, length), 0, length)
 	header := slices.Concat(parts...)
 	return len(header) == length && bytes.HasPrefix(header, []byte(sqliteMagic)) && header[sqliteReadVersionOffset] == sqliteWALVersion, err
+}
+
+// isLockedSQLiteJournal reports that changes are those of a transaction to its rollback journal. With
+// journal_mode=persist it overwrites that of the previous transaction, of which it has read only the header.
+func (h *Handle) isLockedSQLiteJournal(changes *changeSet) bool {
+	return strings.HasSuffix(h.getName().Name, "-journal") &&
+		slices.ContainsFunc(changes.guards, func(lock *heldLock) bool { return !lock.owner.isFlock })
 }
