@@ -27,6 +27,16 @@ func TestGit(t *testing.T) {
 			for option in --merge --apply '--exec=git commit --amend'; do git checkout main; commit_line f 1; git rebase "$option" main topic; done
 			cd $B/repository; echo dirty >>f; GIT_SEQUENCE_EDITOR='sed -i -e 1s/pick/reword/ -e 3s/pick/squash/' git rebase -i --autostash main
 			git checkout f; [ $(git rev-list --count main..) = 2 ]`,
+		"rebase that runs commands and hooks": `for hook in pre-commit prepare-commit-msg post-commit post-checkout post-rewrite; do
+				printf '#!/bin/sh\ngit status --short >/dev/null; echo %s >>"$(git rev-parse --git-dir)/hooks.txt"\n' $hook >.git/hooks/$hook; chmod +x .git/hooks/$hook
+			done
+			echo 'git diff --cached --name-only | xargs -r sed -i s/unformatted/formatted/; git add -u' >>.git/hooks/pre-commit
+			printf '#!/bin/sh\necho "Checked-by: hook" >>"$1"\n' >.git/hooks/commit-msg; chmod +x .git/hooks/commit-msg
+			git checkout -b topic; for name in g h i; do commit_line $name 1; done
+			for directory in $A $B; do cd $directory/repository; git checkout main; commit_line f 1
+				git rebase -x 'name=$(git show --format= --name-only); echo unformatted >>$name; git commit -a --amend' main topic
+			done
+			[ $(cat g h i | grep -cx formatted) = 6 ]; [ $(git rev-list --count main..) = 3 ]; grep post-rewrite .git/hooks.txt`,
 		"conflicts": `git config rerere.enabled true; git checkout -b topic; commit_line f topic; git checkout main; commit_line f main
 			git merge topic || git merge --abort; git cherry-pick topic || git cherry-pick --abort
 			git rebase main topic || { cd $B/repository; echo merged >f; git add f; git rebase --continue; }

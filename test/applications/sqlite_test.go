@@ -44,3 +44,29 @@ func TestSQLite(t *testing.T) {
 	}
 	testshell.RunCases(t, cases)
 }
+
+// Each connection stays open, so that its process has bases for the database and the journal while others change them.
+func TestSQLiteConnectionsOfSeveralUsers(t *testing.T) {
+	cases := map[string]scriptCase{}
+	for mode, mounts := range map[string]string{"delete": "$A $B", "truncate": "$A $B", "persist": "$A $B", "wal": "$A $A"} {
+		setUp := defineRunSQL + `umask 0; chmod 777 $A; touch $A/db; mode=` + mode + `; mounts="` + mounts + `"
+			run_sql $A/db "PRAGMA journal_mode=$mode; CREATE TABLE t(value)" >/dev/null
+			start_writers() { for directory in $mounts; do for uid in 61001 61002; do
+				{ echo "PRAGMA journal_mode=$mode;"; for row in {1..10}; do echo "INSERT INTO t VALUES (randomblob(${row}000));"; sleep 0.1; done; } |
+					run_as_user $uid sqlite3 -init /dev/null -bail -cmd '.timeout 100000' $directory/db >/dev/null & writers+=($!)
+			done; done; }
+			start_writers
+			`
+		const check = `for writer in ${writers[@]}; do wait $writer; done
+			for path in {$A,$B}/db; do run_sql $path 'SELECT count(*), sum(length(value)) FROM t; PRAGMA integrity_check'; done`
+		const expectedOutput = "40|220000\nok\n40|220000\nok"
+		cases[mode] = scriptCase{programs: []string{"sqlite3"}, needsRoot: true, script: setUp + check, expectedOutput: expectedOutput}
+		cases[mode+" with killed connections"] = scriptCase{programs: []string{"sqlite3"}, needsRoot: true, expectedOutput: expectedOutput, ignoredReason: "killed", script: setUp + `
+			for directory in $mounts $mounts; do
+				(exec sqlite3 -bail -cmd '.timeout 100000' $directory/db "PRAGMA journal_mode=$mode; PRAGMA cache_size=5; BEGIN IMMEDIATE;
+					UPDATE t SET value = 0; INSERT INTO t VALUES (randomblob(1000000))" ".system kill -9 $BASHPID") >/dev/null || [ $? = 137 ]
+			done
+			` + check}
+	}
+	runScriptCases(t, cases)
+}

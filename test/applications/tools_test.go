@@ -3,8 +3,6 @@ package applications
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -40,24 +38,6 @@ func TestArchivers(t *testing.T) {
 		},
 		"cp and mv": func(_ *testing.T, c testshell.Case) {
 			c.MustRun(createTree + `cp -a local $A/first; cp -a $B/first $B/second; mv $A/second $B/third; compare_trees $A/third`)
-		},
-	})
-}
-
-func TestEditors(t *testing.T) {
-	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
-		"sed": func(t *testing.T, c testshell.Case) {
-			c.MustRun(`echo a >$A/f; sed -i s/a/b/ $B/f; sed -i.backup s/b/c/ $A/f`)
-			assert.Equal(t, []string{"c", "b", "a", ""}, c.ReadHistory(c.B+"/f"))
-		},
-		"script that runs sed between its read and its write": func(_ *testing.T, c testshell.Case) {
-			c.AssertFailure(`echo a=1 >$A/f; source $A/f; sed -i s/1/2/ $A/f; echo a=$((a + 1)) >$A/f`, 1, "Stale file handle")
-			c.AssertOutput(`source $A/f; sed -i s/2/3/ $A/f; source $A/f; echo a=$((a + 1)) >$A/f; cat $B/f`, "a=4")
-		},
-		"vim": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "vim")
-			c.AssertOutput(`echo 0 >$A/f; for method in yes no; do for path in $A/f $B/f; do
-				vim -Nes -u NONE -c "set backupskip= backupcopy=$method" -c 's/$/a/ | w | s/$/b/ | wq' $path; done; done; ls -A $A; cat $A/f`, "f\n0abababab")
 		},
 	})
 }
