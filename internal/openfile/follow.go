@@ -103,7 +103,15 @@ func (f *File) tryExtend(ctx context.Context, node tree.Node) bool {
 		return true
 	case f.editor != nil || node.Root.Sequence <= state.Node.Root.Sequence:
 		return false
-	case node.Root.Content.Size == state.Node.Root.Content.Size || !t.isExtension(ctx, state.Node, node):
+	}
+	content, extends := state.Node.Root.Content, false
+	if node.Root.Content.Size > content.Size {
+		var err error
+		if extends, err = t.tree.Versions.IsRangeEqual(ctx, content, node.Root.Content, 0, content.Size); err != nil {
+			return false // The next poll repeats the comparison.
+		}
+	}
+	if !extends {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		f.lastRejected = node.Pointer.Version

@@ -151,6 +151,9 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 	if err == nil {
 		h.recordRead(offset, int64(length))
 	}
+	if h.Caching == BypassPages && offset+int64(length) > h.GetState().Size {
+		h.file.Poll(true) // The kernel asks for no attributes before such a read.
+	}
 	return parts, err
 }
 

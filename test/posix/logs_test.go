@@ -4,6 +4,10 @@ import "testing"
 
 func TestLogsAreLive(t *testing.T) {
 	runProcessScripts(t, map[string]string{
+		"reader that opens a log again follows it without fstat": `
+save_file(B + "/f.log", b"1"); read_file(A + "/f.log"); os.system("printf 2 >>$B/f.log")
+follower = os.open(A + "/f.log", os.O_RDONLY); os.system("printf 3 >>$B/f.log")
+wait_until(lambda: os.pread(follower, 9, 2) == b"3")`,
 		"descriptor follows appends": `
 for name, flags in ("/progress", "os.O_WRONLY | os.O_CREAT | os.O_APPEND"), ("/job.log", "TRUNCATE"):
     writer = Process().run(f"d = os.open(A + '{name}', {flags}); os.write(d, b'frame 1;')")
