@@ -65,11 +65,56 @@ of the directory itself, which `cp` and `mv` use for their target, and calls tha
 Only the last was built. Hints now last at most 170 ms. Moving or removing a directory waits at most 200 ms, and only if
 another workstation has just walked through it.
 
-## What remains
+## Permission checks by the kernel
 
-A hold does not cover a hint when read leases are disabled, when a suspend falls within the hint's 170 ms,
-or when the caller takes over 10 ms to receive it. The calls above can then still be answered from an outdated entry for the
-rest of that time. All other calls are verified as before.
+The sections above describe the first release. Without `default_permissions` the kernel allows whatever it does not ask about: any
+user could watch a private directory, and the kernel even clears the sticky bit that `fs.protected_*` tests. FIFOs, and the two
+special cases of `ESTALE`, depended on reading the caller's system call and memory, which failed open. A lookup cannot tell an open
+from a `stat`, so no design without that option closes these.
+
+Requests for one shot load: the difference between a 21 s and a 1 s run of `bench shot-load --shots 4 --large-shot-files 0 --rate 2
+--publish-interval 0 --save-rate 5 --max-file-size 1MiB` on two mounts, over its 36 further loads. One run each.
+
+| Design | Requests | Commit |
+|---|---|---|
+| The daemon checks permissions | 2,257 | `1fb81a6` |
+| `default_permissions`, with no timeout on a directory's attributes | 12,855 | `d43855e`, with `leaseAttributes` returning 0 |
+| The attributes are cached under the read lease | 2,399 | `d43855e` |
+| And an entry is cached from its first lookup, before its name is leased (chosen) | 2,345 | `3981550` |
+
+Invalidating attributes takes no lock, unlike invalidating an entry, so a revocation is acknowledged at once and delays no create.
+Each request is also cheaper, since a LOOKUP no longer verifies a path or reads `/proc`. Times are p50/p99 in ms of all loads on 8
+mounts, alternating on an idle 32-core machine, with no wrong answer:
+
+| Design | Peers | The daemon checks | The design |
+|---|---|---|---|
+| Third row | 64, on a contended host | 260/458, 190/312, 183/294 | 263/552, 243/489, 215/529 |
+| Fourth row | 16 | 245/383, 205/314, 188/306, 174/283 | 200/291, 175/277, 183/283, 186/277 |
+| Third row, with other changes (`41e269a` against `afa10f0`) | 64 | 255/406, 205/302, 202/345 | 203/314, 235/362, 219/351 |
+
+The first line's p99 was not explained, and did not recur. A create sends about three more GETATTRs: one thread made 183, 169 and
+180 creates/s before and 191, 176 and 193 after, and 500 threads in one directory 478, 844 and 847 before and 766, 845 and 685 after.
+In a contended directory each of those GETATTRs needs the ring, which was not measured with a real round trip.
+
+- **The permission check replaces the verification.** An entry can become wrong only if its parent changes, which drops the
+  parent's attributes, so a GETATTR precedes every use of a wrong entry. It waits until that entry has expired. No `ESTALE` is needed,
+  so `mkdir` and `fstat` need no special case.
+- **An entry's timeout starts when the caller runs again**, not at the reply. The thread's next request proves that it has;
+  without one, the daemon assumes 1.5 s.
+- **A wrong guess: that a GETATTR which waits for a valid entry waits at most one timeout.** If it had read a version older than
+  the entry, others kept renewing the entry, and one wait took 550 ms. It now reads the directory again while it waits.
+- **The kernel checks ownership without refreshing attributes** (`chmod`, sticky directories). A `chown` of a directory therefore
+  waits for the holds on its name, like a move.
+- **An error from revalidating an entry detaches it** on 6.1. A failed lookup of a known directory succeeds with no timeouts, and
+  its error goes to the GETATTR that follows.
+- **One inode for each directory** lets the kernel move its entry, and `getcwd` with it. The kernel refuses that move inside a rename
+  between directories, or below the directory itself; those cases get a new inode.
+- **Attributes in LOOKUP replies** would save most of the remaining GETATTRs, 3% of the requests. It was not built: the kernel ignores
+  an invalidation of an inode that it has not yet created, and a `stat` of a directory would leave its reply unconfirmed.
+
+The cost is that `stat` and `access` of a directory can now be answered without a request. Their timeout ends before the lease, so
+a paused daemon is safe. Kernel timeouts stop during a suspend, however, so if the kernel runs for less than 170 ms between freezing
+and thawing its processes, such an answer can be stale for the rest of that time. Lookups and listings verify their path after a pause.
 
 ## Serving the last known tree
 

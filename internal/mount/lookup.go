@@ -62,7 +62,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	if child.IsDirectory() {
 		timeout := r.fs.HoldName(child.Identity) - timeoutMargin
 		if timeout <= 0 && !inodes.hasCachedEntry(entry) {
-			timeout = lease.MaxHold - timeoutMargin // The lease is on its way. Without it, a move delays this mount instead of the mover.
+			timeout = lease.MaxHold - timeoutMargin // HoldName has requested the lease, and holds it once it arrives.
 		}
 		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parentVersion, changeCount, r.caller.Pid, timeout) {
 			out.SetEntryTimeout(timeout)

@@ -34,7 +34,13 @@ func (n *Namespace) EditAttributes(ctx context.Context, credentials *Credentials
 		}
 		credentials.LockSession.Require(change)
 		change.Author = n.GetAuthor(credentials)
-		return edit(credentials, change.Modify(node))
+		edited := change.Modify(node)
+		err = edit(credentials, edited)
+		if node.IsDirectory() && (edited.UID != node.Root.UID || edited.GID != node.Root.GID) {
+			// The kernel checks ownership against what the last lookup found, so its cached entry must expire first.
+			change.Transaction.UnlinkedDirectories = append(change.Transaction.UnlinkedDirectories, identity)
+		}
+		return err
 	})
 	if err != nil {
 		return tree.Node{}, err

@@ -29,8 +29,8 @@ type Transaction struct {
 	// index. The transaction fails with errkind.Expired unless the index is still retained.
 	SourceIndex id.CommitIndex
 
-	// UnlinkedDirectories are those that lose their name, by a move or removal. The transaction waits until no
-	// workstation's kernel has that name cached.
+	// UnlinkedDirectories are those that lose their name, by a move or removal, or get another owner. The transaction
+	// waits until no workstation's kernel has that name cached.
 	UnlinkedDirectories []id.Identity
 }
 

@@ -81,6 +81,17 @@ for name in "private/open", "private/..": assert_errno(errno.EACCES, os.open, f"
 			}
 			assert.Equal(t, results[0], results[1])
 		},
+		"a directory's new owner can change it at once on another mount": func(t *testing.T, c testshell.Case) {
+			c.WithUser(uid) // skips the test without root
+			runPython(t, c, `
+import time
+for lookup_count in 1, 2, 1, 2:
+    os.mkdir(A + "/d")
+    for _ in range(lookup_count): os.stat(B + "/d"); time.sleep(0.05)
+    os.chown(A + "/d", 61001, 61001)
+    os.seteuid(61001); os.chmod(B + "/d", 0o700); os.seteuid(0)
+    os.rmdir(A + "/d")`)
+		},
 		"files of another user": func(_ *testing.T, c testshell.Case) {
 			user := c.WithUser(uid)
 			c.MustRun(`chmod 1777 $A; echo text >$A/f; install -m 744 /bin/true $A/private; install -m 711 /bin/true $A/true`)

@@ -10,7 +10,7 @@ import (
 // The kernel cannot safely be made to drop a directory's cached entry, so its peer would have to delay every call in the
 // parent until an outdated one expires. To delay the mover instead, a peer holds the lease on the directory's name for
 // as long as its kernel keeps the entry, and acknowledges a revocation only afterwards.
-// Only a transaction that moves or removes the directory revokes that lease.
+// Only a transaction that moves or removes the directory, or changes its owner, revokes that lease.
 
 // MaxHold is the longest hold, and so the longest that one delays a transaction.
 const MaxHold = renewalMargin
@@ -26,7 +26,7 @@ func getNameKey(directory id.Identity) id.Identity {
 }
 
 // HoldName returns a duration within which no move or removal of directory is acknowledged. If the name is not leased
-// it returns zero, and requests the lease in the background.
+// it returns zero, and requests the lease in the background, which is then held for the rest of MaxHold.
 func (c *Cache) HoldName(directory id.Identity) time.Duration {
 	key := getNameKey(directory)
 	c.mutex.Lock()
@@ -34,7 +34,7 @@ func (c *Cache) HoldName(directory id.Identity) time.Duration {
 	leased, now := c.entries[key], c.clock()
 	if leased == nil && !c.requestedNames[key] {
 		c.requestedNames[key] = true
-		go c.requestName(key)
+		go c.requestName(key, now+MaxHold)
 	}
 	if leased == nil || now >= c.expiry || c.commitCounts[key] > 0 {
 		return 0
@@ -44,11 +44,15 @@ func (c *Cache) HoldName(directory id.Identity) time.Duration {
 	return leased.holdExpiry - now
 }
 
-func (c *Cache) requestName(key id.Identity) {
+func (c *Cache) requestName(key id.Identity, holdExpiry time.Duration) {
 	c.read([]id.Identity{key})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.requestedNames, key)
+	if leased := c.entries[key]; leased != nil {
+		leased.holdExpiry = max(leased.holdExpiry, min(holdExpiry, c.expiry))
+		c.sessionHoldExpiry = max(c.sessionHoldExpiry, leased.holdExpiry)
+	}
 }
 
 // getAcknowledgedCountLocked returns the number of revocations that are applied and whose holds have ended.
