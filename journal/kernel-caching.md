@@ -107,8 +107,9 @@ In a contended directory each of those GETATTRs needs the ring, which was not me
   waits for the holds on its name, like a move.
 - **An error from revalidating an entry detaches it** on 6.1. A failed lookup of a known directory succeeds with no timeouts, and
   its error goes to the GETATTR that follows.
-- **One inode for each directory** lets the kernel move its entry, and `getcwd` with it. The kernel refuses that move inside a rename
-  between directories, or below the directory itself; those cases get a new inode.
+- **One inode for each directory** lets the kernel move its entry, and `getcwd` with it. The kernel refuses that move below the directory
+  itself, while the old parent is locked, and during any rename between directories. The lookup waits for a RENAME that has reached the
+  daemon; the other cases get a new inode, and `getcwd` then does not follow.
 - **Attributes in LOOKUP replies** would save most of the remaining GETATTRs, 3% of the requests. It was not built: the kernel ignores
   an invalidation of an inode that it has not yet created, and a `stat` of a directory would leave its reply unconfirmed.
 

@@ -3,6 +3,7 @@ package mount
 import (
 	"time"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -50,6 +51,24 @@ func (t *inodeTable) attachCurrentDirectory(entry dentry, identity id.Identity, 
 	}
 	t.attachLocked(entry, directory)
 	return directory.nodeID
+}
+
+// waitUntilMovable waits for a running rename between directories if the lookup moves the directory with identity to
+// another parent. The kernel refuses that move during such a rename.
+func (r *request) waitUntilMovable(identity id.Identity) {
+	t := &r.fs.inodes
+	t.mu.Lock()
+	known := t.currentDirectories[identity]
+	isMoving := known != nil && (known.getDentryLocked().parent != r.inode || known.moveAttempts != nil)
+	t.mu.Unlock()
+	for isMoving && !t.renameMu.TryLock() {
+		if !goroutine.Sleep(r, expiryPollInterval) {
+			return
+		}
+	}
+	if isMoving {
+		t.renameMu.Unlock()
+	}
 }
 
 // tryMoveLocked reports whether the kernel can give the directory the name entry. A move to another parent fails with

@@ -117,6 +117,10 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 			return syscall.EINVAL
 		}
 		source, target := dentry{r.inode, sourceName}, dentry{fs.inodes.get(input.Newdir), targetName}
+		if source.parent != target.parent {
+			fs.inodes.renameMu.Lock()
+			defer fs.inodes.renameMu.Unlock()
+		}
 		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
 			return err
 		}

@@ -58,6 +58,8 @@ type inode struct {
 // inodeTable has every inode that the kernel knows.
 type inodeTable struct {
 	clock runningClock
+	// renameMu is held during a RENAME between directories, as the kernel's own lock for those is.
+	renameMu sync.Mutex
 
 	mu                 sync.Mutex
 	lastNodeID         uint64

@@ -60,6 +60,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		return errkind.NotFound
 	}
 	if child.IsDirectory() {
+		r.waitUntilMovable(child.Identity)
 		timeout := r.fs.HoldName(child.Identity) - timeoutMargin
 		if timeout <= 0 && !inodes.hasCachedEntry(entry) {
 			timeout = lease.MaxHold - timeoutMargin // HoldName has requested the lease, and holds it once it arrives.

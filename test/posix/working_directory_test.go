@@ -2,10 +2,14 @@ package posix
 
 import (
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -23,9 +27,6 @@ assert os.getcwd() == A + "/other/moved" and os.listdir("..") == ["moved"]`,
 os.rename(B + "/shot/work", B + "/temporary"); os.rename(B + "/other", B + "/shot/work"); os.rename(B + "/temporary", B + "/other")
 os.stat(A + "/other"); os.stat(A + "/shot/work")
 assert os.getcwd() == A + "/other"`,
-		"it can be renamed before its new name was looked up": `
-os.rename(B + "/shot/work", B + "/other/moved"); os.rename(A + "/other/moved", A + "/final")
-assert sorted(os.listdir(B)) == ["final", "other", "shot"]`,
 		"its former parent can move below it": `
 os.rename(B + "/shot/work", B + "/work"); os.rename(B + "/shot", B + "/work/shot")
 assert os.listdir("shot") == [] and os.listdir(A + "/work") == ["shot"]`,
@@ -45,6 +46,34 @@ assert_errno(errno.ENOENT, os.mkdir, "new")`,
 		}
 	}
 	testshell.RunCases(t, cases)
+}
+
+// It has a mount of its own, because the kernel cannot move another directory's entry while this rename looks up its names.
+func TestMovedDirectoryCanBeRenamedBeforeItsNewNameWasLookedUp(t *testing.T) {
+	_, c := startCluster(t, testcluster.Options{})
+	runPython(t, c, `
+os.makedirs(A + "/shot/work"); os.mkdir(A + "/other"); os.chdir(A + "/shot/work")
+os.rename(B + "/shot/work", B + "/other/moved"); os.rename(A + "/other/moved", A + "/final")
+assert sorted(os.listdir(B)) == ["final", "other", "shot"]`)
+}
+
+// The rename waits for the lease of the paused peer, which has just walked through the renamed directory.
+func TestWorkingDirectoryFollowsAMoveDuringAnotherRename(t *testing.T) {
+	cluster, c := startCluster(t, testcluster.Options{Peers: 5})
+	pid, err := cluster.GetNode("peer2").FindPID()
+	require.NoError(t, err)
+	c.Shell = c.WithVariable("PEER", strconv.Itoa(pid))
+	runPython(t, c, `
+import signal, threading, time
+os.makedirs(A + "/shot/work"); os.mkdir(A + "/other"); os.makedirs(A + "/source/slow"); os.mkdir(A + "/target"); os.chdir(A + "/shot/work")
+os.rename(B + "/shot/work", B + "/other/moved")
+for _ in range(20): os.listdir(A + "/source/slow"); os.listdir(A + "/target"); os.listdir(A + "/other"); os.listdir(B + "/source/slow")
+os.kill(int(os.environ["PEER"]), signal.SIGSTOP)
+rename = threading.Thread(target=os.rename, args=(A + "/source/slow", A + "/target/slow")); rename.start()
+time.sleep(0.1)
+os.stat(A + "/other/moved"); rename.join()
+os.kill(int(os.environ["PEER"]), signal.SIGCONT)
+assert os.getcwd() == A + "/other/moved"`)
 }
 
 func TestFailedLookupKeepsWorkingDirectoriesAndMounts(t *testing.T) {
