@@ -72,17 +72,42 @@ grace period. The difficulty is to tell a bucket that has lost its members from 
 | Compare bucket sizes, which are about equal | Not built: useless with few blocks, and the deficit fades as the cluster grows |
 | A ring record for each recreated bucket | Not built: repair must work without the ring |
 | "Some sampled peer started with buckets", which creation already used | Wrong both ways. A cluster whose peers never restarted counted as new, so even a reader's hint load recreated buckets; and a failed write on two peers, followed by a restart, made a new cluster count as old |
-| A flag that every bucket has had a member, passed on in surveys; and a flag for each member that descends from the first ones | Chosen (`continuity.go`). It adds no message |
+| A flag that every bucket has had a member, passed on in surveys; and a flag for each member that descends from the first ones | Chosen (`holdings/continuity.go`). It adds no message |
 
 A returning holder must not resign or finish a drain before another member has caught up from it, or its blocks would
 be handed over while the bucket stayed marked.
 
+## Holders that return too early
+
+That flag survived a restart. So a member that had left before the others, and returned while they were all absent,
+denied the blocks that they had taken meanwhile: `status` showed no problem, and a read by ID said "not found".
+
+| Option | Outcome |
+|---|---|
+| Warn whenever three enrolled peers are absent | Not built. It is complete, but under churn it is always on |
+| A membership generation in the ring | Not built: repair must work without the ring |
+| One fingerprint of the last member set | Not built. In an orderly shutdown one member notices a departure and another does not, so no two fingerprints agree |
+| Each member stores the members that it last saw, and a closed set of them proves completeness | Chosen (`repair/continuity.go`). The ring is asked once for each departure, to tell it from being cut off |
+
+The first version of the test for recreated buckets let the former holders return one at a time, and expected the first
+to end the report. That expectation was the fault; they now return together.
+
+Both marks can be false alarms: after the archive has restored a bucket, or when one machine does not return from a power
+cut. At 5% churn the first happens about every 34 hours, which would teach administrators to accept losses blindly. Ending
+the report when the restore ends would hide the blocks that were not archived yet. So one peer runs `fsck`, and ends it
+only if no block is missing.
+
+## Full peers
+
+A full member downloaded each missing batch, failed to store it, and planned the same transfer in the next round. A
+holder that handed over to a full member did the same in the other direction. Remembering the refusal for a minute still
+sent 5 MB in five minutes in `TestFullPeersStopCopying`; asking for the free space first sends nothing.
+
+`EIO` instead of `ENOSPC` (535 of 9,106 creates) did not come from the uploads, as first assumed. A directory's batcher
+reported every failed batch as an unknown outcome, also one that had failed before its commit.
+
 ## Limits
 
-The mark can be a false alarm. With a temporary check for it, 2 of 130 simulation seeds ended with a recreated bucket
-although no block was lost. In both, all three members had lost their record of the membership: by a destroyed or
-damaged disk, or by a power loss just after the cluster's creation. Nothing then proves that the blocks are complete.
-
-A former member that left long before the others also clears the mark, although it lacks the blocks written in between:
-no reachable peer knows when the others left. Only `fsck` finds those. A bucket that was placed while a zone was absent
-moves into that zone only through ordinary rebalancing.
+A block that went to three substitutes, or to the members of a recreated bucket, is hidden without a report if they all
+leave before another holder has it. Only `fsck` finds those. A bucket that was placed while a zone was absent moves into
+that zone only through ordinary rebalancing.

@@ -98,7 +98,7 @@ On 250 three-core machines, `shared-directory --threads 500 --duration 5s`, alte
 | Neither | 2,709, 2,391, 748 | 501, 554, 3279 | 8,149, 6,484, 8,130 |
 | Merging | 2,584, 1,722, 2,115 | 545, 698, 524 | 6,414, 4,142, 5,977 |
 | Delegation | 3,202, 2,412, 2,483 | 815, 956, 603 | 7,788, 6,707, 6,693 |
-| Both (kept) | 2,725, 3,176, 2,424 | 506, 531, 669 | 8,441, 8,060, 6,711 |
+| Both | 2,725, 3,176, 2,424 | 506, 531, 669 | 8,441, 8,060, 6,711 |
 
 Each variant ran with another `hot_blocks`. Neither gain exceeds the hosts' noise, which the last column shows. So the
 guess that the batcher's requests were the limit was mostly wrong. **The limit is the time of one batch.** In a trace with
@@ -107,6 +107,8 @@ synced, and 25 ms to commit. Batches run one at a time, so a create takes about 
 each in flight reach 500 divided by that time. 5,000 a second needs 100 ms for the lookup, the create and the close, of
 which writers in separate directories already take 55-70. The next step would be to store a batch while the previous one
 commits.
+
+Delegation showed no gain by itself, so commit c1b671b removed it. Its parent has the code.
 
 ## Where one writer's time goes
 

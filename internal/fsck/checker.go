@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/fsck/fsckpb"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -116,6 +117,17 @@ func (c *Checker) Check(ctx context.Context, options Options) (*fsckpb.Report, e
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), slices.Compare(a.Path, b.Path), cmp.Compare(a.Detail, b.Detail))
 	})
 	return run.report, nil
+}
+
+// CheckBlocksAreReadable runs a check, and fails if a retained block is on no reachable peer and not in the archive.
+func (c *Checker) CheckBlocksAreReadable(ctx context.Context) error {
+	report, err := c.Check(ctx, Options{})
+	for _, problem := range report.GetProblems() {
+		if problem.Kind == missingBlock {
+			return errkind.Unavailable.Errorf("%s", problem.Detail)
+		}
+	}
+	return err
 }
 
 // subject is what a problem concerns. Each field may be zero.

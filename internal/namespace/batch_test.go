@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
 
@@ -142,5 +144,26 @@ func TestBatchesKeepSubdirectoriesOfDirectWriters(t *testing.T) {
 		root := resolveNode(t, cluster.Namespaces[0], "frames").Root
 		require.EqualValues(t, peerCount*namesPerPeer, root.Content.Size)
 		require.EqualValues(t, 2+peerCount*namesPerPeer, root.LinkCount)
+	})
+}
+
+func TestForwardedCreatesInAFullClusterFailWithNoSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 3, Configure: func(_ int, config *replicationtest.PeerConfig) {
+			config.Store.Capacity = 1 << 20
+		}})
+		cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: 100 * time.Microsecond, MaximumDelay: time.Millisecond})
+		var writers sync.WaitGroup
+		for peerIndex, peer := range cluster.Namespaces {
+			writers.Go(func() {
+				for index, failureCount := 0, 0; failureCount < 20; index++ {
+					if _, err := peer.Create(t.Context(), superuser, newRootEntry(fmt.Sprint(peerIndex, "-", index)), newFile); err != nil {
+						assert.Equal(t, errkind.NoSpace, errkind.Of(err), err.Error())
+						failureCount++
+					}
+				}
+			})
+		}
+		writers.Wait()
 	})
 }

@@ -90,7 +90,7 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 				}
 				return result
 			}
-			if wasUndelivered := errors.Is(err, rpc.ErrTransport) && errkind.Of(err) == errkind.Unavailable; !wasUndelivered {
+			if wasUndelivered := errors.Is(err, rpc.ErrTransport) && errkind.Of(err) == errkind.Unavailable; !wasUndelivered && errkind.Of(err) != errkind.NoSpace {
 				silentAddress = address
 			}
 			// An empty address keeps further operations from waiting for the same batcher.
@@ -194,7 +194,9 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))
 	}
 	result := n.submit(ctx, pending)
-	if !result.isSettled {
+	if !result.isSettled && errkind.Of(result.err) == errkind.NoSpace {
+		return nil, errkind.NoSpace.Errorf("the batch was not committed: %v", result.err)
+	} else if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
 	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}

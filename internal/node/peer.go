@@ -83,6 +83,7 @@ func (p *peer) start(ctx context.Context) error {
 		return err
 	}
 	p.archive.Start()
+	p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
 	p.addCleanup(func() error { p.namespace.Close(); return nil })

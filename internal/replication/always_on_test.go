@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -92,7 +93,7 @@ func TestExistingBucketsMoveToAlwaysOnPeersAndStay(t *testing.T) {
 		}
 		initialBytes := sumCopiedBytes(t, c.Peers)
 		duration := waitUntil(t, 10*time.Minute, "each bucket has an always-on member", func() bool { return getStatus(t, c).WithoutAlwaysOnBucketCount == 0 })
-		time.Sleep(30 * time.Minute)
+		time.Sleep(time.Duration(selectScale(5, 30)) * time.Minute)
 		waitUntilSettled(t, c, time.Minute, hashes)
 		requireAlwaysOnCopies(t, c, hashes)
 		ratio := (sumCopiedBytes(t, c.Peers) - initialBytes) / float64(len(hashes)*blockSize)
@@ -123,17 +124,17 @@ func TestSavesContinueWithoutUsableAlwaysOnPeers(t *testing.T) {
 				hashes = append(hashes, uploadBlocks(t, c.Peers[11], 32, 64<<10)...)
 				time.Sleep(10 * time.Second)
 			}
-			time.Sleep(30 * time.Minute)
+			time.Sleep(15 * time.Minute)
 			waitUntilSettled(t, c, 10*time.Minute, hashes)
 			require.Positive(t, getStatus(t, c).WithoutAlwaysOnBucketCount)
 			copiedBytes := sumCopiedBytes(t, c.Peers)
-			time.Sleep(30 * time.Minute)
+			time.Sleep(15 * time.Minute)
 			require.Equal(t, copiedBytes, sumCopiedBytes(t, c.Peers), "buckets move back and forth")
 		})
 	})
 	t.Run("too few", func(t *testing.T) {
 		runCluster(t, declareAlwaysOn(40, 1), func(t *testing.T, c *cluster) {
-			time.Sleep(10 * time.Minute)
+			time.Sleep(2 * time.Minute)
 			status := getStatus(t, c)
 			require.Greater(t, status.WithoutAlwaysOnBucketCount, status.BucketCount/4, "one peer has a copy of nearly every save")
 			require.Less(t, status.WithoutAlwaysOnBucketCount, status.BucketCount*3/4)
@@ -170,7 +171,7 @@ func TestSavesRightAfterAMassFailure(t *testing.T) {
 	for _, test := range []struct{ alwaysOnPercent, deadPercent, blockSize int }{{0, 30, 100}, {0, 60, 100}, {0, 60, 64 << 10}, {40, 60, 100}, {40, 60, 64 << 10}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runCluster(t, declareAlwaysOn(peerCount, peerCount*test.alwaysOnPercent/100), func(t *testing.T, c *cluster) {
-				time.Sleep(2 * time.Minute)
+				time.Sleep(time.Duration(selectScale(30, 120)) * time.Second)
 				writers := c.Peers[:8]
 				for _, writer := range writers[:6] { // the others have no cached locations
 					require.NoError(t, writer.Service.LoadLocations(t.Context()))
@@ -207,7 +208,7 @@ func TestWorkstationsThatSwitchOffForTheNightAreNotCopied(t *testing.T) {
 		hashes = append(hashes, uploadBlocks(t, servers[1], 100, 1000)...)
 		time.Sleep(time.Minute)
 		archive.isShortage.Store(true)
-		time.Sleep(time.Hour)
+		time.Sleep(time.Duration(selectScale(8, 60)) * time.Minute)
 		ratio := (sumCopiedBytes(t, servers) - initialBytes) / float64(absentBytes)
 		t.Logf("copied %.1f%% of the absent bytes", 100*ratio)
 		require.Less(t, ratio, 0.1)
@@ -248,5 +249,39 @@ func TestUptimeMakesAPeerAlwaysOn(t *testing.T) {
 		require.True(t, isAlwaysOn(peer))
 		restartAfter(14 * time.Hour)
 		require.False(t, isAlwaysOn(peer))
+	})
+}
+
+// TestGradualEvenings measures what is copied when the workstations switch off one by one.
+func TestGradualEvenings(t *testing.T) {
+	if !*isFullScale {
+		t.Skip("it needs -full-scale")
+	}
+	const peerCount, alwaysOnCount = 40, 16
+	runCluster(t, options{PeerCount: peerCount, Configure: func(index int, config *peerConfig) {
+		config.Replication.AlwaysOn, config.Replication.BucketBits = new(index < alwaysOnCount), 7
+	}}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 1600, 128<<10)
+		workstations := c.Peers[alwaysOnCount:]
+		for evening := range 3 {
+			archive, initialBytes, absentBytes := installArchive(c), sumCopiedBytes(t, c.Peers), int64(0)
+			for _, peer := range workstations {
+				absentBytes += peer.Store.GetUsage().LiveBytes
+			}
+			for offCount, index := range rand.Perm(len(workstations)) {
+				workstations[index].Kill()
+				archive.isShortage.Store(5*(offCount+1) > peerCount)
+				time.Sleep(3 * time.Minute)
+			}
+			ratio := (sumCopiedBytes(t, c.Peers) - initialBytes) / float64(absentBytes)
+			t.Logf("evening %d copied %.0f%% of the absent bytes", evening+1, 100*ratio)
+			require.Less(t, ratio, 0.5)
+			requireAlwaysOnCopies(t, c, hashes)
+			for _, peer := range workstations {
+				peer.Start()
+			}
+			time.Sleep(10 * time.Minute)
+		}
 	})
 }

@@ -221,3 +221,25 @@ func TestBlockWhoseCopiesAreAllCorruptIsReported(t *testing.T) {
 		require.Zero(t, getStatus(t, c).CorruptBlockCount)
 	})
 }
+
+func TestRecreatedBucketsAreReportedUntilACheckFindsEveryBlock(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		loseBlock(t, c)
+		var checkCount atomic.Int64
+		var isRestored atomic.Bool
+		for _, peer := range c.ListRunning() {
+			peer.Service.StartVerification(func(context.Context) error {
+				if checkCount.Add(1); !isRestored.Load() {
+					return errkind.Unavailable
+				}
+				return nil
+			})
+		}
+		recreateBuckets(t, c)
+		time.Sleep(20 * time.Minute)
+		require.Positive(t, countUnprovenBuckets(t, c))
+		require.InDelta(t, 5, checkCount.Load(), 3, "one peer checks, at growing intervals")
+		isRestored.Store(true)
+		waitUntil(t, time.Hour, "every bucket is continuous", func() bool { time.Sleep(time.Minute); return countUnprovenBuckets(t, c) == 0 })
+	})
+}

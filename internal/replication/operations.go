@@ -66,3 +66,11 @@ func (s *Service) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 func (s *Service) AcceptLoss(ctx context.Context) error {
 	return s.reporter.AcceptLoss(ctx)
 }
+
+// StartVerification ends the report of buckets that may lack blocks once checkBlocks, which fails unless every
+// retained block is readable, has succeeded. Close stops it.
+func (s *Service) StartVerification(checkBlocks func(context.Context) error) {
+	s.loops.Go(func() {
+		s.reporter.RunVerificationLoop(s.lifetime, s.config.RepairGracePeriod/2, checkBlocks, s.config.Logger)
+	})
+}

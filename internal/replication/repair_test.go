@@ -249,8 +249,7 @@ func TestFullPeersStopCopying(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		initialBytes := sumCopiedBytes(t, c.Peers)
 		time.Sleep(5 * time.Minute)
-		t.Logf("copied %.0f bytes in 5 minutes", sumCopiedBytes(t, c.Peers)-initialBytes)
-		require.Less(t, sumCopiedBytes(t, c.Peers)-initialBytes, float64(8<<20))
+		require.Equal(t, initialBytes, sumCopiedBytes(t, c.Peers))
 	})
 }
 

@@ -24,6 +24,8 @@ const versionCacheBytes = 16 << 20
 type Options struct {
 	PeerCount int
 	Retention time.Duration // zero: the ring's default
+	// Configure is as in replicationtest.Options.
+	Configure func(index int, config *replicationtest.PeerConfig)
 }
 
 // Cluster is stopped when its test ends.
@@ -39,7 +41,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{Network: simnet.New(1)}
 	cluster.Ring = ringtest.Start(t, ringtest.Options{Network: cluster.Network, Retention: options.Retention})
-	cluster.Peers = replicationtest.Start(t, replicationtest.Options{Network: cluster.Network, PeerCount: options.PeerCount}).Peers
+	cluster.Peers = replicationtest.Start(t, replicationtest.Options{Network: cluster.Network, PeerCount: options.PeerCount, Configure: options.Configure}).Peers
 	getRetention := func(context.Context) (time.Duration, error) {
 		return cmp.Or(options.Retention, ring.DefaultRetention), nil
 	}

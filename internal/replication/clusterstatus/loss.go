@@ -30,8 +30,7 @@ func (r *Reporter) AcceptLoss(ctx context.Context) error {
 	if err := r.Placer.RecreateBuckets(ctx, summary.listUnreachableBuckets()); err != nil {
 		return err
 	}
-	payload, _ := (&replicationpb.AcceptLossRequest{Buckets: bucket.EncodeNumbers(lost)}).MarshalVT() // cannot fail
-	if _, err := r.Overlay.Multicast(ctx, replicationpb.AcceptLossTopic, payload); err != nil {
+	if err := r.markContinuous(ctx, lost); err != nil {
 		return err
 	}
 	if summary, err = r.collectReplies(ctx); err != nil {
@@ -41,6 +40,13 @@ func (r *Reporter) AcceptLoss(ctx context.Context) error {
 		return errkind.Unavailable.Errorf("%d buckets are still being recreated; try again in a minute", count)
 	}
 	return nil
+}
+
+// markContinuous makes the members of buckets continuous, and has every peer forget its corrupt copies.
+func (r *Reporter) markContinuous(ctx context.Context, buckets []bucket.Number) error {
+	payload, _ := (&replicationpb.AcceptLossRequest{Buckets: bucket.EncodeNumbers(buckets)}).MarshalVT() // cannot fail
+	_, err := r.Overlay.Multicast(ctx, replicationpb.AcceptLossTopic, payload)
+	return err
 }
 
 func (r *Reporter) handleAcceptLoss(_ context.Context, payload []byte) []byte {

@@ -33,8 +33,6 @@ type Peer struct {
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
 	AlwaysOnRetryTime atomic.Int64
-	// HandoverRetryTime is the uptime until which no blocks are handed over to this peer, which is full.
-	HandoverRetryTime atomic.Int64
 
 	isDown        atomic.Bool
 	nextProbeTime atomic.Int64 // an uptime

@@ -3,8 +3,6 @@ package reconcile
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,10 +11,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
-
-// noSpaceRetryDelay is how long a transfer that found a peer full is not repeated.
-const noSpaceRetryDelay = time.Minute
 
 // HandOverBucket gives the blocks of a partial bucket to successors, and deletes those that three of them verify.
 //
@@ -104,28 +101,38 @@ func (c *Copier) sendMissingBlocks(ctx context.Context, successor *peers.Peer, h
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(areStored, false) && int64(c.Peers.GetUptime()) < successor.HandoverRetryTime.Load() {
-		return areStored, errkind.NoSpace.Errorf("peer %s was full within the last %s", successor.Name, noSpaceRetryDelay)
-	}
 	var missing []blockstore.Block
+	var size int64
 	for index, hash := range hashes {
 		if areStored[index] {
 			continue
 		}
 		if data, err := c.Store.Get(hash); err == nil {
-			missing = append(missing, blockstore.Block{Hash: hash, Data: data, Epoch: epoch})
-			c.handedOverBytes.Add(float64(len(data)))
+			missing, size = append(missing, blockstore.Block{Hash: hash, Data: data, Epoch: epoch}), size+int64(len(data))
 		}
 	}
 	if len(missing) == 0 {
 		return areStored, nil
 	}
+	if err := c.checkSpaceAtPeer(ctx, successor, size+int64(len(missing))*replicationpb.BlockOverheadBytes); err != nil {
+		return areStored, err
+	}
+	c.handedOverBytes.Add(float64(size))
 	if _, err := c.Replicas.StoreAtPeer(successor, missing); err != nil {
-		if errors.Is(err, errkind.NoSpace) {
-			successor.HandoverRetryTime.Store(int64(c.Peers.GetUptime() + noSpaceRetryDelay))
-		}
 		return areStored, err
 	}
 	// A store succeeds even on a peer that is releasing, so it is no confirmation.
 	return c.Replicas.ConfirmAtPeer(ctx, successor, hashes, epoch, isForRelease)
+}
+
+// checkSpaceAtPeer fails with errkind.NoSpace unless target has size bytes free.
+func (c *Copier) checkSpaceAtPeer(ctx context.Context, target *peers.Peer, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, replicas.StoreTimeout)
+	defer cancel()
+	var load replicationpb.Load
+	err := c.Peers.CallPeer(ctx, target, replicationpb.GetLoadMethod, &replicationpb.Empty{}, &load)
+	if err == nil && load.FreeBytes < size {
+		return errkind.NoSpace.Errorf("peer %s has %d bytes free, and %d are required", target.Name, load.FreeBytes, size)
+	}
+	return err
 }

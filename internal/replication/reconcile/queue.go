@@ -26,6 +26,9 @@ const maxActiveTransfers = 4
 // losing that member is proportional to the duration of the copy (journal/large-tree.md).
 const urgentRateFactor = 8
 
+// noSpaceRetryDelay is how long a transfer that found a peer full is not repeated.
+const noSpaceRetryDelay = time.Minute
+
 // Transfer is background copying into or out of one bucket.
 type Transfer struct {
 	Bucket        bucket.Number
