@@ -285,3 +285,27 @@ func TestGradualEvenings(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsWithoutCachedLocationsRightAfterAMassFailure(t *testing.T) {
+	peerCount := selectScale(40, 100)
+	runCluster(t, declareAlwaysOn(peerCount, peerCount*2/5), func(t *testing.T, c *cluster) {
+		time.Sleep(time.Duration(selectScale(30, 120)) * time.Second)
+		hashes := uploadBlocks(t, c.Peers[peerCount-1], 2000, 100)
+		switchOff(c, c.Peers[peerCount*2/5:])
+		readers := c.Peers[1 : peerCount*2/5]
+		durations := make([]time.Duration, len(readers))
+		var group sync.WaitGroup
+		for index, reader := range readers {
+			group.Go(func() {
+				startTime := time.Now()
+				_, err := reader.Service.GetMany(t.Context(), selectRandom(hashes, 1<<(index%10)))
+				assert.NoError(t, err)
+				durations[index] = time.Since(startTime)
+			})
+		}
+		group.Wait()
+		slices.Sort(durations)
+		t.Logf("median %s, slowest %s", durations[len(durations)/2], slices.Max(durations))
+		require.Less(t, slices.Max(durations), 10*time.Second)
+	})
+}

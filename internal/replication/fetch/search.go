@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -127,11 +130,49 @@ func (f *fetch) newAbsenceErrorLocked() error {
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
 func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) {
+	locations := c.searchBlocks(ctx, fetches, searchTimeout)
+	for _, f := range fetches {
+		f.startRound(locations[f.hash], true)
+	}
+	c.fetchFromUntried(ctx, fetches, 0)
+}
+
+// searchPastSilentPeers fetches by multicast while the fetches still wait for a lookup, or for holders that are silent.
+// After a mass failure, all roots of a bucket may be dead, and its last holder takes seconds to notice and publish it
+// again. A multicast returns only once it has given up on the dead peers, so the first ones have short timeouts.
+func (c *Client) searchPastSilentPeers(ctx context.Context, fetches []*fetch) {
+	for timeout := searchTimeout / 8; timeout < searchTimeout && ctx.Err() == nil; timeout *= 2 {
+		since := c.Peers.GetUptime() - stallDelay
+		fetches = sliceutil.Filter(selectUnfinished(fetches), func(f *fetch) bool {
+			return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.hash)), func(holder locator.Location) bool {
+				return c.Peers.HasAnsweredSince(holder.Peer, since)
+			})
+		})
+		for batch := range slices.Chunk(fetches, replicationpb.MaxHashesPerRequest) {
+			locations, bySource := c.searchBlocks(ctx, batch, timeout), map[*peers.Peer][]*fetch{}
+			for _, f := range selectUnfinished(batch) {
+				if found := sliceutil.Filter(locations[f.hash], f.isUntried); len(found) > 0 {
+					bySource[found[0].Peer] = append(bySource[found[0].Peer], f)
+				}
+			}
+			goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
+				for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
+					for len(remaining) > 0 {
+						remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
+					}
+				}
+			})
+		}
+	}
+}
+
+// searchBlocks returns the peers that answer a multicast for each block.
+func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch, timeout time.Duration) map[id.Hash][]locator.Location {
 	if !goroutine.WaitForTokens(ctx, c.searchLimiter, 1) {
-		return
+		return nil
 	}
 	c.metrics.searches.Inc()
-	searchCtx, cancel := context.WithTimeout(ctx, searchTimeout)
+	searchCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	result, err := c.Overlay.Multicast(searchCtx, replicationpb.SearchTopic, replicationpb.EncodeHashes(listHashes(fetches)))
 	if err != nil {
@@ -144,8 +185,5 @@ func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) {
 			locations[hash] = append(locations[hash], locator.Location{Peer: c.Peers.GetPeer(reply.Contact), State: bucket.Partial})
 		}
 	}
-	for _, f := range fetches {
-		f.startRound(locations[f.hash], true)
-	}
-	c.fetchFromUntried(ctx, fetches, 0)
+	return locations
 }

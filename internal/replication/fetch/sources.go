@@ -63,6 +63,12 @@ func (p *fetchProgress) endRequest(startTime time.Duration) {
 	p.requestStartTimes = slices.Delete(p.requestStartTimes, index, index+1)
 }
 
+func (p *fetchProgress) isUntried(holder locator.Location) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.Contains(p.tried, holder.Peer)
+}
+
 func (p *fetchProgress) hasLiveRequest(now time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -57,7 +57,7 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 // and cancels the requests once every fetch has a result.
 func (g *fetchGroup) monitorStall(ctx context.Context) {
 	c := g.client
-	progressTime, previousCount := g.startTime, len(g.fetches)
+	progressTime, previousCount, isSearching := g.startTime, len(g.fetches), false
 	for {
 		now, fetches := c.Peers.GetUptime(), selectUnfinished(g.fetches)
 		if len(fetches) == 0 {
@@ -69,7 +69,12 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 		}
 		stalledFor := now - progressTime
 		if stalledFor >= stallDelay && g.reconstructLock.TryAcquire(1) {
-			go g.reconstructBlocks(ctx)
+			go func(shouldSearch bool) {
+				if g.reconstructBlocks(ctx); shouldSearch {
+					c.searchPastSilentPeers(ctx, fetches)
+				}
+			}(!isSearching)
+			isSearching = true
 		}
 		previousCount = len(fetches)
 		for _, f := range fetches {

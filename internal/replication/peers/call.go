@@ -20,10 +20,16 @@ func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, 
 		t.startProbe(target) // a hedge that wins must not hide a silent peer
 	case errors.Is(err, rpc.ErrTransport):
 		t.markDown(target)
-	case target.isDown.Load():
+	default:
 		target.isDown.Store(false)
+		target.answerTime.Store(int64(t.GetUptime()))
 	}
 	return err
+}
+
+// HasAnsweredSince reports whether target is this peer, or has answered a call after the given uptime.
+func (t *Table) HasAnsweredSince(target *Peer, since time.Duration) bool {
+	return target == t.Self || target.answerTime.Load() > int64(max(since, 0))
 }
 
 // IsDown reports whether the last call to target failed in the transport. If so, it has target probed from time to

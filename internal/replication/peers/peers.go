@@ -34,8 +34,8 @@ type Peer struct {
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
 	AlwaysOnRetryTime atomic.Int64
 
-	isDown        atomic.Bool
-	nextProbeTime atomic.Int64 // an uptime
+	isDown                    atomic.Bool
+	nextProbeTime, answerTime atomic.Int64 // uptimes
 }
 
 // Table has the Peer of each contact that is in use. It is safe for concurrent use.

@@ -49,8 +49,9 @@ const (
 )
 
 type copyAttempt struct {
-	target *peers.Peer
-	status copyStatus
+	target    *peers.Peer
+	status    copyStatus
+	startTime time.Duration
 }
 
 func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
@@ -139,7 +140,8 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
 			target.WriteBackoff.RecordSuccess()
 		}
 		attempt.status = copySynced
-		latency, estimator := uploader.Peers.GetUptime()-b.startTime, &uploader.storeLatencies[b.lane]
+		// The time that the block waited for dead peers says nothing of live ones, and would delay the next substitution.
+		latency, estimator := uploader.Peers.GetUptime()-attempt.startTime, &uploader.storeLatencies[b.lane]
 		if b.syncedCount++; b.syncedCount == bucket.CopyCount-1 { // the median, which one slow peer cannot raise
 			estimator.AddSample(min(latency, max(minimumStoreHedgeDelays[b.lane], estimator.GetUpperBound())))
 		}

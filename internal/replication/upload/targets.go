@@ -22,7 +22,7 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	uploader := b.upload.uploader
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
-			counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target})
+			counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target, startTime: uploader.Peers.GetUptime()})
 			uploader.enqueueBlock(target, b)
 		}
 		return target != nil
