@@ -1,0 +1,98 @@
+# Always-on peers, and mass absence
+
+## Problem
+
+Artists switch their workstations off at night, and render nodes stay on. With 60% of the peers off, a fifth of the buckets
+lose all three holders, and the code of the archive needs more than half of its fragments. Repair also copied everything
+that the absent peers held, every evening.
+
+The figures are from `go test ./internal/replication -v -run 'AlwaysOn|MassFailure|Night|Gradual'`, with `-full-scale`
+where they name 100 peers: the real overlay, store and replication code on a fake clock, network and disk. Dead peers are
+silent, as after a power cut. These runs use a stand-in for the archive.
+
+## How others know that a peer is always on
+
+| Option | Outcome |
+|---|---|
+| A flag in each bucket's published state | Not built: the previous release reads any value above 1 as a member |
+| A field in the overlay's contact | Not built: the status changes while a peer runs, and a contact is its identity |
+| One key that all of them publish, and a flag in the answers to stores, surveys and loads | Chosen. A lookup only sets the flag, because after a mass failure it can omit live peers |
+
+Without a setting, a peer needs 96 hours of uptime. A workstation that is left on from Friday morning to Monday evening
+runs for 81.
+
+## Too few of them
+
+Giving every bucket an always-on member would send a copy of all the studio's saves through two links if only two
+machines were marked. So one is preferred only up to five times the mean number of buckets, and `status` counts the rest.
+Buckets leave it only at three times that limit or when it is nearly full, because each peer's estimate of the cluster's
+size differs, and equal thresholds would move buckets back and forth. Marking 3 of 24 running peers moved every bucket in
+34 s, and copied 0.83 times one copy of the data.
+
+A save seeks an always-on copy only if its bucket has such a member. Any other would be handed over within seconds.
+
+## When repair waits
+
+| Option | Outcome |
+|---|---|
+| Whenever the bucket has an always-on copy and is archived | Not built: a workstation that leaves for good must be replaced within two minutes |
+| A budget of repair bytes that covers 5% churn | Not built: it copies 70% of the data in one night |
+| When many of a peer's own partners are absent | Kept only for the first five minutes. Partners that leave one at a time are replaced one at a time, so it never sees an evening |
+| The same, while the archive counts under 80% of the usual peers | Chosen. Churn keeps the count constant, and a night lowers it |
+| Also for archived buckets without an always-on copy | Not built: their newest blocks would have one or two copies, and a small cluster that loses two peers would wait for days |
+
+| 60% of the peers switch off | Copied / absent bytes |
+|---|---|
+| At once | 0.0% |
+| One at a time, 24 of 40, first evening | 41% |
+| The second and third evening, in other orders | 17%, 20% |
+
+**A gradual evening is not free.** The first fifth of the peers cannot be told from churn. Their replacements stay as
+fourth members for a day, which is why later evenings cost less.
+
+While repair waits, saves go to the one member and two substitutes, which cannot hand over to fewer than three members. They
+now push what the member lacks, or it would not be archived before morning.
+
+## Saves right after a mass failure
+
+Eight writers each make 30 saves of three blocks, from the instant at which 60% of the peers die. Two have no cached
+locations. With 40 peers, none always on; mean duration in ms over five runs:
+
+| Variant | 100-byte blocks | 64 KiB blocks |
+|---|---|---|
+| All six mechanisms below | 175 | 458 |
+| None | 1,720 | 3,600 |
+| Without remembering dead peers (one run, four writers without locations) | 925 | 3,600 |
+| Without a hedged lookup before a creation | 186 | 481 |
+| Without probing a stalled hop's backups in parallel | 181 | 481 |
+| Without probing the whole routing table after three failures | 183 | 495 |
+| Without two spare copies in flight | 215 | 458 |
+| Without preferring always-on substitutes | 178 | 471 |
+
+The guess was that the overlay's dead entries were the cost. It was the writer: it retried each dead holder whenever a
+backoff of at most 5 s ended. A peer is now down until a background probe succeeds. The hedged lookup stays, because with
+30% dead it lowered the slowest save from 6.0 s to 3.0 s. The last four rows are within the noise, except that preferring
+always-on substitutes was slower where there were some (234 against 154 ms). Commit f01d3ae has them, and c255a81 removed them.
+
+With 100 peers, saves of large blocks still took 1.4 s on average. Preferring substitutes that had just answered changed
+nothing (1.5 s), and was dropped. The cause was the latency estimate: a substitute's latency included the wait for the dead
+holder, so each substitution delayed the next. Measuring each attempt by itself gave, in two runs each:
+
+| 100 peers | 100-byte blocks: mean, slowest | 64 KiB blocks: mean, slowest |
+|---|---|---|
+| 30% dead | 58-70 ms, 1.7 s | |
+| 60% dead | 239 ms, 5.7 s | 680-780 ms, 13.6 s |
+| 60% dead, the others always on | 157 ms, 6.7 s | 520-560 ms, 8.1 s |
+
+No save failed. A writer still meets each dead peer once. Probing all known peers after a few failures would end that
+sooner, but on an overloaded network it would open a connection between every pair of peers, so it was not built.
+
+## Reads right after a mass failure
+
+A reader without cached locations took up to 9.7 s among 100 peers, and one failed although a holder was up. All three
+roots of its bucket were dead, and the multicast that finds the block waited for the dead subtrees. The two overlay
+mechanisms above did not help here either. A stalled read now starts multicasts with timeouts of 0.6, 1.25 and 2.5 s: the
+median is 1.7 s and the slowest of 156 reads took 5.2 s.
+
+A read fails after 8 s without progress, unless a request has outlived the transport's timeouts, which proves that its
+holder is only slow. The kernel repeats a failed read, so the repetition gets 1 s.
