@@ -26,6 +26,7 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	f, t := h.file, h.file.table
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
+	h.hadDescriptor = true
 	lock := f.findLock(lockOwner{id: lockOwnerID})
 	hasWritten := h.changes != nil && slices.Contains(h.changes.writerIDs, caller.ProcessID)
 	isOpener := caller.ProcessID == h.opener.id
@@ -201,7 +202,7 @@ func (h *Handle) Release(ctx context.Context) (err error) {
 		switch {
 		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id):
 			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
-		case h.isDiscardingWrites():
+		case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
 			f.dropChanges(changes)
 		default:
 			// What is left came through a mapping, or is a truncation whose last close was not recognized.

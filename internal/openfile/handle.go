@@ -78,7 +78,9 @@ type Handle struct {
 	ownVersion tree.Node
 	// isUnchecked reports an open for appending, which was not checked against the opener's base.
 	isUnchecked bool
-	changes     *changeSet
+	// hadDescriptor reports any close. The kernel releases the handle without one if its opener is killed during the open.
+	hadDescriptor bool
+	changes       *changeSet
 	// logOffset is the descriptor's offset after its last append to a log.
 	logOffset int64
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.

@@ -36,6 +36,15 @@ func TestRedirections(t *testing.T) {
 func TestInterruptedPrograms(t *testing.T) {
 	const setUp = `echo old >$B/f; `
 	killed := []string{"killed f"}
+	killedDuringOpen := newPythonCase(`
+import random, time
+(B / "f").write_text("old")
+# chmod holds the inode's lock, for which the kernel waits after the peer has answered the open.
+changer = subprocess.Popen(["python3", "-c", "import os, sys\nwhile True: os.chmod(sys.argv[1], 0o600); os.chmod(sys.argv[1], 0o644)", A / "f"])
+for _ in range(200):
+    if (child := os.fork()) == 0: os.open(A / "f", os.O_WRONLY | os.O_TRUNC); time.sleep(100)
+    time.sleep(random.random() / 500); os.kill(child, 9); os.waitpid(child, 0)
+changer.kill(); print((B / "f").read_text())`, "old")
 	runScriptCases(t, map[string]scriptCase{
 		"timeout":             {script: setUp + `timeout 3 sh -c 'echo partial; exec sleep 100' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
 		"timeout of a script": {script: setUp + `timeout 3 sh -c 'echo partial; sleep 100; echo rest' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
@@ -49,6 +58,7 @@ func TestInterruptedPrograms(t *testing.T) {
 import os, subprocess, sys, threading, time
 threading.Thread(target=time.sleep, args=[100]).start()
 output = open(sys.argv[1], "wb", buffering=0); output.write(b"partial"); subprocess.run("true"); os.abort()' $A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
+		"kill during the open":               killedDuringOpen,
 		"retry after a kill":                 {script: setUp + `for attempt in 1 2; do sh -c "echo \$0; [ \$0 = 2 ] || kill \$\$" $attempt >$A/f || true; done; cat $B/f`, expectedOutput: "2", expectedConflicts: killed},
 		"temporary file of a killed program": {script: setUp + `sh -c 'echo partial; kill $$' >$A/new || true; mv $A/new $A/f || cat $B/f`, expectedOutput: "old", expectedConflicts: []string{"killed new"}},
 	})
