@@ -23,7 +23,8 @@ type patch struct {
 	path, original, replacement string
 }
 
-// reducedLimits let the little data of one run reach log truncation, state downloads and hot-block relaying.
+// reducedLimits let the little data of one run reach log truncation, state downloads and hot-block relaying, and its few
+// minutes the replacement of a fragment holder.
 var reducedLimits = []patch{
 	{"internal/ring/raftlog/log.go", "\tmaxSegmentSize ", "maxSegmentSize = 16 << 10; _"},
 	{"internal/ring/raftlog/log.go", "\tpaddingSize ", "paddingSize = 8 << 10; _"},
@@ -33,6 +34,8 @@ var reducedLimits = []patch{
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
 	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
 	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
+	{"internal/archive/placement/planner.go", "\tabsenceGraceFactor ", "absenceGraceFactor = 1; _"},
+	{"internal/archive/placement/planner.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
 }
 
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.

@@ -44,11 +44,48 @@ var plantedBugs = []plantedBug{
 	}},
 }
 
-// TestPlantedBugs requires that each bug breaks a promise on some seed. Crashes and failures to converge do not count.
+// archiveBugs are listed by the scenario that their runs use.
+var archiveBugs = map[string][]plantedBug{
+	"destroyed-copies": {
+		{"skipping the hash checks of fragments", []patch{
+			{"internal/archive/fragment/fragment.go", "!bytes.Equal(checksum[:checksumSize], encoded[end:])", "bytes.Equal(checksum[:], nil)"},
+			{"internal/archive/fragment/coding.go", "id.HashBlock(block) == h.Hash", "true"},
+		}},
+		{"collecting the fragments of a block that awaits restoration", []patch{
+			{"internal/archive/comparison.go", "case !isStored && r.isGarbage(entry):", "case !isStored && (r.isForced || r.isGarbage(entry)):"},
+		}},
+		{"not replacing lost fragments", []patch{
+			{"internal/archive/comparison.go", "(work.isNew || !r.isUrgent)", "work.isNew"},
+		}},
+	},
+	"early-departure": {
+		{"waiting for the archive delay after a holder has left", []patch{
+			{"internal/archive/partners.go", "isSilent[partner.ID] = true", ""},
+		}},
+		{"taking a block that is newer than the mark for garbage", []patch{
+			{"internal/archive/encoder.go", "predicate := e.garbagePredicate.Load()", "$0; entry.Epoch = 0"},
+		}},
+	},
+	"fragment-collection": {
+		{"keeping the fragments of collected blocks", []patch{
+			{"internal/archive/comparison.go", "c.addRemovals(h, l.sets, false)", ""},
+		}},
+	},
+}
+
+// TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive, on some seed. Crashes and other
+// failures to converge do not count.
 // Without -bug-seeds it checks only that the patches still apply.
 func TestPlantedBugs(t *testing.T) {
-	brokenPromise := regexp.MustCompile(`violation: P\d.*`)
-	for _, bug := range plantedBugs {
+	runPlantedBugs(t, plantedBugs, "")
+	for scenarioName, bugs := range archiveBugs {
+		runPlantedBugs(t, bugs, scenarioName)
+	}
+}
+
+func runPlantedBugs(t *testing.T, bugs []plantedBug, scenarioName string) {
+	brokenPromise := regexp.MustCompile(`violation: (P\d|archive).*`)
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			applyPatches(t, map[string]string{}, "../..", bug.patches)
@@ -57,7 +94,7 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			binaryPath, detectionCount := buildSimulator(t, bug.patches), 0
 			for seed := *firstSeed; seed < *firstSeed+*bugSeedCount; seed++ {
-				output, err := newRun(t, binaryPath, seed).CombinedOutput()
+				output, err := newRun(t, binaryPath, seed, "-scenario", scenarioName).CombinedOutput()
 				if violation := brokenPromise.Find(output); violation != nil {
 					detectionCount++
 					t.Logf("seed %d: %s", seed, violation)

@@ -21,6 +21,7 @@ var (
 	firstSeed       = flag.Int("seed", 1, "the first seed")
 	seedCount       = flag.Int("seeds", 8, "the number of seeds of TestSeeds")
 	replaySeedCount = flag.Int("replay-seeds", 2, "the number of seeds of TestReplay")
+	scenarioName    = flag.String("scenario", "", "the only scenario of TestSeeds")
 	traceLevel      = flag.String("trace", "", "print the trace of TestSeeds: faults, operations or messages")
 )
 
@@ -40,11 +41,11 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var report strings.Builder
-			command := newRun(t, binaryPath, seed, "-trace", *traceLevel)
+			command := newRun(t, binaryPath, seed, "-trace", *traceLevel, "-scenario", *scenarioName)
 			command.Stdout, command.Stderr = os.Stdout, &report
 			err := command.Run()
 			t.Log(strings.TrimSpace(report.String()))
-			require.NoError(t, err, "replay: go test ./test/simulation -v -run TestSeeds -seed %d -seeds 1 -trace operations", seed)
+			require.NoError(t, err, "replay: go test ./test/simulation -v -run TestSeeds -seed %d -seeds 1 -scenario=%s -trace operations", seed, *scenarioName)
 		})
 	}
 }

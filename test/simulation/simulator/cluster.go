@@ -44,6 +44,7 @@ type cluster struct {
 	network       *simnet.Network
 	machines      []*machine
 	administrator *ringclient.Client // no partition affects it
+	inspector     rpc.Transport      // nor this peer endpoint
 	startClients  func(*peer)        // runs in the peer's process
 	leader        *machine           // the last known one, which faults prefer
 
@@ -65,6 +66,7 @@ func (c *cluster) startMachines() {
 		member.startProcess()
 	}
 	c.administrator = ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("administrator", rpc.RoleRing), Addresses: c.listAddresses(rpc.RoleRing)})
+	c.inspector = c.network.NewEndpoint("inspector", rpc.RolePeer)
 	go c.trackLeader()
 	for range c.initialPeerCount {
 		c.addMachine(rpc.RolePeer).startProcess()

@@ -60,6 +60,7 @@ func (w *workload) checkConvergence() {
 	for _, read := range []func(context.Context, *peer) error{w.listEntries, w.readRecords, w.recordView} {
 		requireNoError(p.runWithTimeout(read), "P1: the current tree is readable after convergence")
 	}
+	w.checkFragments(p)
 	w.damage = &damage{}
 }
 
@@ -76,11 +77,11 @@ func (c *cluster) checkMembers(ctx context.Context, p *peer) error {
 	return nil
 }
 
-// checkReplication requires copyCount verified copies of each block of each version that the ring retains.
-func (c *cluster) checkReplication(ctx context.Context, p *peer, copyCount int) error {
+// listRetainedBlocks returns the blocks of each version that the ring retains.
+func listRetainedBlocks(ctx context.Context, p *peer) (map[id.Hash]bool, error) {
 	pinned, err := p.Tree.Pin(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hashes := map[id.Hash]bool{}
 	addHash := func(hash id.Hash, _ bool) (isNew bool) {
@@ -96,12 +97,17 @@ func (c *cluster) checkReplication(ctx context.Context, p *peer, copyCount int) 
 			err = p.Tree.Versions.WalkBlocks(ctx, page.Versions[index], addHash)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if cursor = page.Next; cursor == nil {
-			break
+			return hashes, nil
 		}
 	}
+}
+
+// checkReplication requires copyCount verified copies of each retained block.
+func (c *cluster) checkReplication(ctx context.Context, p *peer, copyCount int) error {
+	hashes, err := listRetainedBlocks(ctx, p)
 	for hash := range hashes {
 		holders := slices.DeleteFunc(c.listHolders(hash), func(m *machine) bool {
 			_, readErr := m.store.Get(hash)

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
@@ -18,7 +19,14 @@ func main() {
 	log.SetFlags(0)
 	seed := flag.Uint64("seed", 1, "the seed")
 	levelName := flag.String("trace", "", "print the trace: faults, operations or messages")
+	scenarioName := flag.String("scenario", "", "run only this scenario")
 	flag.Parse()
+	scenarioNames := slices.Sorted(maps.Keys(scenarios))
+	if scenarios[*scenarioName] != nil {
+		scenarioNames = []string{*scenarioName}
+	} else if *scenarioName != "" {
+		log.Fatalf("-scenario is %q, expected one of %q", *scenarioName, scenarioNames)
+	}
 	level := slices.Index(traceLevelNames, *levelName)
 	if level < 0 {
 		log.Fatalf("-trace is %q, expected one of %q", *levelName, traceLevelNames)
@@ -32,13 +40,13 @@ func main() {
 	scheduler.runSimulation(*seed, func() {
 		trace = newTracer(*seed, traceLevel(level))
 		enablePreemption(drawElement([]float64{0, 0.01, 0.1}))
-		runRounds()
+		runRounds(scenarioNames)
 		trace.printReport()
 	})
 }
 
 // runRounds alternates between faults and recovery. The clients check safety throughout.
-func runRounds() {
+func runRounds(scenarioNames []string) {
 	w := startWorkload()
 	for range 1 + rand.N(3) {
 		w.meanInterval = drawDuration(minimumBusyInterval, maximumBusyInterval)
@@ -46,7 +54,7 @@ func runRounds() {
 		w.meanInterval = idleInterval
 		w.checkHistory()
 		w.checkConvergence()
-		drawElement(scenarios)(w)
+		scenarios[drawElement(scenarioNames)](w)
 		w.checkConvergence()
 	}
 	w.checkHistory()

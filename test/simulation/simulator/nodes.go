@@ -24,7 +24,7 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const cacheDirectory = "cache"
+const cacheDirectory, storeDirectory, archiveDirectory = "cache", "store", "archive"
 
 // peer is the components of a running peer that clients use.
 type peer struct {
@@ -62,7 +62,7 @@ const archiveDelay = 5 * time.Second
 // startPeer starts a peer's components and then its clients.
 func (m *machine) startPeer() error {
 	c, transport, logger := m.cluster, m.process.transport, trace.newLogger(m.name)
-	store, err := blockstore.Open(blockstore.Config{FS: m.disk, Directory: "store", Capacity: 256 << 20, ScrubInterval: time.Minute, Logger: logger})
+	store, err := blockstore.Open(blockstore.Config{FS: m.disk, Directory: storeDirectory, Capacity: 256 << 20, ScrubInterval: time.Minute, Logger: logger})
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (m *machine) startPeer() error {
 		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), Logger: logger,
 	})}
 	p.archive, err = archive.New(archive.Config{
-		Transport: transport, Overlay: node, Store: store, Replicas: blocks, FS: m.disk, Directory: "archive", Delay: archiveDelay, Logger: logger,
+		Transport: transport, Overlay: node, Store: store, Replicas: blocks, FS: m.disk, Directory: archiveDirectory, Delay: archiveDelay, Logger: logger,
 	})
 	if err != nil {
 		return err

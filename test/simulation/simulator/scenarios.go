@@ -11,8 +11,14 @@ import (
 )
 
 // scenarios start from a converged cluster, so unlike the random faults they can require answers while they last.
-var scenarios = []func(*workload){
-	(*workload).checkTwoFailedHolders, (*workload).checkTwoCorruptPeers, (*workload).checkLostMajority, (*workload).cutAllPower,
+var scenarios = map[string]func(*workload){
+	"failed-holders":      (*workload).checkTwoFailedHolders,
+	"corrupt-peers":       (*workload).checkTwoCorruptPeers,
+	"lost-majority":       (*workload).checkLostMajority,
+	"power-loss":          (*workload).cutAllPower,
+	"destroyed-copies":    (*workload).checkDestroyedCopies,
+	"early-departure":     (*workload).checkDepartureBeforeArchiving,
+	"fragment-collection": (*workload).checkFragmentCollection,
 }
 
 // cutAllPower stops every machine at one instant, during saves.
