@@ -156,6 +156,19 @@ linters:
             - github.com/pumalo/pumalo/internal/retention
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/version
+        profile:
+          files: ["**/internal/profile/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/overlay
+            - github.com/pumalo/pumalo/internal/profile
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
         openfile:
           files: ["**/internal/openfile/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -185,6 +198,7 @@ linters:
             - github.com/pumalo/pumalo/internal/openfile
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/process
+            - github.com/pumalo/pumalo/internal/profile
             - github.com/pumalo/pumalo/internal/ring/lease
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version

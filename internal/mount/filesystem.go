@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -31,6 +32,7 @@ type fileSystem struct {
 	inodes    inodeTable
 	threads   *otter.Cache[fuse.Caller, *thread]
 	openFiles *openfile.Table // nil on a pinned mount
+	accesses  *profile.Recorder
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -51,10 +53,13 @@ func newFileSystem(config Config) *fileSystem {
 	}
 	root := &inode{kind: currentDirectory, identity: id.RootIdentity}
 	registerer := config.Metrics
+	var recorderConfig profile.RecorderConfig
 	if fs.isPinned() {
+		recorderConfig.GetIndex = func() id.CommitIndex { return config.PinnedIndex }
 		// A peer may have any number of pinned mounts, whose metrics would collide.
 		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
 	}
+	fs.accesses = config.Profiles.NewRecorder(recorderConfig)
 	fs.inodes.initialize(root)
 	fs.rootAttributes.Store(new(newUnknownDirectoryAttributes(root.identity.InodeNumber())))
 	fs.failures = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{

@@ -87,14 +87,25 @@ func (r *request) isAbsentAtBatcher(name string) bool {
 
 // findChild returns the node that name has in the request's directory, and the version of that directory.
 func (r *request) findChild(name string) (child tree.Node, parentVersion id.Version, err error) {
+	lookup, isRecorded := (*tree.Snapshot).LookupWithPrefetch, r.inode.kind == currentDirectory || r.fs.isPinned()
+	var taskID uint32
+	var path string
+	if isRecorded {
+		if taskID, path = r.getThread().processID, r.getName(name).Path; r.fs.accesses.IsPredicted(taskID, path) {
+			lookup = (*tree.Snapshot).Lookup
+		}
+	}
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parentVersion = directory.Pointer.Version
-		child, err = snapshot.LookupWithPrefetch(r, directory, name)
+		child, err = lookup(snapshot, r, directory, name)
 		return err
 	})
+	if isRecorded && err == nil {
+		r.fs.accesses.RecordLookup(taskID, path, child)
+	}
 	return child, parentVersion, err
 }
 

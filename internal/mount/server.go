@@ -22,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/profile"
 )
 
 const (
@@ -37,6 +38,7 @@ const FileSystemType = "fuse.pumalo"
 type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
+	Profiles  *profile.Service
 	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
 	// mount appends @ and its index.
 	SocketPath string

@@ -22,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
+	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -43,6 +44,7 @@ type peer struct {
 	archive   *archive.Service
 	namespace *namespace.Namespace
 	collector *gc.Collector
+	profiles  *profile.Service
 	capacity  *capacity.Service
 }
 
@@ -64,6 +66,8 @@ func (p *peer) start(ctx context.Context) error {
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
+	p.profiles = profile.New(profile.Config{Transport: p.endpoint, Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
+	p.addCleanup(p.profiles.Close)
 	apiConfig := localapi.Config{
 		Namespace:   p.namespace,
 		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
@@ -131,7 +135,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
-	mountConfig := mount.Config{Namespace: p.namespace, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
+	mountConfig := mount.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
 		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {

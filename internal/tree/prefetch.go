@@ -54,6 +54,18 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	return node, err
 }
 
+// Preload brings nodes into the caches, as of index or, if that is zero, with leases on their current pointers. The
+// result is not confirmed, so it may guide only further prefetching.
+func (t *Tree) Preload(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]Node, error) {
+	if index != 0 {
+		return t.At(index).LoadMany(ctx, identities)
+	}
+	snapshot := t.newOptimisticSnapshot()
+	defer snapshot.returnToPool()
+	snapshot.requiresLeases = true
+	return snapshot.LoadMany(ctx, identities)
+}
+
 // getPrefetchKey returns a key that all snapshots of the current tree share.
 func (s *Snapshot) getPrefetchKey(identity id.Identity) fixedKey {
 	if s.mode != modeFixed {

@@ -1,0 +1,109 @@
+package profile
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/profile/profilepb"
+)
+
+const (
+	pageSize      = 4096
+	maxPathLength = 4096
+	// maxAccessCount bounds a task's trace, a profile and a message.
+	maxAccessCount = 1 << 17
+	// The rest of a file that is read beyond these limits is left to readahead.
+	maxRangesPerFile = 256
+	maxBytesPerFile  = 4 << 20
+	maxOffset        = 1 << 62
+	// maxDecodedPathBytes bounds what the shared prefixes of one message expand to.
+	maxDecodedPathBytes = 32 << 20
+)
+
+// Range is whole pages of a file.
+type Range struct{ Offset, Length int64 }
+
+// Access is a name that a task looked up.
+type Access struct {
+	// Path is from the tree's root.
+	Path string
+	// Identity is what the name was, or zero if it was unused. It may be outdated.
+	Identity    id.Identity
+	IsDirectory bool
+	Ranges      []Range
+}
+
+// addRange reports whether added was new, and within the limits.
+func (a *Access) addRange(added Range) bool {
+	if len(a.Ranges) >= maxRangesPerFile || a.countBytes()+added.Length > maxBytesPerFile || slices.Contains(a.Ranges, added) {
+		return false
+	}
+	a.Ranges = append(a.Ranges, added)
+	return true
+}
+
+func (a *Access) countBytes() (byteCount int64) {
+	for _, r := range a.Ranges {
+		byteCount += r.Length
+	}
+	return byteCount
+}
+
+// splitPath returns the directory of path, which is empty for the root, and the last name.
+func splitPath(path string) (directory, name string) {
+	index := strings.LastIndexByte(path, '/')
+	return path[:max(index, 0)], path[index+1:]
+}
+
+// isWithin reports whether path is directory or below it.
+func isWithin(path, directory string) bool {
+	return strings.HasPrefix(path, directory) && (len(path) == len(directory) || path[len(directory)] == '/')
+}
+
+func encodeAccesses(accesses []Access) []*profilepb.Access {
+	encoded, messages, previous := make([]*profilepb.Access, len(accesses)), make([]profilepb.Access, len(accesses)), ""
+	for index := range accesses {
+		access, message := &accesses[index], &messages[index]
+		sharedLength := 0
+		for sharedLength < min(len(previous), len(access.Path)) && previous[sharedLength] == access.Path[sharedLength] {
+			sharedLength++
+		}
+		message.SharedLength, message.Suffix, message.IsDirectory = uint32(sharedLength), []byte(access.Path[sharedLength:]), access.IsDirectory
+		if !access.Identity.IsZero() {
+			message.Identity = access.Identity[:]
+		}
+		for _, r := range access.Ranges {
+			message.Ranges = append(message.Ranges, uint64(r.Offset/pageSize), uint64(r.Length/pageSize))
+		}
+		encoded[index], previous = message, access.Path
+	}
+	return encoded
+}
+
+// decodeAccesses returns accesses that do not alias messages. It drops the ranges that exceed a file's limits.
+func decodeAccesses(messages []*profilepb.Access) ([]Access, error) {
+	if len(messages) > maxAccessCount {
+		return nil, errkind.TooLarge.Errorf("a profile has %d accesses; the limit is %d", len(messages), maxAccessCount)
+	}
+	accesses, previous, pathBytes := make([]Access, len(messages)), "", 0
+	for index, message := range messages {
+		access := &accesses[index]
+		if int(message.SharedLength) > len(previous) || len(message.Ranges)%2 != 0 || (len(message.Identity) != 0 && len(message.Identity) != len(access.Identity)) {
+			return nil, errkind.Invalid.Errorf("access %d of a profile has a wrong shared length, identity or number of range values", index)
+		}
+		access.Path, access.IsDirectory = previous[:message.SharedLength]+string(message.Suffix), message.IsDirectory
+		if pathBytes += len(access.Path); !strings.HasPrefix(access.Path, "/") || len(access.Path) > maxPathLength || pathBytes > maxDecodedPathBytes {
+			return nil, errkind.Invalid.Errorf("the path of access %d of a profile is not absolute, or is too long", index)
+		}
+		copy(access.Identity[:], message.Identity)
+		for pair := range slices.Chunk(message.Ranges[:min(len(message.Ranges), 2*maxRangesPerFile)], 2) {
+			if pair[0] < maxOffset/pageSize && pair[1] > 0 && pair[1] <= maxBytesPerFile/pageSize {
+				access.addRange(Range{int64(pair[0]) * pageSize, int64(pair[1]) * pageSize})
+			}
+		}
+		previous = access.Path
+	}
+	return accesses, nil
+}

@@ -1,0 +1,82 @@
+package profile
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/profile/profilepb"
+)
+
+var GetKey = getKey
+
+func drawAccesses(t *rapid.T) []Access {
+	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Access {
+		access := Access{Path: "/" + rapid.StringMatching(`[ab/\xff]{0,4}`).Draw(t, "path"), IsDirectory: rapid.Bool().Draw(t, "isDirectory"), Identity: id.Identity{rapid.Byte().Draw(t, "identity")}}
+		for _, page := range rapid.SliceOfN(rapid.Int64Range(0, 5), 0, 4).Draw(t, "pages") {
+			access.addRange(Range{page * pageSize, pageSize})
+		}
+		return access
+	}), 1, 20).Draw(t, "accesses")
+}
+
+func TestAccessesSurviveEncoding(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		accesses := drawAccesses(t)
+		decoded, err := decodeAccesses(encodeAccesses(accesses))
+		require.NoError(t, err)
+		require.Equal(t, accesses, decoded)
+	})
+}
+
+// Whatever a profile has held, a few equal reports make it offer exactly their names.
+func TestProfileConvergesToRepeatedReports(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var stored storedProfile
+		for count := range rapid.IntRange(0, 6).Draw(t, "count") {
+			if rapid.Bool().Draw(t, "isLive") {
+				stored.addLive(drawAccesses(t), uint32(count))
+			} else {
+				stored.addReport(drawAccesses(t), rapid.Bool().Draw(t, "isComplete"))
+			}
+		}
+		repeated, expected, actual := drawAccesses(t), map[string]bool{}, map[string]bool{}
+		for range maxScore - 1 {
+			stored.addReport(repeated, true)
+		}
+		for _, access := range repeated {
+			expected[access.Path] = true
+		}
+		size := accessOverheadBytes
+		for _, entry := range stored.entries {
+			size += entry.getSize()
+		}
+		for _, access := range stored.getPage(0).accesses {
+			actual[access.Path] = true
+		}
+		require.Equal(t, expected, actual)
+		require.Equal(t, size, stored.getSize())
+	})
+}
+
+func FuzzDecodeAccesses(f *testing.F) {
+	seed, err := (&profilepb.ReportRequest{Accesses: encodeAccesses([]Access{{Path: "/a/b", Ranges: []Range{{0, pageSize}}}, {Path: "/a/c"}})}).MarshalVT()
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var request profilepb.ReportRequest
+		if request.UnmarshalVT(data) != nil {
+			return
+		}
+		accesses, _ := decodeAccesses(request.Accesses)
+		for _, access := range accesses {
+			require.True(t, strings.HasPrefix(access.Path, "/") && access.countBytes() <= maxBytesPerFile)
+			for _, r := range access.Ranges {
+				require.True(t, r.Offset >= 0 && r.Length > 0 && r.Offset+r.Length > 0)
+			}
+		}
+	})
+}

@@ -1,0 +1,210 @@
+package profile_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/simnet"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	peerCount     = 12
+	roundTrip     = 2 * time.Millisecond
+	shotFileCount = 120
+	fileSize      = 300 << 10
+	readOffset    = 280 << 10
+	readLength    = 8 << 10
+	// unaidedTime is less than a load takes without a profile: a root and a range for each file, mostly from other peers.
+	unaidedTime = shotFileCount * roundTrip
+	reportDelay = 3 * time.Second
+)
+
+var superuser = &namespace.Credentials{User: "root"}
+
+type fixture struct {
+	*namespacetest.Cluster
+	t         *testing.T
+	recorders []*profile.Recorder
+
+	mu       sync.Mutex
+	contents map[string][]byte
+	// prefetched has the accesses that each peer has loaded from profiles.
+	prefetched [peerCount][]profile.Access
+}
+
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, contents: map[string][]byte{}}
+		for index, peer := range f.Peers {
+			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
+			t.Cleanup(func() { _ = service.Close() })
+			f.recorders = append(f.recorders, service.NewRecorder(profile.RecorderConfig{OnPrefetch: func(accesses []profile.Access) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.prefetched[index] = append(f.prefetched[index], accesses...)
+			}}))
+		}
+		f.Network.SetConditions(simnet.Conditions{MinimumDelay: roundTrip / 2, MaximumDelay: roundTrip / 2})
+		test(t, f)
+	})
+}
+
+// createFiles creates directory with subdirectories of ten files each, and returns their paths.
+func (f *fixture) createFiles(directory string, fileCount int) (paths []string) {
+	ctx, peer, random := f.t.Context(), f.Namespaces[0], rand.NewChaCha8([32]byte{byte(len(f.contents)), byte(len(f.contents) >> 8)})
+	create := func(parent id.Identity, name string, node namespace.NewNode) id.Identity {
+		created, err := peer.Create(ctx, superuser, namespace.Entry{Directory: parent, Name: name}, node)
+		require.NoError(f.t, err)
+		return created.Identity
+	}
+	newDirectory := namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755}
+	top, layer := create(id.RootIdentity, directory, newDirectory), id.Identity{}
+	for index := range fileCount {
+		if index%10 == 0 {
+			layer = create(top, fmt.Sprint(index/10), newDirectory)
+		}
+		data := make([]byte, readLength)
+		_, _ = random.Read(data)
+		upload := peer.Tree.NewUpload()
+		editor := peer.Tree.Versions.NewFileEditor(version.Content{}, upload)
+		require.NoError(f.t, editor.WriteAt(ctx, data, readOffset))
+		require.NoError(f.t, editor.Truncate(ctx, fileSize))
+		content, err := editor.Flush(ctx)
+		require.NoError(f.t, err)
+		create(layer, fmt.Sprint(index), namespace.NewNode{Kind: version.KindFile, Mode: 0o644, Content: content, Upload: upload})
+		editor.Close()
+		upload.Close()
+		path := fmt.Sprintf("/%s/%d/%d", directory, index/10, index)
+		paths, f.contents[path] = append(paths, path), data
+	}
+	return paths
+}
+
+// load reads paths as a mount would, with thinkTime before each, checks every byte, and returns the time that it waited.
+func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) time.Duration {
+	ctx, peerTree, recorder, startTime := f.t.Context(), f.Namespaces[peerIndex].Tree, f.recorders[peerIndex], time.Now()
+	for _, path := range paths {
+		time.Sleep(thinkTime)
+		node, walked := tree.Node{Identity: id.RootIdentity}, ""
+		for name := range strings.SplitSeq(path[1:], "/") {
+			parent := node.Identity
+			assert.NoError(f.t, peerTree.Read(ctx, func(snapshot *tree.Snapshot) error {
+				directory, err := snapshot.Load(ctx, parent)
+				if err == nil {
+					node, err = snapshot.Lookup(ctx, directory, name)
+				}
+				return err
+			}))
+			walked += "/" + name
+			recorder.RecordLookup(1, walked, node)
+		}
+		recorder.RecordRead(node.Identity, readOffset, readLength)
+		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, readOffset, readLength)
+		assert.NoError(f.t, err)
+		assert.True(f.t, bytes.Equal(f.contents[path], bytes.Join(parts, nil)), "content of %s", path)
+	}
+	return time.Since(startTime) - time.Duration(len(paths))*thinkTime
+}
+
+// runTask is load, followed by the task's report.
+func (f *fixture) runTask(peerIndex int, paths []string) time.Duration {
+	defer time.Sleep(reportDelay)
+	return f.load(peerIndex, paths, 0)
+}
+
+func (f *fixture) listPrefetchedFiles(peerIndex int) (paths []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, access := range f.prefetched[peerIndex] {
+		if !access.IsDirectory {
+			paths = append(paths, access.Path)
+		}
+	}
+	return paths
+}
+
+func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := append(f.createFiles("shot", shotFileCount), f.createFiles("library", 20)...)
+		require.Greater(t, f.runTask(1, paths), unaidedTime)
+		require.Less(t, f.runTask(2, paths), 20*roundTrip)
+		require.ElementsMatch(t, paths, f.listPrefetchedFiles(2))
+	})
+}
+
+func TestProfileFollowsAReplacedDirectory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.runTask(1, f.createFiles("shot", shotFileCount))
+		_, err := f.Namespaces[0].Rename(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "shot"}, namespace.Entry{Directory: id.RootIdentity, Name: "old"}, namespace.RenameReplace)
+		require.NoError(t, err)
+		f.contents["/unused"] = nil // changes the seed of the content
+		require.Less(t, f.runTask(2, f.createFiles("shot", shotFileCount)), 25*roundTrip)
+	})
+}
+
+func TestSlowerTaskFollowsARunningOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", 2*shotFileCount)
+		var tasks sync.WaitGroup
+		var leaderWait, followerWait time.Duration
+		tasks.Go(func() { leaderWait = f.load(1, paths, 0) })
+		tasks.Go(func() { followerWait = f.load(2, paths, 8*time.Millisecond) })
+		tasks.Wait()
+		require.Less(t, followerWait, leaderWait/3)
+	})
+}
+
+func TestNamesThatDifferBetweenTasksAreDropped(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", 2*shotFileCount)
+		common, frames := paths[:shotFileCount], paths[shotFileCount:]
+		for frame := range 6 {
+			f.runTask(1+frame, append(common[:len(common):len(common)], frames[20*frame:20*frame+20]...))
+		}
+		require.Subset(t, f.listPrefetchedFiles(2), frames[:20], "the second task has only the first one's profile")
+		require.ElementsMatch(t, common, f.listPrefetchedFiles(6))
+	})
+}
+
+func TestWrongProfileCostsABoundedAmountAndIsReplaced(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", 700+shotFileCount)
+		wrong, right := paths[:700], paths[700:]
+		f.runTask(1, wrong)
+		f.runTask(2, right)
+		require.Less(t, len(f.listPrefetchedFiles(2)), 520)
+		f.runTask(3, right)
+		require.Less(t, f.runTask(4, right), 20*roundTrip)
+		require.ElementsMatch(t, right, f.listPrefetchedFiles(4))
+	})
+}
+
+func TestProfileSurvivesAnyOnePeer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", shotFileCount)
+		f.runTask(1, paths)
+		// Each reader is cut off from its next hop toward the first copy.
+		for reader := 2; reader < peerCount; reader++ {
+			next, _ := f.Peers[reader].Overlay.GetNextHop(profile.GetKey("/shot", 0))
+			f.Network.SetReachable(f.Peers[reader].Name, next.Name, next.Name == f.Peers[reader].Name)
+			f.runTask(reader, paths)
+			require.Greater(t, len(f.listPrefetchedFiles(reader)), shotFileCount/2, "reader %d", reader)
+		}
+	})
+}

@@ -1,0 +1,240 @@
+package profile
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// Nothing tells a peer which directory is a shot, or where a task begins. So it asks for the profiles of the first
+// directories that a process enters, and records under the deepest directory that has most of the recent files.
+
+const (
+	// traceIdleTimeout ends a trace that has had no new name for this long.
+	traceIdleTimeout = 1500 * time.Millisecond
+	sweepInterval    = 250 * time.Millisecond
+	maxTraceCount    = 256
+
+	// A directory is chosen once it has three quarters of the last anchorWindow files, and half of those were not predicted.
+	anchorWindow   = 48
+	anchorInterval = 8
+	maxSessions    = 4
+	// queriesPerSession bounds the directories for which a trace asks, at first and after each new session.
+	queriesPerSession = 12
+)
+
+// RecorderConfig describes the mount whose accesses a Recorder sees.
+type RecorderConfig struct {
+	// GetIndex returns the commit index of a pinned tree. It is nil for the current tree, whose kernel hides no lookup.
+	GetIndex func() id.CommitIndex
+	// OnPrefetch, if not nil, is called with accesses whose roots are cached and whose ranges are on their way. Their
+	// identities are those that the names had a moment ago. Calls may be concurrent.
+	OnPrefetch func([]Access)
+}
+
+// Recorder follows the tasks on one mount. It is safe for concurrent use.
+type Recorder struct {
+	RecorderConfig
+	service *Service
+
+	mu sync.Mutex
+	// traces is nil while no sweep is running.
+	traces map[uint32]*trace
+	// files has the latest access of each file, to which its reads belong.
+	files map[id.Identity]*tracedAccess
+}
+
+// trace is the distinct names that one task has used, in order. It is guarded by Recorder.mu.
+type trace struct {
+	accesses []*tracedAccess
+	byPath   map[string]*tracedAccess
+	files    []*tracedAccess
+	// firstIndexes has the index of the first access at or below each directory.
+	firstIndexes map[string]int
+	predictions  map[string]*session
+	sessions     []*session
+	queryBudget  int
+	lastNewTime  time.Time
+	isEnded      bool
+}
+
+type tracedAccess struct {
+	Access
+	wasPredicted bool
+	// changeCount counts the ranges that were added.
+	changeCount int
+}
+
+// NewRecorder returns a Recorder for one mount.
+func (s *Service) NewRecorder(config RecorderConfig) *Recorder {
+	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}}
+}
+
+// IsPredicted reports whether a profile has listed path for the task, so that no other prefetching is needed for it.
+func (r *Recorder) IsPredicted(taskID uint32, path string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.traces[taskID]
+	return t != nil && t.predictions[path] != nil
+}
+
+// RecordLookup records that a task has found node, which may not exist, under path.
+func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.findTraceLocked(taskID)
+	if t == nil || t.byPath[path] != nil || len(t.accesses) >= maxAccessCount || len(path) > maxPathLength {
+		return
+	}
+	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}}
+	if predictor := t.predictions[path]; predictor != nil {
+		access.wasPredicted = true
+		predictor.recordHitLocked()
+		r.service.predictedLookups.Inc()
+	}
+	directory, _ := splitPath(path)
+	if access.IsDirectory {
+		directory = path
+	}
+	r.enterDirectoryLocked(t, directory)
+	t.accesses, t.byPath[path], t.lastNewTime = append(t.accesses, access), access, time.Now()
+	if !node.Exists() {
+		return
+	}
+	if access.Identity = node.Identity; !access.IsDirectory {
+		r.files[node.Identity], t.files = access, append(t.files, access)
+		if len(t.files) >= anchorWindow && len(t.files)%anchorInterval == 0 {
+			r.chooseAnchorLocked(t)
+		}
+	}
+}
+
+// RecordRead records that the kernel has read a range of a file.
+func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	start := offset / pageSize * pageSize
+	if access := r.files[file]; access != nil && offset < maxOffset && access.addRange(Range{start, (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
+		access.changeCount++
+	}
+}
+
+func (r *Recorder) findTraceLocked(taskID uint32) *trace {
+	t := r.traces[taskID]
+	if t == nil && len(r.traces) < maxTraceCount {
+		if r.traces == nil {
+			r.traces = map[uint32]*trace{}
+			go r.sweepTraces()
+		}
+		t = &trace{byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]*session{}, queryBudget: queriesPerSession}
+		r.traces[taskID] = t
+	}
+	return t
+}
+
+// enterDirectoryLocked asks for the profiles of directory and its ancestors, as far as they are new to the trace.
+func (r *Recorder) enterDirectoryLocked(t *trace, directory string) {
+	for ; ; directory, _ = splitPath(directory) {
+		if _, isKnown := t.firstIndexes[directory]; isKnown {
+			return
+		}
+		t.firstIndexes[directory] = len(t.accesses)
+		if t.queryBudget > 0 && t.predictions[directory] == nil && !t.isRecordingFirstLoad(directory) {
+			t.queryBudget--
+			go r.queryProfile(t, directory)
+		}
+	}
+}
+
+// isRecordingFirstLoad reports whether a directory at or above path has a session whose profile is still being made.
+func (t *trace) isRecordingFirstLoad(path string) bool {
+	return slices.ContainsFunc(t.sessions, func(s *session) bool { return !s.isEstablished && isWithin(path, s.directory) })
+}
+
+func (r *Recorder) queryProfile(t *trace, directory string) {
+	if !r.service.shouldQuery(directory) {
+		return
+	}
+	first, at, err := r.service.findProfile(directory)
+	if err != nil || len(first.accesses) == 0 {
+		r.service.recordAbsence(directory)
+		return
+	}
+	r.mu.Lock()
+	s := r.addSessionLocked(t, at)
+	r.mu.Unlock()
+	if s != nil {
+		s.run(first)
+	}
+}
+
+func (r *Recorder) chooseAnchorLocked(t *trace) {
+	counts, predictedCount := map[string]int{}, 0
+	window := t.files[len(t.files)-anchorWindow:]
+	for _, access := range window {
+		if access.wasPredicted {
+			predictedCount++
+		}
+	}
+	if 2*predictedCount > anchorWindow || len(t.sessions) >= maxSessions {
+		return
+	}
+	anchor := ""
+	for _, access := range window {
+		for directory, _ := splitPath(access.Path); directory != ""; directory, _ = splitPath(directory) {
+			if counts[directory]++; 4*counts[directory] >= 3*anchorWindow && len(directory) > len(anchor) {
+				anchor = directory
+			}
+		}
+	}
+	if anchor == "" || t.isRecordingFirstLoad(anchor) || slices.ContainsFunc(t.sessions, func(s *session) bool { return isWithin(s.directory, anchor) }) {
+		return
+	}
+	if s := r.addSessionLocked(t, cursor{directory: anchor}); s != nil {
+		go s.run(page{hasMore: true})
+	}
+}
+
+// sweepTraces ends idle traces, until there is none.
+func (r *Recorder) sweepTraces() {
+	for isRunning := true; isRunning; {
+		isRunning = goroutine.Sleep(r.service.lifetime, sweepInterval)
+		r.mu.Lock()
+		for taskID, t := range r.traces {
+			if time.Since(t.lastNewTime) > traceIdleTimeout {
+				r.endTraceLocked(taskID)
+			}
+		}
+		if len(r.traces) == 0 {
+			r.traces, isRunning = nil, false
+		}
+		r.mu.Unlock()
+	}
+}
+
+// EndTask reports the accesses of a task now, instead of after it has been idle.
+func (r *Recorder) EndTask(taskID uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.traces[taskID] != nil {
+		r.endTraceLocked(taskID)
+	}
+}
+
+func (r *Recorder) endTraceLocked(taskID uint32) {
+	t := r.traces[taskID]
+	delete(r.traces, taskID)
+	t.isEnded = true
+	for _, access := range t.files {
+		if r.files[access.Identity] == access {
+			delete(r.files, access.Identity)
+		}
+	}
+	for _, s := range t.sessions {
+		s.progress.Notify()
+	}
+}

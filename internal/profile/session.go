@@ -1,0 +1,168 @@
+package profile
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+)
+
+const (
+	// A task prefetches at most this far ahead of its use of a profile, which is what a wrong profile can cost: the
+	// roots of windowFileCount files, and windowBytes of their ranges.
+	windowFileCount = 512
+	windowBytes     = 16 << 20
+	// Each name that the task then uses allows these, so the window keeps ahead of a task that follows the profile.
+	filesPerHit = 2
+	bytesPerHit = 128 << 10
+	// refillHitCount is the number of hits after which a full window moves on.
+	refillHitCount = 32
+
+	// While no task has ended, a session exchanges accesses at an interval that grows with its age.
+	minLiveInterval  = 8 * time.Millisecond
+	liveIntervalPart = 32
+	// confirmedReportInterval is the share of tasks that report although their profile has predicted nearly everything.
+	confirmedReportInterval = 4
+)
+
+// session is the use of one directory's profile by one trace.
+type session struct {
+	recorder *Recorder
+	trace    *trace
+	cursor
+	// firstIndex is that of the first access that belongs to the profile.
+	firstIndex int
+	// progress is notified when the window moves and when the trace ends.
+	progress goroutine.Signal
+
+	// These are guarded by Recorder.mu.
+	isEstablished bool
+	hitCount      int
+
+	// pending is offered, but beyond the window.
+	pending               []Access
+	fileCount             int
+	byteCount             int64
+	prefetcher            *prefetcher
+	sentChangeCounts      map[*tracedAccess]int
+	firstUnconfirmedIndex int
+}
+
+// addSessionLocked returns nil if the trace has no room for the session, or has it already.
+func (r *Recorder) addSessionLocked(t *trace, at cursor) *session {
+	if t.isEnded || len(t.sessions) >= maxSessions || slices.ContainsFunc(t.sessions, func(s *session) bool { return s.directory == at.directory }) {
+		return nil
+	}
+	s := &session{recorder: r, trace: t, cursor: at, firstIndex: t.firstIndexes[at.directory], progress: goroutine.NewSignal(), sentChangeCounts: map[*tracedAccess]int{}}
+	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher()
+	t.sessions, t.queryBudget = append(t.sessions, s), queriesPerSession
+	return s
+}
+
+func (s *session) recordHitLocked() {
+	if s.hitCount++; s.hitCount%refillHitCount == 0 {
+		s.progress.Notify()
+	}
+}
+
+// run follows the profile from its page offered until the trace ends, and then reports.
+func (s *session) run(offered page) {
+	r, service, startTime := s.recorder, s.recorder.service, time.Now()
+	for service.lifetime.Err() == nil {
+		s.pending, s.afterSequence = append(s.pending, offered.accesses...), offered.lastSequence
+		r.mu.Lock()
+		s.isEstablished = offered.isEstablished
+		admitted, isEnded := s.admitLocked(), s.trace.isEnded
+		r.mu.Unlock()
+		if isEnded {
+			s.report()
+			return
+		}
+		s.prefetcher.start(admitted)
+		offered.accesses = nil
+		switch {
+		case len(s.pending) >= maxPageAccessCount || (offered.isEstablished && !offered.hasMore):
+			s.progress.Wait(service.lifetime)
+			continue
+		case !offered.hasMore:
+			goroutine.Sleep(service.lifetime, minLiveInterval+time.Since(startTime)/liveIntervalPart)
+		}
+		additions, accessCount := s.takeAdditions()
+		var err error
+		if offered, err = service.exchange(service.lifetime, s.cursor, additions, accessCount); err != nil {
+			// The other copy has other sequence numbers, and no live accesses.
+			offered = page{hasMore: s.copyIndex == 0, isEstablished: true}
+			s.copyIndex = copyCount - 1
+		}
+	}
+}
+
+// admitLocked takes the pending accesses that fit into the window, and makes them the trace's predictions.
+func (s *session) admitLocked() (admitted []Access) {
+	count := 0
+	for ; count < len(s.pending) && s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount); count++ {
+		access := s.pending[count]
+		predictor, used := s.trace.predictions[access.Path], s.trace.byPath[access.Path]
+		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
+			s.trace.predictions[access.Path] = s
+		}
+		switch {
+		case used != nil && predictor == nil:
+			s.hitCount++ // The task was ahead of its profile.
+			fallthrough
+		case used != nil || predictor != nil:
+			if len(access.Ranges) == 0 || (used != nil && len(used.Ranges) >= len(access.Ranges)) {
+				continue
+			}
+		}
+		if admitted, s.byteCount = append(admitted, access), s.byteCount+access.countBytes(); !access.Identity.IsZero() {
+			s.fileCount++
+		}
+	}
+	s.pending = s.pending[count:]
+	return admitted
+}
+
+// takeAdditions returns what the task has used since the last call that no profile had predicted, and its progress.
+func (s *session) takeAdditions() (additions []Access, accessCount int) {
+	// A file's reads follow its lookup, so the last accesses are examined again.
+	const reexaminedCount = 16
+	s.recorder.mu.Lock()
+	defer s.recorder.mu.Unlock()
+	accesses := s.trace.accesses
+	if s.isEstablished {
+		return nil, 0
+	}
+	end := min(len(accesses), s.firstUnconfirmedIndex+maxPageAccessCount)
+	for _, access := range accesses[s.firstUnconfirmedIndex:end] {
+		if sentCount, isSent := s.sentChangeCounts[access]; !access.wasPredicted && (!isSent || sentCount != access.changeCount) {
+			s.sentChangeCounts[access] = access.changeCount
+			additions = append(additions, access.Access)
+		}
+	}
+	s.firstUnconfirmedIndex = max(s.firstUnconfirmedIndex, end-reexaminedCount)
+	return additions, len(accesses) - s.firstIndex
+}
+
+// report sends the accesses of an ended trace, unless they are too few to be a load or say nothing new.
+func (s *session) report() {
+	var accesses []Access
+	fileCount, unpredictedCount := 0, 0
+	s.recorder.mu.Lock()
+	for _, access := range s.trace.accesses[s.firstIndex:] {
+		if accesses = append(accesses, access.Access); !access.Identity.IsZero() && !access.IsDirectory {
+			fileCount++
+		}
+		if s.trace.predictions[access.Path] == nil {
+			unpredictedCount++
+		}
+	}
+	isConfirmed := s.isEstablished && 16*unpredictedCount < len(accesses) && 16*s.hitCount > 15*len(s.trace.predictions)
+	isComplete := s.recorder.GetIndex == nil
+	s.recorder.mu.Unlock()
+	if (isComplete && fileCount < anchorWindow) || len(accesses) == 0 || (isConfirmed && rand.IntN(confirmedReportInterval) != 0) {
+		return
+	}
+	s.recorder.service.report(s.directory, accesses, isComplete)
+}
