@@ -12,11 +12,12 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockcache,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
             - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -49,6 +50,7 @@ linters:
           allow:
             - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/blockcache
+            - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
@@ -144,6 +146,7 @@ linters:
             - github.com/pumalo/pumalo/internal/archive
             - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/atomicfile
+            - github.com/pumalo/pumalo/internal/blockslice
             - github.com/pumalo/pumalo/internal/blockstore
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/fsck

@@ -5,7 +5,6 @@
 package blockcache
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -34,7 +34,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Cache holds recently used blocks. It is safe for concurrent use. Block data is shared and must not be modified.
+// Cache holds recently used blocks, and slices of blocks. It is safe for concurrent use. Block data is shared and must not be modified.
 type Cache struct {
 	memory           memoryTier
 	disk             *diskTier
@@ -78,42 +78,59 @@ func (c *Cache) Close() error {
 	return nil
 }
 
-// GetFromMemory returns a block from the memory tier. It takes no lock and allocates nothing.
-func (c *Cache) GetFromMemory(hash id.Hash) ([]byte, bool) { return c.memory.get(hash) }
+// GetFromMemory returns what the memory tier has of a block. It takes no lock and allocates nothing.
+func (c *Cache) GetFromMemory(hash id.Hash) (blockslice.Slice, bool) { return c.memory.get(hash) }
 
-// Get returns a block from either tier.
-func (c *Cache) Get(hash id.Hash) ([]byte, bool) {
-	if data, isCached := c.memory.get(hash); isCached {
-		return data, true
+// Get returns the whole block, or else a slice that answers request, from either tier.
+func (c *Cache) Get(request blockslice.Request) (blockslice.Slice, bool) {
+	hash := request.Hash
+	content, isInMemory := c.memory.get(hash)
+	if isInMemory && content.Answers(request) {
+		return content, true
 	}
-	data, isCached := c.disk.get(hash)
-	if !isCached {
-		c.misses.Inc()
-		return nil, false
+	data, isOnDisk := c.disk.get(hash, func(data []byte) bool { return id.HashBlock(data) == hash })
+	if isOnDisk {
+		content = blockslice.NewWhole(data)
+	} else if !isInMemory && request.IsSliceable() {
+		content, isOnDisk = c.disk.getSlices(hash)
 	}
-	c.diskHits.Inc()
-	c.memory.put(hash, data)
-	return data, true
+	if isOnDisk {
+		if content = c.memory.put(hash, content); content.Answers(request) {
+			c.diskHits.Inc()
+			return content, true
+		}
+	}
+	c.misses.Inc()
+	return blockslice.Slice{}, false
 }
 
-// Contains reports, without I/O, whether Get is likely to find the block.
-func (c *Cache) Contains(hash id.Hash) bool {
-	_, isInMemory := c.memory.entries.Load(hash)
-	return isInMemory || c.disk.contains(hash)
-}
-
-// Put adds a block that the caller has verified. It never waits for the disk: while the disk tier's queue is full,
-// blocks go only to the memory tier.
-func (c *Cache) Put(hash id.Hash, data []byte) {
-	if len(data) <= smallBlockLimit {
-		data = bytes.Clone(data) // a small block must not keep alive the network frame that it is a slice of
+// Contains reports, without I/O, whether Get may find an answer to request. For a whole block it is likely to.
+func (c *Cache) Contains(request blockslice.Request) bool {
+	if entry := c.memory.peek(request.Hash); entry != nil {
+		return entry.content.Load().Answers(request) || c.disk.contains(request.Hash)
 	}
-	c.memory.put(hash, data)
-	c.disk.put(hash, data)
+	return c.disk.contains(request.Hash) || request.IsSliceable() && c.disk.contains(getSliceName(request.Hash, 0))
 }
 
-// PutInMemory adds a verified block to the memory tier alone, for a block that is on the local disk already.
-func (c *Cache) PutInMemory(hash id.Hash, data []byte) { c.memory.put(hash, data) }
+// Put adds a block or a slice that the caller has verified, and returns it merged with the cached slice of its block.
+// It never waits for the disk: while the disk tier's queue is full, content goes only to the memory tier.
+func (c *Cache) Put(hash id.Hash, content blockslice.Slice) blockslice.Slice {
+	if len(content.Data) <= smallBlockLimit || !content.IsWhole() {
+		content = content.Clone() // it must not keep alive the network frame that it is a part of
+	}
+	merged := c.memory.put(hash, content)
+	if merged.IsWhole() {
+		c.disk.put(hash, merged.Data)
+	} else {
+		c.disk.putSlice(hash, content)
+	}
+	return merged
+}
+
+// PutInMemory is Put for the memory tier alone, for a block that is on the local disk already.
+func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.Slice {
+	return c.memory.put(hash, content)
+}
 
 // Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
 // it calls Flush at least every MaxQueuedBytes.

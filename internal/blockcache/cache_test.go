@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -40,15 +41,19 @@ func openCache(t cleanupT, fileSystem vfs.FS, memoryBytes, diskBytes int64) *Cac
 func putBlocks(cache *Cache, firstSerial, count, size int) (hashes []id.Hash) {
 	for serial := range count {
 		hash, data := newBlock(firstSerial+serial, size)
-		cache.Put(hash, data)
+		cache.Put(hash, blockslice.NewWhole(data))
 		hashes = append(hashes, hash)
 	}
 	return hashes
 }
 
-func countHits(get func(id.Hash) ([]byte, bool), hashes []id.Hash) (hitCount int) {
+func (c *Cache) getWhole(hash id.Hash) (blockslice.Slice, bool) {
+	return c.Get(blockslice.NewWholeRequest(hash))
+}
+
+func countHits(get func(id.Hash) (blockslice.Slice, bool), hashes []id.Hash) (hitCount int) {
 	for _, hash := range hashes {
-		if data, isCached := get(hash); isCached && id.HashBlock(data) == hash {
+		if data, isCached := get(hash); isCached && id.HashBlock(data.Data) == hash {
 			hitCount++
 		}
 	}
@@ -79,15 +84,15 @@ func TestCacheIsCorrectAndBoundedThroughCrashes(t *testing.T) {
 			t.Repeat(map[string]func(*rapid.T){
 				"put": func(t *rapid.T) {
 					hash, data := drawBlock(t)
-					cache.Put(hash, data)
-					require.Equal(t, 1, countHits(cache.Get, []id.Hash{hash}))
+					cache.Put(hash, blockslice.NewWhole(data))
+					require.Equal(t, 1, countHits(cache.getWhole, []id.Hash{hash}))
 				},
 				"get": func(t *rapid.T) {
 					hash, expected := drawBlock(t)
-					if data, isCached := cache.Get(hash); isCached {
-						require.Equal(t, expected, data)
+					if data, isCached := cache.getWhole(hash); isCached {
+						require.Equal(t, expected, data.Data)
 					} else {
-						require.False(t, cache.Contains(hash))
+						require.False(t, cache.Contains(blockslice.NewWholeRequest(hash)))
 					}
 				},
 				"wait": func(*rapid.T) { time.Sleep(2 * writeDelay) },
@@ -115,10 +120,10 @@ func TestDiskTierSurvivesRestartAndKeepsHotBlocks(t *testing.T) {
 	for round := range 100 {
 		require.NoError(t, cache.Close())
 		cache = openCache(t, disk, 1, 1<<20)
-		require.Equal(t, len(hot), countHits(cache.Get, hot))
+		require.Equal(t, len(hot), countHits(cache.getWhole, hot))
 		putBlocks(cache, 100+10*round, 10, 4000)
 	}
-	require.Zero(t, countHits(cache.Get, cold))
+	require.Zero(t, countHits(cache.getWhole, cold))
 }
 
 func TestStreamingKeepsSmallBlocksHotBlocksAndReadAhead(t *testing.T) {
@@ -150,9 +155,9 @@ func TestSlowOrFailingDiskNeverBlocksPut(t *testing.T) {
 		start := time.Now()
 		hashes := putBlocks(cache, 1, 80, 1<<20)
 		require.Zero(t, time.Since(start))
-		require.Less(t, countHits(cache.Get, hashes), 70, "the queue is bounded")
+		require.Less(t, countHits(cache.getWhole, hashes), 70, "the queue is bounded")
 		require.NoError(t, cache.Flush(t.Context()))
-		require.Equal(t, 3, countHits(cache.Get, hashes))
+		require.Equal(t, 3, countHits(cache.getWhole, hashes))
 	})
 }
 
@@ -161,7 +166,7 @@ func TestDiskTierYieldsToFullFileSystem(t *testing.T) {
 	cache := openCache(t, disk, 1, 0)
 	hashes := putBlocks(cache, 0, 10, 4000)
 	require.NoError(t, cache.Flush(t.Context()))
-	require.Equal(t, 10, countHits(cache.Get, hashes))
+	require.Equal(t, 10, countHits(cache.getWhole, hashes))
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 9 << 30})
 	putBlocks(cache, 10, 1, 4000)
 	require.NoError(t, cache.Flush(t.Context()))
@@ -175,9 +180,9 @@ func TestConcurrentUse(t *testing.T) {
 		users.Go(func() {
 			for i := range 2000 {
 				hash, expected := newBlock((i*7+user)%150, 2000)
-				if data, isCached := cache.Get(hash); isCached {
-					assert.Equal(t, expected, data)
-				} else if cache.Put(hash, expected); i%10 == 0 {
+				if data, isCached := cache.getWhole(hash); isCached {
+					assert.Equal(t, expected, data.Data)
+				} else if cache.Put(hash, blockslice.NewWhole(expected)); i%10 == 0 {
 					assert.NoError(t, cache.Flush(t.Context()))
 				}
 			}
@@ -227,6 +232,6 @@ func TestTinyBlocksAreLimitedInNumber(t *testing.T) {
 		require.NoError(t, cache.Flush(t.Context()))
 	}
 	require.Equal(t, memoryBytes/minEntrySize, countHits(cache.GetFromMemory, newest))
-	require.Equal(t, batchLength, countHits(cache.Get, newest))
+	require.Equal(t, batchLength, countHits(cache.getWhole, newest))
 	require.LessOrEqual(t, cache.disk.countBlocks(), int64(minBlockLimit+batchLength))
 }

@@ -161,17 +161,18 @@ func (d *diskTier) contains(hash id.Hash) bool {
 	return isOnDisk || isQueued
 }
 
-func (d *diskTier) get(hash id.Hash) ([]byte, bool) {
+// get returns the data that is stored under hash, if verify accepts it.
+func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, bool) {
 	d.mu.RLock()
 	data, isQueued := d.mu.queuedData[hash]
 	location, isOnDisk := d.mu.locations[getKey(hash)]
 	isNearEviction := isOnDisk && d.mu.size > d.config.DiskBytes/4*3 && location.segment <= d.mu.segments[len(d.mu.segments)/4].number
 	d.mu.RUnlock()
 	if isQueued || !isOnDisk {
-		return data, isQueued
+		return data, isQueued && verify(data)
 	}
 	data, err := d.readBlock(location)
-	isIntact := err == nil && id.HashBlock(data) == hash
+	isIntact := err == nil && verify(data)
 	if isIntact && !isNearEviction {
 		return data, true
 	}

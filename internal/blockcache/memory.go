@@ -6,13 +6,14 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
 const (
 	smallBlockLimit = 32 << 10
 	// entryOverhead approximates the memory of a memoryEntry and its map node.
-	entryOverhead = 200
+	entryOverhead = 256
 	// minEntrySize limits the number of entries, each of which Go's garbage collector must trace. Smaller blocks are
 	// mostly version roots, which are also cached in decoded form (journal/large-tree.md).
 	minEntrySize = 2 << 10
@@ -39,15 +40,20 @@ type memoryTier struct {
 }
 
 type memoryEntry struct {
-	hash   id.Hash
-	data   []byte
-	credit atomic.Int32
-	next   *memoryEntry
+	hash    id.Hash
+	content atomic.Pointer[blockslice.Slice] // grows, under memoryTier.mu, until it is whole
+	credit  atomic.Int32
+	next    *memoryEntry
+	queue   *clockQueue
 	// creditThreshold is the value of insertedBytes from which hits earn credit.
 	creditThreshold int64
 }
 
-func (e *memoryEntry) getSize() int64 { return max(int64(len(e.data))+entryOverhead, minEntrySize) }
+func getEntrySize(content *blockslice.Slice) int64 {
+	return max(int64(content.GetEncodedSize())+entryOverhead, minEntrySize)
+}
+
+func (e *memoryEntry) getSize() int64 { return getEntrySize(e.content.Load()) }
 
 type clockQueue struct {
 	head, tail *memoryEntry
@@ -73,31 +79,54 @@ func (q *clockQueue) pop() *memoryEntry {
 	return entry
 }
 
-func (m *memoryTier) get(hash id.Hash) ([]byte, bool) {
-	value, isCached := m.entries.Load(hash)
-	if !isCached {
-		return nil, false
+// peek is get without counting a hit.
+func (m *memoryTier) peek(hash id.Hash) *memoryEntry {
+	value, _ := m.entries.Load(hash)
+	entry, _ := value.(*memoryEntry)
+	return entry
+}
+
+func (m *memoryTier) get(hash id.Hash) (blockslice.Slice, bool) {
+	entry := m.peek(hash)
+	if entry == nil {
+		return blockslice.Slice{}, false
 	}
-	entry := value.(*memoryEntry)
 	if credit := entry.credit.Load(); credit < maxCredit && m.insertedBytes.Load() >= entry.creditThreshold {
 		entry.credit.Store(credit + 1)
 	}
-	return entry.data, true
+	return *entry.content.Load(), true
 }
 
-func (m *memoryTier) put(hash id.Hash, data []byte) {
-	entry := &memoryEntry{hash: hash, data: data}
-	if entry.getSize() > m.capacity {
-		return
+// put merges content with the cached slice of its block, and returns the result.
+func (m *memoryTier) put(hash id.Hash, content blockslice.Slice) blockslice.Slice {
+	if getEntrySize(&content) > m.capacity {
+		return content
 	}
-	entry.creditThreshold = m.insertedBytes.Load() + m.capacity/3
-	if _, isCached := m.entries.LoadOrStore(hash, entry); isCached {
-		return
-	}
-	m.insertedBytes.Add(entry.getSize())
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for m.small.size+m.large.size+entry.getSize() > m.capacity {
+	if entry := m.peek(hash); entry != nil {
+		content = blockslice.Merge(content, *entry.content.Load())
+		growth := getEntrySize(&content) - entry.getSize()
+		entry.content.Store(&content)
+		entry.queue.size += growth
+		m.insertedBytes.Add(growth)
+		m.evictEntriesLocked(0)
+		return content
+	}
+	entry := &memoryEntry{hash: hash, queue: &m.large, creditThreshold: m.insertedBytes.Load() + m.capacity/3}
+	if content.BlockSize <= smallBlockLimit {
+		entry.queue = &m.small
+	}
+	entry.content.Store(&content)
+	m.insertedBytes.Add(entry.getSize())
+	m.evictEntriesLocked(entry.getSize())
+	m.entries.Store(hash, entry)
+	entry.queue.push(entry)
+	return content
+}
+
+func (m *memoryTier) evictEntriesLocked(newBytes int64) {
+	for m.small.size+m.large.size+newBytes > m.capacity {
 		queue := &m.large
 		if m.small.size > m.capacity/2 || m.large.head == nil {
 			queue = &m.small
@@ -107,11 +136,6 @@ func (m *memoryTier) put(hash id.Hash, data []byte) {
 		} else {
 			m.entries.Delete(victim.hash)
 		}
-	}
-	if len(data) <= smallBlockLimit {
-		m.small.push(entry)
-	} else {
-		m.large.push(entry)
 	}
 }
 

@@ -40,6 +40,20 @@ func (s *Store) Get(hash id.Hash) ([]byte, error) {
 	return nil, err
 }
 
+// ReadUnverified fills buffer with the bytes of a block from offset. The caller must verify them, and call Get if they
+// are wrong or unreadable, which quarantines a corrupt block.
+func (s *Store) ReadUnverified(hash id.Hash, buffer []byte, offset int) error {
+	entry, segment, err := s.acquireSegment(hash)
+	if err != nil {
+		return err
+	}
+	defer segment.release()
+	if length, err := segment.file.ReadAt(buffer, int64(entry.offset)+recordHeaderSize+int64(offset)); length < len(buffer) {
+		return err
+	}
+	return nil
+}
+
 // acquireSegment returns a block's entry and a reference to its segment.
 func (s *Store) acquireSegment(hash id.Hash) (indexEntry, *segment, error) {
 	for {

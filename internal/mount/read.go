@@ -14,33 +14,48 @@ import (
 )
 
 const (
-	// minSequentialBytes is how much a reader must read in order before blocks are fetched ahead of it.
+	// minContiguousBytes is how much a reader must read without a gap before whole blocks are fetched for it. It exceeds
+	// what the kernel reads ahead for one small read.
+	minContiguousBytes = 96 << 10
+	// minSequentialBytes is how much a reader must read nearly in order before many blocks are fetched ahead of it.
 	minSequentialBytes = 1 << 20
 	maxReadaheadBytes  = 32 << 20
 )
 
-// readahead detects a sequential reader of one file. Sparse readers fetch only the blocks that they touch.
+// readahead detects a sequential reader of one file. Sparse readers fetch only the pages that they touch.
 type readahead struct {
-	mu                    sync.Mutex
-	nextOffset, runLength int64
-	prefetchedEnd         int64
+	mu                                      sync.Mutex
+	nextOffset, runLength, contiguousLength int64
+	prefetchedEnd                           int64
 }
 
-// observe records a read, and returns the range to fetch ahead, which is usually empty.
-func (a *readahead) observe(offset, length int64) (start, end int64) {
+// observe records a read of a file of fileSize bytes. It returns the range to prefetch, which is usually empty, and else
+// ends with a block.
+func (a *readahead) observe(offset, length, fileSize int64) (start, end int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	isContiguous := offset == a.nextOffset || offset == 0
+	if offset != a.nextOffset {
+		a.contiguousLength = 0
+	}
 	// The kernel's own readahead requests are concurrent, so they arrive slightly out of order.
 	tolerance := max(2*length, version.BlockSize)
 	if offset < a.nextOffset-tolerance || offset > a.nextOffset+tolerance {
 		a.nextOffset, a.runLength, a.prefetchedEnd = offset, 0, 0
 	}
-	a.nextOffset, a.runLength = max(a.nextOffset, offset+length), a.runLength+length
-	window := min(2*a.runLength, maxReadaheadBytes)
-	if a.runLength < minSequentialBytes || a.prefetchedEnd-a.nextOffset > window*3/4 {
+	window := a.contiguousLength
+	a.nextOffset, a.runLength, a.contiguousLength = max(a.nextOffset, offset+length), a.runLength+length, a.contiguousLength+length
+	switch {
+	case a.runLength >= minSequentialBytes:
+		window = min(2*a.runLength, maxReadaheadBytes)
+	case !isContiguous || a.contiguousLength < minContiguousBytes && fileSize > version.BlockSize:
 		return 0, 0
 	}
-	start, a.prefetchedEnd = max(a.prefetchedEnd, a.nextOffset), a.nextOffset+window
+	if a.prefetchedEnd-a.nextOffset > window*3/4 {
+		return 0, 0
+	}
+	blockEnd := (a.nextOffset + version.BlockSize - 1) / version.BlockSize * version.BlockSize
+	start, a.prefetchedEnd = max(a.prefetchedEnd, offset), max(blockEnd, (a.nextOffset+window)/version.BlockSize*version.BlockSize)
 	return start, a.prefetchedEnd
 }
 
@@ -56,7 +71,7 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		if offset == 0 {
 			fs.tree.RecordFirstRead(state.Node)
 		}
-		if start, end := r.inode.readahead.observe(offset, int64(length)); start < end {
+		if start, end := r.inode.readahead.observe(offset, int64(length), content.Size); start < end {
 			// The read that needs a block reports the failure to fetch it.
 			_ = fs.tree.Versions.PrefetchRange(r, content, start, end-start)
 		}

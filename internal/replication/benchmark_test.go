@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
@@ -21,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 var benchmarkPeerCount = flag.Int("benchmark-peers", 16, "number of peers in the benchmarks")
@@ -135,7 +137,7 @@ func BenchmarkColdRead(b *testing.B) {
 			measureRun(b, c, func() {
 				for first := 0; first < len(hashes); first += workload.batchSize {
 					end := min(first+workload.batchSize, len(hashes))
-					reader.Prefetch(hashes[end:min(end+workload.readAheadCount, len(hashes))])
+					reader.Prefetch(sliceutil.Map(hashes[end:min(end+workload.readAheadCount, len(hashes))], blockslice.NewWholeRequest))
 					if _, err := reader.GetMany(b.Context(), hashes[first:end]); err != nil {
 						b.Fatal(err)
 					}

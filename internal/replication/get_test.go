@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 func TestConcurrentReadersShareOneFetchAndSurviveItsOwner(t *testing.T) {
@@ -68,7 +70,7 @@ func TestMulticastFindsAnUnpublishedCopy(t *testing.T) {
 		hash := id.HashBlock(data)
 		_, err := c.Peers[1].Service.Get(t.Context(), hash)
 		require.ErrorIs(t, err, errkind.NotFound)
-		c.AddPeer().Cache.Put(hash, data)
+		c.AddPeer().Cache.Put(hash, blockslice.NewWhole(data))
 		requireReadable(t, c.Peers[1], []id.Hash{hash})
 		holders, err := c.Peers[1].Service.FindHolders(t.Context(), []id.Hash{hash, uploadBlocks(t, c.Peers[0], 1, 100)[0]})
 		require.NoError(t, err)
@@ -117,7 +119,7 @@ func TestBlockThatIsCorruptedInTransitIsRejected(t *testing.T) {
 func TestPrefetchAndWarmFillTheCacheAndAScanDoesNot(t *testing.T) {
 	runCluster(t, options{PeerCount: 3}, func(t *testing.T, c *cluster) {
 		hashes, reader := uploadBlocks(t, c.Peers[0], 60, 128<<10), c.AddPeer()
-		reader.Service.Prefetch(hashes[:20])
+		reader.Service.Prefetch(sliceutil.Map(hashes[:20], blockslice.NewWholeRequest))
 		require.NoError(t, reader.Service.Warm(t.Context(), hashes[20:30]))
 		blocks, err := reader.Service.FetchUncached(t.Context(), append([]id.Hash{{1}}, hashes[30:]...))
 		require.NoError(t, err)
@@ -127,7 +129,7 @@ func TestPrefetchAndWarmFillTheCacheAndAScanDoesNot(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		for index, hash := range hashes {
-			require.Equal(t, index < 30, reader.Cache.Contains(hash), "block %d", index)
+			require.Equal(t, index < 30, reader.Cache.Contains(blockslice.NewWholeRequest(hash)), "block %d", index)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication"
@@ -77,7 +78,9 @@ func listHolders(c *cluster, hash id.Hash) []*testPeer {
 func findNonHolder(c *cluster, hash id.Hash) *testPeer {
 	holders := listHolders(c, hash)
 	running := c.ListRunning()
-	return running[slices.IndexFunc(running, func(peer *testPeer) bool { return !slices.Contains(holders, peer) && !peer.Cache.Contains(hash) })]
+	return running[slices.IndexFunc(running, func(peer *testPeer) bool {
+		return !slices.Contains(holders, peer) && !peer.Cache.Contains(blockslice.NewWholeRequest(hash))
+	})]
 }
 
 // sumMetric returns the total of a counter over peers and label values.

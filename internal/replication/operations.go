@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
@@ -25,8 +26,13 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 }
 
 // Prefetch calls [fetch.Client.Prefetch].
-func (s *Service) Prefetch(hashes []id.Hash) {
-	s.fetcher.Prefetch(hashes)
+func (s *Service) Prefetch(requests []blockslice.Request) {
+	s.fetcher.Prefetch(requests)
+}
+
+// GetSlices calls [fetch.Client.GetSlices].
+func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+	return s.fetcher.GetSlices(ctx, requests)
 }
 
 // Warm calls [fetch.Client.Warm].

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -49,7 +51,12 @@ func (g blockGetter) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	return blocks[0], nil
 }
 
-func (blockGetter) Prefetch([]id.Hash) {}
+func (g blockGetter) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+	blocks, err := g.GetMany(ctx, sliceutil.Map(requests, func(request blockslice.Request) id.Hash { return request.Hash }))
+	return sliceutil.Map(blocks, blockslice.NewWhole), err
+}
+
+func (blockGetter) Prefetch([]blockslice.Request) {}
 
 func newMissingBlockError(hash id.Hash) error {
 	return errkind.NotFound.Errorf("block %s is %w", hash, ErrMissing)

@@ -26,6 +26,10 @@ const (
 	maxSubtreeTimes = 8192
 	prefetchTimeout = 5 * time.Second
 
+	// A large file is often read sparsely, so only the kernel's largest first read of it is prefetched.
+	largeFileSize       = 1 << 20
+	largeFileHeaderSize = 128 << 10
+
 	// These bound the roots, and the data blocks, that are prefetched in vain before prefetching slows down.
 	rootBudgetCapacity    = 2048
 	contentBudgetCapacity = 128
@@ -168,7 +172,11 @@ func (p prefetch) loadEntries(entries []version.Entry) []Node {
 func (p prefetch) loadFirstBlocks(nodes []Node) {
 	for _, node := range nodes {
 		if hasDataBlocks(node) && p.tree.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
-			_ = p.tree.Versions.PrefetchRange(p.ctx, node.Root.Content, 0, 1)
+			length := int64(version.BlockSize)
+			if node.Root.Content.Size > largeFileSize {
+				length = largeFileHeaderSize
+			}
+			_ = p.tree.Versions.PrefetchRange(p.ctx, node.Root.Content, 0, length)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -52,7 +53,18 @@ func (m *memoryBlocks) GetMany(ctx context.Context, hashes []id.Hash) (blocks []
 	return blocks, nil
 }
 
-func (m *memoryBlocks) Prefetch([]id.Hash) {}
+func (m *memoryBlocks) GetSlices(ctx context.Context, requests []blockslice.Request) (parts []blockslice.Slice, err error) {
+	for _, request := range requests {
+		block, err := m.Get(ctx, request.Hash)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, blockslice.NewWhole(block).Cut(request))
+	}
+	return parts, nil
+}
+
+func (m *memoryBlocks) Prefetch([]blockslice.Request) {}
 
 func (m *memoryBlocks) Put(_ context.Context, data []byte) (id.Hash, error) {
 	hash := id.HashBlock(data)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 )
 
 // extent places bytes within one block of a file. They are a range of the stored block source, or else data.
@@ -103,14 +103,24 @@ func listSources(extents []extent) (sources []fileReference, sourceIndexes []int
 	return sources, sourceIndexes
 }
 
-// readExtents returns the bytes of each extent, which are shared. It fetches their sources in parallel.
-func (s *Store) readExtents(ctx context.Context, extents []extent) ([][]byte, error) {
-	sources, sourceIndexes := listSources(extents)
-	hashes := make([]id.Hash, len(sources))
-	for index, source := range sources {
-		hashes[index] = source.hash
+// listRequests is listSources, with the leaves of each source that extents use.
+func listRequests(extents []extent) (requests []blockslice.Request, requestIndexes []int) {
+	sources, requestIndexes := listSources(extents)
+	requests = make([]blockslice.Request, len(sources))
+	for position, x := range extents {
+		if x.data == nil {
+			request := &requests[requestIndexes[position]]
+			request.Hash, request.BlockSize = x.source.hash, int(x.source.dataBytes)
+			request.Leaves |= blockslice.GetLeaves(int(x.sourceOffset), int(x.length))
+		}
 	}
-	blocks, err := s.getBlocks(ctx, hashes)
+	return requests, requestIndexes
+}
+
+// readExtents returns the bytes of each extent, which are shared. It fetches their leaves in parallel.
+func (s *Store) readExtents(ctx context.Context, extents []extent) ([][]byte, error) {
+	requests, requestIndexes := listRequests(extents)
+	sources, err := s.getter.GetSlices(ctx, requests)
 	if err != nil {
 		return nil, classifyChildError(err)
 	}
@@ -119,14 +129,15 @@ func (s *Store) readExtents(ctx context.Context, extents []extent) ([][]byte, er
 		if data[position] = x.data; x.data != nil {
 			continue
 		}
-		block := blocks[sourceIndexes[position]]
-		if hasMagic(block, escapedDataMagic) {
-			block = block[headerSize:]
+		// An escaped block is longer than requested, so it arrives whole.
+		source := sources[requestIndexes[position]]
+		if source.IsWhole() && hasMagic(source.Data, escapedDataMagic) {
+			source = blockslice.NewWhole(source.Data[headerSize:])
 		}
-		if int64(len(block)) != x.source.dataBytes {
-			return nil, errkind.Corrupt.Errorf("data block %s has %d bytes, expected %d", x.source.hash, len(block), x.source.dataBytes)
+		if int64(source.BlockSize) != x.source.dataBytes {
+			return nil, errkind.Corrupt.Errorf("data block %s has %d bytes, expected %d", x.source.hash, source.BlockSize, x.source.dataBytes)
 		}
-		data[position] = block[x.sourceOffset : x.sourceOffset+x.length]
+		data[position] = source.GetBytes(int(x.sourceOffset), int(x.length))
 	}
 	return data, nil
 }

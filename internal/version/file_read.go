@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 )
 
 // maxReadBatch limits the bytes that ReadAt fetches at once, whatever the size of its buffer.
@@ -31,7 +30,7 @@ func (c Content) clampFileRange(offset, length int64) (int64, error) {
 }
 
 // ReadSlices returns up to length bytes of a file from offset, as consecutive slices that are shared and must not be
-// modified. The result is short only at the end of the file. It fetches the blocks that it needs in parallel.
+// modified. The result is short only at the end of the file. It fetches only the leaves that it needs, in parallel.
 func (s *Store) ReadSlices(ctx context.Context, content Content, offset int64, length int) ([][]byte, error) {
 	end, err := content.clampFileRange(offset, int64(length))
 	if err != nil || end == offset {
@@ -66,30 +65,6 @@ func fillBuffer(buffer []byte, offset int64, readSlices func(offset int64, lengt
 			return byteCount, err
 		}
 	}
-}
-
-// PrefetchRange starts to fetch the data blocks of a byte range. It waits only for tree nodes.
-func (s *Store) PrefetchRange(ctx context.Context, content Content, offset, length int64) error {
-	end, err := content.clampFileRange(offset, length)
-	if err != nil || end == offset || content.file == nil {
-		return err
-	}
-	var hashes []id.Hash
-	err = s.visitStoredBlocks(ctx, content.file, content.file.getBlockRange(offset, end), func(_ int64, block storedBlock) error {
-		sources, _ := listSources(block.listExtents())
-		for _, source := range sources {
-			hashes = append(hashes, source.hash)
-		}
-		if len(hashes) >= fanout {
-			s.getter.Prefetch(hashes)
-			hashes = nil
-		}
-		return nil
-	})
-	if len(hashes) > 0 {
-		s.getter.Prefetch(hashes)
-	}
-	return err
 }
 
 var errStopVisiting = errors.New("stop visiting data blocks")

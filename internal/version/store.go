@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -17,8 +18,10 @@ import (
 type Getter interface {
 	Get(ctx context.Context, hash id.Hash) ([]byte, error)
 	GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error)
-	// Prefetch starts to fetch blocks, and does not wait.
-	Prefetch(hashes []id.Hash)
+	// GetSlices returns for each request a slice that answers it, which may be the whole block.
+	GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error)
+	// Prefetch starts to fetch blocks or slices, and does not wait.
+	Prefetch(requests []blockslice.Request)
 }
 
 // Putter stores blocks, and is safe for concurrent use. Put takes ownership of data, and the Store's Getter must
@@ -36,6 +39,9 @@ type Store struct {
 	allowsPatches func() bool
 	writeMemory   writeMemory
 	merges        *semaphore.Weighted
+
+	cachedView    *Store // reads only decoded blocks
+	prefetchWalks *semaphore.Weighted
 }
 
 // cachedBlock is a decoded block. It never aliases the encoded bytes, which may be part of a larger buffer.
@@ -56,6 +62,7 @@ func NewStore(getter Getter, cacheBytes int64) *Store {
 		Executor: func(maintain func()) { maintain() },
 	})
 	return &Store{getter: getter, cache: cache, allowsPatches: func() bool { return false }, merges: semaphore.NewWeighted(maxConcurrentMerges),
+		cachedView: &Store{getter: refusingGetter{getter}, cache: cache}, prefetchWalks: semaphore.NewWeighted(maxPrefetchWalks),
 		writeMemory: writeMemory{limit: maxWriteMemory, failed: map[weak.Pointer[FileEditor]]int64{}}}
 }
 

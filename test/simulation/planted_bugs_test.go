@@ -40,7 +40,11 @@ var plantedBugs = []plantedBug{
 	}},
 	{"skipping the hash check", []patch{
 		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
-		{"internal/replication/fetch/request.go", "id.HashBlock(data) == hash", "len(data) > 0"},
+		{"internal/blockslice/slice.go", "id.HashBlock(s.Data) == hash", "len(s.Data) > 0"},
+	}},
+	{"skipping the slice check", []patch{
+		{"internal/blockslice/outboard.go", "hash == request.Hash", "!hash.IsZero()"},
+		{"internal/blockslice/slice.go", "(&treeWalker{Slice: s}).hashRoot() == hash", "true"},
 	}},
 }
 

@@ -48,10 +48,11 @@ type Client struct {
 	Config
 	metrics *metrics
 	server  *server
+	cutter  *sliceCutter
 
 	fetches        fetchTable
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
-	prefetchBudget *semaphore.Weighted // blocks
+	prefetches     prefetchQueue
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
 	upstreams      upstreamSet
@@ -62,9 +63,9 @@ type Client struct {
 func New(config Config) *Client {
 	c := &Client{
 		Config: config, metrics: newMetrics(config.Metrics),
-		prefetchBudget: semaphore.NewWeighted(maxPrefetchCount),
-		hedgeSlots:     semaphore.NewWeighted(maxSpeculativeHedges),
-		searchLimiter:  rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+		cutter:        &sliceCutter{store: config.Store},
+		hedgeSlots:    semaphore.NewWeighted(maxSpeculativeHedges),
+		searchLimiter: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)

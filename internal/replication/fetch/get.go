@@ -1,10 +1,12 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -13,11 +15,6 @@ import (
 )
 
 const (
-	// maxPrefetchCount limits the blocks that are being prefetched. Further ones are dropped.
-	maxPrefetchCount = 8192
-	// prefetchBatchSize is the number of blocks that stay in memory until the last of them has arrived.
-	prefetchBatchSize = 512
-
 	// warmBatchSize blocks of the default size fit into the cache's write queue.
 	warmBatchSize = 128
 
@@ -29,46 +26,41 @@ const (
 // errkind.NotFound if a continuous member of the bucket and every other reachable peer lack the block, and with
 // errkind.Unavailable if the peers that could have it do not answer.
 func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
-	if data, isCached := c.getFromMemory(hash); isCached {
-		return data, nil
-	}
-	f, isOwner := c.fetches.joinFetch(hash)
-	if isOwner {
-		c.runFetches(ctx, []*fetch{f})
-	}
-	return c.waitForFetch(ctx, f)
+	read := c.startRead(blockslice.NewWholeRequest(hash))
+	c.runFetches(ctx, claimFetches(read.fetches))
+	block, err := c.waitForRead(ctx, read)
+	return block.Data, err
 }
 
 // GetMany is Get for many blocks, with one request to each holder.
 func (c *Client) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
-	blocks, fetches := make([][]byte, len(hashes)), make([]*fetch, len(hashes))
+	blocks, err := c.GetSlices(ctx, sliceutil.Map(hashes, blockslice.NewWholeRequest))
+	return sliceutil.Map(blocks, func(block blockslice.Slice) []byte { return block.Data }), err
+}
+
+// GetSlices is GetMany for parts of blocks. It fetches only the leaves that are neither cached nor being fetched. A
+// result may have more leaves than were requested.
+func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
+	reads := sliceutil.Map(requests, c.startRead)
 	var owned []*fetch
-	for index, hash := range hashes {
-		var isCached, isOwner bool
-		if blocks[index], isCached = c.getFromMemory(hash); isCached {
-			continue
-		}
-		if fetches[index], isOwner = c.fetches.joinFetch(hash); isOwner {
-			owned = append(owned, fetches[index])
-		}
+	for _, read := range reads {
+		owned = append(owned, claimFetches(read.fetches)...)
 	}
 	c.runFetches(ctx, owned)
-	for index, f := range fetches {
-		if f == nil {
-			continue
-		}
+	results := make([]blockslice.Slice, len(requests))
+	for index, read := range reads {
 		var err error
-		if blocks[index], err = c.waitForFetch(ctx, f); err != nil {
+		if results[index], err = c.waitForRead(ctx, read); err != nil {
 			return nil, err
 		}
 	}
-	return blocks, nil
+	return results, nil
 }
 
 // FetchUncached is GetMany for a scan: it adds nothing to the cache. A block that a complete member of its bucket and
 // every other reachable peer lack gives a nil element.
 func (c *Client) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
-	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch { return newFetch(hash, true) })
+	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch { return newFetch(blockslice.NewWholeRequest(hash), true) })
 	c.runFetches(ctx, fetches)
 	blocks := make([][]byte, len(hashes))
 	for index, f := range fetches {
@@ -78,50 +70,13 @@ func (c *Client) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte,
 		case errors.Is(f.err, errkind.NotFound):
 		case f.err != nil:
 			return nil, f.err
-		case f.data == nil:
+		case f.result.Data == nil:
 			blocks[index] = []byte{}
 		default:
-			blocks[index] = f.data
+			blocks[index] = f.result.Data
 		}
 	}
 	return blocks, nil
-}
-
-// Prefetch starts to load blocks into the memory cache. It never waits, and drops what exceeds its limit.
-func (c *Client) Prefetch(hashes []id.Hash) {
-	_, owned := c.joinBackgroundFetches(hashes)
-	c.startBackgroundFetches(owned)
-}
-
-// joinBackgroundFetches returns the fetch of each hash, or nil for a block that is in memory or exceeds the limit.
-// The caller must pass owned to startBackgroundFetches.
-func (c *Client) joinBackgroundFetches(hashes []id.Hash) (fetches, owned []*fetch) {
-	fetches = make([]*fetch, len(hashes))
-	for index, hash := range hashes {
-		if _, isCached := c.Cache.GetFromMemory(hash); isCached || !c.prefetchBudget.TryAcquire(1) {
-			continue
-		}
-		var isOwner bool
-		if fetches[index], isOwner = c.fetches.joinFetch(hash); isOwner {
-			owned = append(owned, fetches[index])
-		} else {
-			c.prefetchBudget.Release(1)
-		}
-	}
-	return fetches, owned
-}
-
-func (c *Client) startBackgroundFetches(owned []*fetch) {
-	if len(owned) == 0 {
-		return
-	}
-	go func() {
-		for batch := range slices.Chunk(owned, prefetchBatchSize) {
-			c.runFetches(c.Lifetime, batch)
-			c.prefetchBudget.Release(int64(len(batch)))
-			clear(batch)
-		}
-	}()
 }
 
 // Warm returns once the blocks are on the local disk, in the store or in the cache.
@@ -136,49 +91,94 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 			return err
 		}
 		for index, data := range blocks {
-			c.Cache.Put(batch[index], data) // it may have been in the memory tier alone
+			c.Cache.Put(batch[index], blockslice.NewWhole(data)) // it may have been in the memory tier alone
 		}
 	}
 	return c.Cache.Flush(ctx)
 }
 
-func (c *Client) getFromMemory(hash id.Hash) ([]byte, bool) {
-	data, isFound := c.Cache.GetFromMemory(hash)
-	if !isFound {
-		data, isFound = c.GetPendingBlock(hash)
-	}
-	if isFound {
-		c.metrics.memoryReadBytes.Add(float64(len(data)))
-	}
-	return data, isFound
+// pendingRead is the answer to a request: what was in memory, merged with the results of fetches.
+type pendingRead struct {
+	request  blockslice.Request
+	cached   blockslice.Slice
+	isCached bool
+	fetches  []*fetch
 }
 
-func (c *Client) waitForFetch(ctx context.Context, f *fetch) ([]byte, error) {
+// findInMemory returns a read without fetches, and the request for what it lacks.
+func (c *Client) findInMemory(request blockslice.Request) (read pendingRead, remainder blockslice.Request, isAnswered bool) {
+	read.request = request
+	if read.cached, read.isCached = c.Cache.GetFromMemory(request.Hash); read.isCached && read.cached.Answers(request) {
+		return read, request, true
+	}
+	if data, isUploading := c.GetPendingBlock(request.Hash); isUploading {
+		return pendingRead{request: request, cached: blockslice.NewWhole(data), isCached: true}, request, true
+	}
+	if read.isCached = read.isCached && request.IsSliceable() && read.cached.BlockSize == request.BlockSize; read.isCached {
+		request.Leaves &^= read.cached.Leaves
+	}
+	return read, request, false
+}
+
+// startRead returns a read whose unclaimed fetches the caller must run.
+func (c *Client) startRead(request blockslice.Request) pendingRead {
+	read, remainder, isAnswered := c.findInMemory(request)
+	if isAnswered {
+		c.metrics.memoryReadBytes.Add(float64(cmp.Or(request.CountBytes(), len(read.cached.Data))))
+	} else {
+		read.fetches = c.fetches.joinFetches(remainder)
+	}
+	return read
+}
+
+func (c *Client) waitForRead(ctx context.Context, read pendingRead) (blockslice.Slice, error) {
+	result := read.cached
+	for index, f := range read.fetches {
+		switch err := c.waitForFetch(ctx, f); {
+		case errors.Is(err, errFetchAbandoned):
+			read = c.startRead(read.request)
+			c.runFetches(ctx, claimFetches(read.fetches))
+			return c.waitForRead(ctx, read)
+		case err != nil:
+			return blockslice.Slice{}, err
+		case index == 0 && !read.isCached:
+			result = f.result
+		default:
+			result = blockslice.Merge(result, f.result)
+		}
+	}
+	return result, nil
+}
+
+// waitForFetch returns errFetchAbandoned only if the caller can take over.
+func (c *Client) waitForFetch(ctx context.Context, f *fetch) error {
 	if !f.isFinished.Load() {
 		select {
 		case <-f.done:
 		case <-ctx.Done():
-			return nil, errkind.NewContextError(ctx, "fetch block "+f.hash.String())
+			return errkind.NewContextError(ctx, "fetch block "+f.Hash.String())
 		}
 	}
 	switch <-f.done; {
 	case !errors.Is(f.err, errFetchAbandoned):
-		return f.data, f.err
 	case ctx.Err() != nil:
-		return nil, errkind.NewContextError(ctx, "fetch block "+f.hash.String())
+		return errkind.NewContextError(ctx, "fetch block "+f.Hash.String())
 	case c.Lifetime.Err() != nil:
-		return nil, peers.ErrClosed
+		return peers.ErrClosed
 	}
-	return c.Get(ctx, f.hash)
+	return f.err
 }
 
 // runFetches finishes each of fetches, which the caller owns.
 func (c *Client) runFetches(ctx context.Context, fetches []*fetch) {
+	if len(fetches) == 0 {
+		return
+	}
 	var local, remote []*fetch
 	for _, f := range fetches {
-		if data, isUploading := c.GetPendingBlock(f.hash); isUploading {
-			c.fetches.finishFetch(f, data, nil)
-		} else if c.Store.Contains(f.hash) || !f.isScan && c.Cache.Contains(f.hash) {
+		if data, isUploading := c.GetPendingBlock(f.Hash); isUploading {
+			c.fetches.finishFetch(f, blockslice.NewWhole(data), nil)
+		} else if c.Store.Contains(f.Hash) || !f.isScan && c.Cache.Contains(f.Request) {
 			local = append(local, f)
 		} else {
 			remote = append(remote, f)
@@ -205,18 +205,14 @@ func (c *Client) runFetches(ctx context.Context, fetches []*fetch) {
 
 // readFromDisk finishes f if the local store or cache has an intact copy.
 func (c *Client) readFromDisk(f *fetch) {
-	if c.Store.Contains(f.hash) {
-		if data, err := c.Store.Get(f.hash); err == nil {
-			if !f.isScan {
-				c.Cache.PutInMemory(f.hash, data)
-				c.metrics.storeReadBytes.Add(float64(len(data)))
-			}
-			c.fetches.finishFetch(f, data, nil)
-			return
+	if result, isStored := c.cutter.readFromStore(f.Request); isStored {
+		if !f.isScan {
+			c.metrics.storeReadBytes.Add(float64(result.GetEncodedSize()))
+			result = c.Cache.PutInMemory(f.Hash, result)
 		}
-	}
-	if data, isCached := c.Cache.Get(f.hash); isCached {
-		c.metrics.diskCacheReadBytes.Add(float64(len(data)))
-		c.fetches.finishFetch(f, data, nil)
+		c.fetches.finishFetch(f, result, nil)
+	} else if result, isCached := c.Cache.Get(f.Request); isCached {
+		c.metrics.diskCacheReadBytes.Add(float64(len(result.Data)))
+		c.fetches.finishFetch(f, result, nil)
 	}
 }

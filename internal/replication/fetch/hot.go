@@ -1,10 +1,11 @@
 package fetch
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
@@ -40,6 +41,9 @@ const (
 	hotRequestCount = 6
 	hotBytes        = 64 << 10
 	hotWindow       = 5 * time.Second
+	// Each slice is counted by itself, because a reader of other leaves is no relay for it. It is hot once it has cost
+	// the holder as much as one whole block.
+	hotSliceBytes = blockslice.MaxBlockSize
 
 	popularitySlotCount = 4096
 
@@ -65,19 +69,32 @@ type popularity struct {
 	readers       []*peers.Peer
 }
 
-// recordRequest reports whether the block is hot. If reader is not nil, it also returns an earlier reader.
-func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peers.Peer, now time.Duration) (isHot bool, earlierReader *peers.Peer) {
+// getFingerprint identifies a whole block, or one slice.
+func getFingerprint(request blockslice.Request) uint64 {
+	if request.IsWhole() {
+		return bucket.GetFingerprint(request.Hash)
+	}
+	const goldenRatio = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(uint64(request.Leaves), goldenRatio)
+	return bucket.GetFingerprint(request.Hash) ^ high ^ low
+}
+
+// recordRequest reports whether the requested block or slice is hot. If reader is not nil, it also returns an earlier reader.
+func (t *popularityTable) recordRequest(request blockslice.Request, blockSize int, reader *peers.Peer, now time.Duration) (isHot bool, earlierReader *peers.Peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.slots == nil {
 		t.slots = make([]popularity, popularitySlotCount)
 	}
-	fingerprint := bucket.GetFingerprint(hash)
+	fingerprint, size, minBytes := getFingerprint(request), blockSize, hotBytes
+	if !request.IsWhole() && request.BlockSize == blockSize {
+		size, minBytes = request.CountBytes(), hotSliceBytes
+	}
 	slot := &t.slots[fingerprint%popularitySlotCount]
 	if slot.fingerprint != fingerprint || now >= slot.windowEndTime || len(slot.readers) == maxRecentReaders {
 		*slot = popularity{fingerprint: fingerprint, windowEndTime: now + hotWindow}
 	}
-	isHot = slot.requestCount >= hotRequestCount && slot.requestCount*size >= hotBytes
+	isHot = slot.requestCount >= hotRequestCount && slot.requestCount*size >= minBytes
 	if slot.requestCount++; reader != nil {
 		if count := len(slot.readers); count >= hotRequestCount {
 			earlierReader = slot.readers[(count-hotRequestCount)/readerFanout]
@@ -93,7 +110,7 @@ func (t *popularityTable) recordRequest(hash id.Hash, size int, reader *peers.Pe
 func (c *Client) divertFetch(f *fetch, namedReader *peers.Peer) {
 	relay := namedReader
 	if c.HotBlockPolicy == RelayAlongRoute {
-		hop, _ := c.Overlay.GetNextHop(overlay.ID(f.hash[:]))
+		hop, _ := c.Overlay.GetNextHop(overlay.ID(f.Hash[:]))
 		relay = c.Peers.GetPeer(hop)
 	}
 	f.mu.Lock()

@@ -4,16 +4,18 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // requestBlocks makes one request, and finishes the fetches whose blocks arrive intact. It returns those that must be
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
-	request := &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listHashes(fetches)), Mode: uint32(target.mode)}
+	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
 	usesUpstreams := c.HotBlockPolicy == RelayByUpstreams
 	if usesUpstreams || c.HotBlockPolicy == RelayByReaders {
 		request.Reader = c.Peers.Self.Encoded
@@ -43,7 +45,7 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 }
 
 func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult) {
-	switch {
+	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
 	case !result.IsFound && target.mode == replicationpb.ModeUpstream:
 		c.metrics.upstreamMisses.Inc()
 	case result.IsHot && target.mode == replicationpb.ModeDeclineHot:
@@ -55,24 +57,24 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 		f.isDeniedByContinuousMember = f.isDeniedByContinuousMember || !result.IsBucketRecreated
 		f.mu.Unlock()
 	case !result.IsFound:
-		c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
-	case !c.VerifyBlock(target.source, f.hash, result.Data):
+		c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
+	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, target, f)
 	default:
 		if target.mode == replicationpb.ModeUpstream {
 			c.metrics.upstreamHits.Inc()
 		}
-		c.finishWithRemoteBlock(f, result.Data)
+		c.finishFromPeers(f, answer)
 	}
 }
 
-// finishWithRemoteBlock finishes f with verified data from other peers.
-func (c *Client) finishWithRemoteBlock(f *fetch, data []byte) {
+// finishFromPeers finishes f with a verified result from other peers.
+func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice) {
 	if !f.isScan {
-		c.metrics.peerReadBytes.Add(float64(len(data)))
-		c.Cache.Put(f.hash, data)
+		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
+		result = c.Cache.Put(f.Hash, result)
 	}
-	c.fetches.finishFetch(f, data, nil)
+	c.fetches.finishFetch(f, result, nil)
 }
 
 func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
@@ -80,7 +82,7 @@ func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *
 		return
 	}
 	if ctx.Err() == nil {
-		c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
+		c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -89,7 +91,11 @@ func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *
 
 // VerifyBlock reports whether data, which source has sent, matches hash.
 func (c *Client) VerifyBlock(source *peers.Peer, hash id.Hash, data []byte) bool {
-	isIntact := id.HashBlock(data) == hash
+	return c.verifySlice(source, hash, blockslice.NewWhole(data))
+}
+
+func (c *Client) verifySlice(source *peers.Peer, hash id.Hash, answer blockslice.Slice) bool {
+	isIntact := answer.Verify(hash)
 	if !isIntact {
 		c.metrics.corruptFetches.Inc()
 		c.Logger.Warn("a peer sent a block that does not match its hash", "peer", source.Name, "block", hash)

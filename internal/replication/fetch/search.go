@@ -34,12 +34,12 @@ const (
 func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 	var withHolder, withoutHolder []*fetch
 	for _, f := range fetches {
-		locations := c.Locator.GetLocations(c.Layout.GetBucket(f.hash))
+		locations := c.Locator.GetLocations(c.Layout.GetBucket(f.Hash))
 		if locations == nil || slices.ContainsFunc(locations, func(holder locator.Location) bool { return !c.Peers.IsDown(holder.Peer) }) {
 			withHolder = append(withHolder, f)
 		} else {
 			withoutHolder = append(withoutHolder, f)
-			c.Locator.MarkStale(c.Layout.GetBucket(f.hash))
+			c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
 		}
 	}
 	if len(withoutHolder) == 0 {
@@ -78,7 +78,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		elapsed := c.Peers.GetUptime() - group.startTime
 		for _, f := range selectUnfinished(fetches) {
 			if err := f.endRound(); err != nil {
-				c.fetches.finishFetch(f, nil, err)
+				c.fetches.failFetch(f, err)
 			} else if f.isScan && elapsed >= scanTimeout {
 				c.failAtTimeout(f)
 			}
@@ -88,7 +88,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		}
 	}
 	for _, f := range fetches {
-		c.fetches.finishFetch(f, nil, errFetchAbandoned)
+		c.fetches.failFetch(f, errFetchAbandoned)
 	}
 }
 
@@ -113,26 +113,26 @@ func (c *Client) failAtTimeout(f *fetch) {
 	err := f.absenceError
 	f.mu.Unlock()
 	if err == nil {
-		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.hash, c.Layout.GetBucket(f.hash))
-		c.recentFailures.addFailure(f.hash, c.Peers.GetUptime())
+		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.Hash, c.Layout.GetBucket(f.Hash))
+		c.recentFailures.addFailure(f.Hash, c.Peers.GetUptime())
 	}
-	c.fetches.finishFetch(f, nil, err)
+	c.fetches.failFetch(f, err)
 }
 
 // newAbsenceErrorLocked describes an absent block. In a recreated bucket, that is no proof that it does not exist, but a scan
 // must continue past it.
 func (f *fetch) newAbsenceErrorLocked() error {
 	if f.isDeniedByContinuousMember || f.isScan {
-		return errkind.NotFound.Errorf("block %s is on no reachable peer", f.hash)
+		return errkind.NotFound.Errorf("block %s is on no reachable peer", f.Hash)
 	}
-	return errkind.Unavailable.Errorf("block %s is on no reachable peer, and all former holders of its bucket are absent", f.hash)
+	return errkind.Unavailable.Errorf("block %s is on no reachable peer, and all former holders of its bucket are absent", f.Hash)
 }
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
 func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) {
 	locations := c.searchBlocks(ctx, fetches, searchTimeout)
 	for _, f := range fetches {
-		f.startRound(locations[f.hash], true)
+		f.startRound(locations[f.Hash], true)
 	}
 	c.fetchFromUntried(ctx, fetches, 0)
 }
@@ -144,14 +144,14 @@ func (c *Client) searchPastSilentPeers(ctx context.Context, fetches []*fetch) {
 	for timeout := searchTimeout / 8; timeout < searchTimeout && ctx.Err() == nil; timeout *= 2 {
 		since := c.Peers.GetUptime() - stallDelay
 		fetches = sliceutil.Filter(selectUnfinished(fetches), func(f *fetch) bool {
-			return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.hash)), func(holder locator.Location) bool {
+			return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), func(holder locator.Location) bool {
 				return c.Peers.HasAnsweredSince(holder.Peer, since)
 			})
 		})
 		for batch := range slices.Chunk(fetches, replicationpb.MaxHashesPerRequest) {
 			locations, bySource := c.searchBlocks(ctx, batch, timeout), map[*peers.Peer][]*fetch{}
 			for _, f := range selectUnfinished(batch) {
-				if found := sliceutil.Filter(locations[f.hash], f.isUntried); len(found) > 0 {
+				if found := sliceutil.Filter(locations[f.Hash], f.isUntried); len(found) > 0 {
 					bySource[found[0].Peer] = append(bySource[found[0].Peer], f)
 				}
 			}

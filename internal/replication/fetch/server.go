@@ -3,10 +3,12 @@ package fetch
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
@@ -41,21 +43,21 @@ func startServer(client *Client) *server {
 	return s
 }
 
-func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
-	hashes, err := replicationpb.DecodeHashes(request.Hashes)
+func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+	requests, err := message.DecodeRequests()
 	if err != nil {
 		return nil, err
 	}
-	results := make([]replicationpb.FetchResult, len(hashes))
-	mode, reader := replicationpb.FetchMode(request.Mode), s.Peers.DecodeOptionalPeer(request.Reader)
+	results := make([]replicationpb.FetchResult, len(requests))
+	mode, reader := replicationpb.FetchMode(message.Mode), s.Peers.DecodeOptionalPeer(message.Reader)
 	var awaited []*fetch
 	switch mode {
 	case replicationpb.ModeDeclineHot:
-		s.declineHotBlocks(hashes, reader, results)
+		s.declineHotBlocks(requests, reader, results)
 	case replicationpb.ModeRelay:
-		awaited = s.fetchForRelay(ctx, hashes)
+		awaited = s.fetchForRelay(ctx, requests)
 	case replicationpb.ModeUpstream:
-		awaited = s.waitForOwnFetches(ctx, hashes, reader)
+		awaited = s.waitForOwnFetches(ctx, requests, reader)
 	}
 	for index, f := range awaited {
 		results[index].IsDeferred = f != nil && !f.isFinished.Load()
@@ -65,27 +67,18 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, request *replic
 		return nil, errkind.NewContextError(ctx, "wait to serve blocks")
 	}
 	defer s.servingSlots.Release(1)
-	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, len(hashes))}
+	response := &replicationpb.FetchResponse{Results: make([]*replicationpb.FetchResult, len(requests))}
 	size, now := 0, s.Peers.GetUptime()
-	for index, hash := range hashes {
+	for index, request := range requests {
 		result := &results[index]
 		switch response.Results[index] = result; {
 		case result.IsHot || result.IsDeferred:
 		case size >= replicationpb.MaxBatchBytes:
 			result.IsDeferred = true
-		case mode == replicationpb.ModeUpstream:
-			if data, isCached := s.Cache.GetFromMemory(hash); isCached && s.upstreamQuota.admitRequest(hash, len(data), mode, now) {
-				result.Data, result.IsFound = data, true
-			}
 		default:
-			if result.Data, result.IsFound = s.readForPeer(hash); !result.IsFound {
-				result.IsBucketComplete, result.IsBucketRecreated = s.GetCompleteness(s.Layout.GetBucket(hash))
-			}
-			if mode == replicationpb.ModeRelay {
-				s.upstreamQuota.admitRequest(hash, len(result.Data), mode, now)
-			}
+			s.answerRequest(request, mode, now, result)
 		}
-		size += len(result.Data)
+		size += len(result.Data) + len(result.Proof)
 	}
 	if !goroutine.WaitForTokens(ctx, s.serveLimiter, size) {
 		return nil, errkind.NewContextError(ctx, "wait for the serving rate limit")
@@ -96,16 +89,28 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, request *replic
 	return response, nil
 }
 
-func (s *server) declineHotBlocks(hashes []id.Hash, reader *peers.Peer, results []replicationpb.FetchResult) {
+func (s *server) answerRequest(request blockslice.Request, mode replicationpb.FetchMode, now time.Duration, result *replicationpb.FetchResult) {
+	answer, isFound := s.readForPeer(request, mode)
+	if isFound && mode.IsForReader() {
+		isFound = s.upstreamQuota.admitRequest(request, len(answer.Data), mode, now)
+	}
+	if isFound {
+		result.IsFound, result.Data, result.Proof = true, answer.Data, answer.Proof
+	} else if mode != replicationpb.ModeUpstream {
+		result.IsBucketComplete, result.IsBucketRecreated = s.GetCompleteness(s.Layout.GetBucket(request.Hash))
+	}
+}
+
+func (s *server) declineHotBlocks(requests []blockslice.Request, reader *peers.Peer, results []replicationpb.FetchResult) {
 	now := s.Peers.GetUptime()
-	for index, hash := range hashes {
-		entry, _ := s.Store.Stat(hash)
-		cached, _ := s.Cache.GetFromMemory(hash) // stale locations also send readers to a former holder
-		size := max(int(entry.Size), len(cached))
+	for index, request := range requests {
+		entry, _ := s.Store.Stat(request.Hash)
+		cached, _ := s.Cache.GetFromMemory(request.Hash) // stale locations also send readers to a former holder
+		size := max(int(entry.Size), cached.BlockSize)
 		if size == 0 {
 			continue
 		}
-		isHot, earlierReader := s.popularity.recordRequest(hash, size, reader, now)
+		isHot, earlierReader := s.popularity.recordRequest(request, size, reader, now)
 		if results[index].IsHot = isHot; isHot {
 			s.metrics.declinedHotBlocks.Inc()
 		}
@@ -115,45 +120,64 @@ func (s *server) declineHotBlocks(hashes []id.Hash, reader *peers.Peer, results 
 	}
 }
 
-func (s *server) readForPeer(hash id.Hash) ([]byte, bool) {
-	if data, isCached := s.Cache.GetFromMemory(hash); isCached {
-		return data, true
+func (s *server) readForPeer(request blockslice.Request, mode replicationpb.FetchMode) (blockslice.Slice, bool) {
+	cached, isCached := s.Cache.GetFromMemory(request.Hash)
+	if isCached = isCached && cached.Answers(request); !isCached && mode != replicationpb.ModeUpstream {
+		if answer, isStored := s.client.cutter.readFromStore(request); isStored {
+			return answer, true
+		}
+		cached, isCached = s.Cache.Get(request)
 	}
-	if data, err := s.Store.Get(hash); err == nil {
-		return data, true
+	if !isCached {
+		return blockslice.Slice{}, false
 	}
-	return s.Cache.Get(hash)
+	return s.client.cutter.cutFromMemory(cached, request), true
 }
 
-// handleSearch replies with those of the hashes whose blocks are in the store or the cache.
+// handleSearch replies with those of the hashes whose whole blocks are in the store or the cache.
 func (s *server) handleSearch(_ context.Context, payload []byte) []byte {
 	hashes, _ := replicationpb.DecodeHashes(payload) // a malformed request names no block
-	return replicationpb.EncodeHashes(sliceutil.Filter(hashes, func(hash id.Hash) bool { return s.Store.Contains(hash) || s.Cache.Contains(hash) }))
+	return replicationpb.EncodeHashes(sliceutil.Filter(hashes, func(hash id.Hash) bool {
+		return s.Store.Contains(hash) || s.Cache.Contains(blockslice.NewWholeRequest(hash))
+	}))
 }
 
-// fetchForRelay starts to fetch those of hashes that are not in memory, and waits until at least one block is ready.
-// It returns the fetch of each hash, or nil where none was started.
-func (s *server) fetchForRelay(ctx context.Context, hashes []id.Hash) []*fetch {
-	fetches, owned := s.client.joinBackgroundFetches(hashes)
-	for _, f := range owned {
-		s.client.divertFetch(f, nil)
+// fetchForRelay starts to fetch what is not in memory, and waits until at least one answer is ready. It returns the last
+// fetch of each request, or nil where it has none.
+func (s *server) fetchForRelay(ctx context.Context, requests []blockslice.Request) []*fetch {
+	var unclaimed []*fetch
+	awaited := sliceutil.Map(requests, func(request blockslice.Request) (last *fetch) {
+		for _, last = range s.client.joinBackgroundFetches(request) {
+			if !last.isClaimed.Load() {
+				s.client.divertFetch(last, nil)
+				unclaimed = append(unclaimed, last)
+			}
+		}
+		return last
+	})
+	if len(unclaimed) > 0 {
+		go s.client.runBackgroundFetches(unclaimed)
 	}
-	s.client.startBackgroundFetches(owned)
-	waitForAnyFetch(ctx, fetches)
-	return fetches
+	waitForAnyFetch(ctx, awaited)
+	return awaited
 }
 
 // waitForOwnFetches is fetchForRelay without starting any fetch. Until a fetch has asked a holder, only readers with a
 // higher node ID wait for it, so that upstreams never wait for each other in a cycle.
-func (s *server) waitForOwnFetches(ctx context.Context, hashes []id.Hash, reader *peers.Peer) []*fetch {
-	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch {
-		if f := s.client.fetches.findFetch(hash); f != nil && (f.hasAskedHolder.Load() || reader != nil && peers.Compare(s.Peers.Self, reader) < 0) {
-			return f
+func (s *server) waitForOwnFetches(ctx context.Context, requests []blockslice.Request, reader *peers.Peer) []*fetch {
+	awaited := sliceutil.Map(requests, func(request blockslice.Request) *fetch {
+		_, remainder, isAnswered := s.client.findInMemory(request)
+		fetches := s.client.fetches.findFetches(remainder)
+		if isAnswered || len(fetches) == 0 {
+			return nil
+		}
+		if last := fetches[len(fetches)-1]; last.hasAskedHolder.Load() || reader != nil && peers.Compare(s.Peers.Self, reader) < 0 {
+			return last
 		}
 		return nil
 	})
-	waitForAnyFetch(ctx, fetches)
-	return fetches
+	waitForAnyFetch(ctx, awaited)
+	return awaited
 }
 
 // waitForAnyFetch returns once all fetches are finished, or soon after one is. A nil element counts as finished.

@@ -95,14 +95,14 @@ type fetchBatch struct {
 // fetchFromHolders asks the cached holders, and then those that the roots know. It leaves the fetches that it cannot
 // satisfy unfinished.
 func (c *Client) fetchFromHolders(ctx context.Context, fetches []*fetch) {
-	unlocated := sliceutil.Filter(fetches, func(f *fetch) bool { return c.Locator.GetLocations(c.Layout.GetBucket(f.hash)) == nil })
+	unlocated := sliceutil.Filter(fetches, func(f *fetch) bool { return c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)) == nil })
 	if len(unlocated) > 0 {
 		// After a failure the blocks have no location, so the roots are asked next.
 		_, _ = c.Locator.Locate(ctx, c.Layout.ListDistinctBuckets(listHashes(unlocated)))
 		defer c.Locator.RecordMisses(len(unlocated))
 	}
 	for _, f := range fetches {
-		f.startRound(c.Locator.GetLocations(c.Layout.GetBucket(f.hash)), false)
+		f.startRound(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), false)
 	}
 	c.upstreams.assignFetches(fetches, c.Peers.GetUptime())
 	c.fetchFromUntried(ctx, fetches, 0)
@@ -209,7 +209,7 @@ func (c *Client) relocateFetches(ctx context.Context, fetches []*fetch) []*fetch
 		return nil
 	}
 	for _, f := range fetches {
-		index, _ := slices.BinarySearch(buckets, c.Layout.GetBucket(f.hash))
+		index, _ := slices.BinarySearch(buckets, c.Layout.GetBucket(f.Hash))
 		f.mu.Lock()
 		f.locations, f.isLocatedAtRoots = located[index], true
 		f.mu.Unlock()

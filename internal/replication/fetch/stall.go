@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -47,7 +48,7 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	}
 	for index, data := range g.client.Reconstruct(ctx, listHashes(fetches)) {
 		if data != nil {
-			g.client.finishWithRemoteBlock(fetches[index], data)
+			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data))
 		}
 	}
 	g.reconstructEndTime = time.Now()
@@ -78,7 +79,7 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 		}
 		previousCount = len(fetches)
 		for _, f := range fetches {
-			isRepeated := c.recentFailures.contains(f.hash, g.startTime)
+			isRepeated := c.recentFailures.contains(f.Hash, g.startTime)
 			if !f.isScan && !f.hasLiveRequest(now) && (stalledFor >= readTimeout || isRepeated && stalledFor >= repeatedReadTimeout) {
 				c.failAtTimeout(f)
 				previousCount--

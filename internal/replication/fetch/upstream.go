@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // In a large cluster nearly every block of a shot has other holders, and costs a request and often a connection. A
@@ -23,6 +23,10 @@ const (
 	upstreamLifetime  = 2 * time.Second
 	upstreamBatchSize = 64
 
+	// A peer that has read one tile of a texture seldom has the next. So a read of up to maxSparseReadFetches slices
+	// risks the round trip only to an upstream that has already sent something.
+	maxSparseReadFetches = 2
+
 	maxQuotaBlockCount = 1 << 15
 )
 
@@ -34,7 +38,8 @@ type upstreamSet struct {
 
 type upstream struct {
 	*peers.Peer
-	expiryTime time.Duration
+	expiryTime   time.Duration
+	hasSentBlock bool
 }
 
 func (u *upstreamSet) removeExpiredLocked(now time.Duration) {
@@ -42,22 +47,20 @@ func (u *upstreamSet) removeExpiredLocked(now time.Duration) {
 }
 
 // addPeer renews source, or adds it unless the set is full.
-func (u *upstreamSet) addPeer(source *peers.Peer, now time.Duration) {
+func (u *upstreamSet) addPeer(source *peers.Peer, hasSentBlock bool, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.removePeerLocked(source)
-	if u.removeExpiredLocked(now); len(u.upstreams) < maxUpstreamCount {
-		u.upstreams = append(u.upstreams, upstream{source, now + upstreamLifetime})
+	u.removeExpiredLocked(now)
+	if index := slices.IndexFunc(u.upstreams, func(known upstream) bool { return known.Peer == source }); index >= 0 {
+		u.upstreams[index] = upstream{source, now + upstreamLifetime, hasSentBlock || u.upstreams[index].hasSentBlock}
+	} else if len(u.upstreams) < maxUpstreamCount {
+		u.upstreams = append(u.upstreams, upstream{source, now + upstreamLifetime, hasSentBlock})
 	}
 }
 
 func (u *upstreamSet) removePeer(source *peers.Peer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.removePeerLocked(source)
-}
-
-func (u *upstreamSet) removePeerLocked(source *peers.Peer) {
 	u.upstreams = slices.DeleteFunc(u.upstreams, func(known upstream) bool { return known.Peer == source })
 }
 
@@ -66,14 +69,19 @@ func (u *upstreamSet) removePeerLocked(source *peers.Peer) {
 func (u *upstreamSet) assignFetches(fetches []*fetch, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.removeExpiredLocked(now); len(u.upstreams) == 0 {
+	u.removeExpiredLocked(now)
+	candidates := u.upstreams
+	if len(fetches) <= maxSparseReadFetches && slices.ContainsFunc(fetches, func(f *fetch) bool { return !f.IsWhole() }) {
+		candidates = sliceutil.Filter(candidates, func(known upstream) bool { return known.hasSentBlock })
+	}
+	if len(candidates) == 0 {
 		return
 	}
-	firstIndex := rand.IntN(len(u.upstreams))
+	firstIndex := rand.IntN(len(candidates))
 	for index, f := range fetches {
 		f.mu.Lock()
 		if !f.isScan && !f.isHot && !f.hasAskedHolder.Load() {
-			f.upstream = u.upstreams[(firstIndex+index/upstreamBatchSize)%len(u.upstreams)].Peer
+			f.upstream = candidates[(firstIndex+index/upstreamBatchSize)%len(candidates)].Peer
 		}
 		f.mu.Unlock()
 	}
@@ -90,7 +98,7 @@ type upstreamQuota struct {
 
 // admitRequest reports whether a block may be sent in mode, and debits it if so. A relay must always send. That counts
 // double, because a relay already has readerFanout readers.
-func (q *upstreamQuota) admitRequest(hash id.Hash, size int, mode replicationpb.FetchMode, now time.Duration) bool {
+func (q *upstreamQuota) admitRequest(request blockslice.Request, size int, mode replicationpb.FetchMode, now time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if now >= q.windowEndTime {
@@ -99,7 +107,7 @@ func (q *upstreamQuota) admitRequest(hash id.Hash, size int, mode replicationpb.
 	if q.isRequested == nil || len(q.isRequested) == maxQuotaBlockCount {
 		q.isRequested = map[uint64]bool{}
 	}
-	if fingerprint := bucket.GetFingerprint(hash); !q.isRequested[fingerprint] {
+	if fingerprint := getFingerprint(request); !q.isRequested[fingerprint] {
 		q.isRequested[fingerprint] = true
 		q.byteCount += readerFanout * size
 	}
@@ -119,15 +127,17 @@ func (c *Client) updateUpstreams(target fetchTarget, results []*replicationpb.Fe
 	switch hasBlock := slices.ContainsFunc(results, func(result *replicationpb.FetchResult) bool { return result.IsFound || result.IsDeferred }); {
 	case target.mode == replicationpb.ModeDeclineHot && hasBlock:
 		if named := c.Peers.DecodeOptionalPeer(results[0].Relay); named != nil && named != c.Peers.Self {
-			c.AddUpstream(named)
+			c.AddUpstream(named, false)
 		}
 	case !target.mode.IsForReader():
 	case hasBlock:
-		c.AddUpstream(target.source)
+		c.AddUpstream(target.source, true)
 	default:
 		c.upstreams.removePeer(target.source)
 	}
 }
 
 // AddUpstream makes source one of the peers that are asked before the holders, for upstreamLifetime.
-func (c *Client) AddUpstream(source *peers.Peer) { c.upstreams.addPeer(source, c.Peers.GetUptime()) }
+func (c *Client) AddUpstream(source *peers.Peer, hasSentBlock bool) {
+	c.upstreams.addPeer(source, hasSentBlock, c.Peers.GetUptime())
+}

@@ -306,10 +306,13 @@ func (x *StoreResponse) GetIsAlwaysOn() bool {
 }
 
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
-	Reader        *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
+	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
+	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
+	LeafSets      []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
+	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +364,20 @@ func (x *FetchRequest) GetMode() uint32 {
 func (x *FetchRequest) GetReader() *Contact {
 	if x != nil {
 		return x.Reader
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetLeafSets() []uint64 {
+	if x != nil {
+		return x.LeafSets
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetBlockSizes() []uint32 {
+	if x != nil {
+		return x.BlockSizes
 	}
 	return nil
 }
@@ -418,6 +435,7 @@ type FetchResult struct {
 	IsHot             bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	Relay             *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`                                                     // a recent reader of a hot block
 	IsBucketRecreated bool                   `protobuf:"varint,7,opt,name=is_bucket_recreated,json=isBucketRecreated,proto3" json:"is_bucket_recreated,omitempty"` // with is_bucket_complete: the member is not continuous
+	Proof             []byte                 `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`                                                     // if it is not empty, data is a slice
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -499,6 +517,13 @@ func (x *FetchResult) GetIsBucketRecreated() bool {
 		return x.IsBucketRecreated
 	}
 	return false
+}
+
+func (x *FetchResult) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 type ConfirmRequest struct {
@@ -1437,13 +1462,16 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\rStoreResponse\x12#\n" +
 	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
 	"\fis_always_on\x18\x02 \x01(\bR\n" +
-	"isAlwaysOn\"o\n" +
+	"isAlwaysOn\"\xad\x01\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
-	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\"J\n" +
+	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\x12\x1b\n" +
+	"\tleaf_sets\x18\x04 \x03(\x06R\bleafSets\x12\x1f\n" +
+	"\vblock_sizes\x18\x05 \x03(\rR\n" +
+	"blockSizes\"J\n" +
 	"\rFetchResponse\x129\n" +
-	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"\x85\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\"\x9b\x02\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
@@ -1452,7 +1480,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"isDeferred\x12\x15\n" +
 	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x121\n" +
 	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\x12.\n" +
-	"\x13is_bucket_recreated\x18\a \x01(\bR\x11isBucketRecreated\"|\n" +
+	"\x13is_bucket_recreated\x18\a \x01(\bR\x11isBucketRecreated\x12\x14\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\"|\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -92,7 +93,7 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	uploader := u.uploader
 	if err == nil {
 		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
-			uploader.Cache.PutInMemory(block.Hash, block.Data)
+			uploader.Cache.PutInMemory(block.Hash, blockslice.NewWhole(block.Data))
 		}
 		uploader.uploadedBytes.Add(float64(len(block.Data)))
 	}

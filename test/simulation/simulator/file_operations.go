@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -41,10 +42,20 @@ func (p *peer) uploadData(ctx context.Context, base version.Content, data []byte
 	return upload, tree.ClassifyBlockError(err)
 }
 
+// readData reads a file in up to three ranges, in random order, so that it fetches and merges slices of blocks.
 func (p *peer) readData(ctx context.Context, root *version.Root) ([]byte, error) {
-	data := make([]byte, root.Content.Size)
-	count, err := p.Tree.Versions.ReadAt(ctx, root.Content, data, 0)
-	return data[:count], tree.ClassifyBlockError(err)
+	size := root.Content.Size
+	data, offsets := make([]byte, size), []int64{0, size}
+	for range rand.N(3) {
+		offsets = append(offsets, rand.N(size+1))
+	}
+	slices.Sort(offsets)
+	for _, index := range rand.Perm(len(offsets) - 1) {
+		if _, err := p.Tree.Versions.ReadAt(ctx, root.Content, data[offsets[index]:offsets[index+1]], offsets[index]); err != nil {
+			return nil, tree.ClassifyBlockError(err)
+		}
+	}
+	return data, nil
 }
 
 // readContent reads and verifies a whole file. root is nil for a missing file.

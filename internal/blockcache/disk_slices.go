@@ -1,0 +1,44 @@
+package blockcache
+
+import (
+	"github.com/pumalo/pumalo/internal/blockslice"
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// maxSlicesPerBlock suffices for slices of one leaf each.
+const maxSlicesPerBlock = blockslice.MaxBlockSize / blockslice.LeafSize
+
+// getSliceName returns the name under which the disk tier stores the slice of a block with the given index. Each slice
+// is written once, as it arrived, under the lowest unused index.
+func getSliceName(hash id.Hash, index int) id.Hash {
+	hash[len(hash)-1] ^= byte(index + 1)
+	return hash
+}
+
+func (d *diskTier) putSlice(hash id.Hash, part blockslice.Slice) {
+	for index := range maxSlicesPerBlock {
+		if name := getSliceName(hash, index); !d.contains(name) {
+			d.put(name, part.Encode())
+			return
+		}
+	}
+}
+
+// getSlices returns the union of a block's slices, up to the first that is missing or damaged.
+func (d *diskTier) getSlices(hash id.Hash) (merged blockslice.Slice, isFound bool) {
+	for index := range maxSlicesPerBlock {
+		var part blockslice.Slice
+		_, isStored := d.get(getSliceName(hash, index), func(encoded []byte) (isValid bool) {
+			part, isValid = blockslice.Decode(hash, encoded)
+			return isValid
+		})
+		if !isStored {
+			break
+		}
+		if isFound {
+			part = blockslice.Merge(merged, part)
+		}
+		merged, isFound = part, true
+	}
+	return merged, isFound
+}

@@ -1,0 +1,67 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+const (
+	// maxPrefetchWalks limits the prefetches that wait for tree nodes. Further ones are dropped.
+	maxPrefetchWalks    = 1024
+	prefetchWalkTimeout = 10 * time.Second
+)
+
+var errNotCached = errors.New("the tree node is not cached")
+
+// refusingGetter fetches no root or tree node.
+type refusingGetter struct{ Getter }
+
+func (refusingGetter) Get(context.Context, id.Hash) ([]byte, error) { return nil, errNotCached }
+
+func (refusingGetter) GetMany(context.Context, []id.Hash) ([][]byte, error) { return nil, errNotCached }
+
+// PrefetchRange starts to fetch the leaves of a byte range, and never waits. A read of those bytes joins the fetch.
+// Calls in quick succession share their requests.
+func (s *Store) PrefetchRange(ctx context.Context, content Content, offset, length int64) error {
+	end, err := content.clampFileRange(offset, length)
+	if err != nil || end == offset || content.file == nil {
+		return err
+	}
+	if err = s.cachedView.prefetchLeaves(ctx, content.file, offset, end); !errors.Is(err, errNotCached) {
+		return err
+	}
+	if s.prefetchWalks.TryAcquire(1) {
+		go s.prefetchInBackground(content.file, offset, end)
+	}
+	return nil
+}
+
+func (s *Store) prefetchInBackground(t *fileTree, offset, end int64) {
+	defer s.prefetchWalks.Release(1)
+	ctx, cancel := context.WithTimeout(context.Background(), prefetchWalkTimeout)
+	defer cancel()
+	_ = s.prefetchLeaves(ctx, t, offset, end) // The read that needs a node reports the failure to fetch it.
+}
+
+// prefetchLeaves waits only for tree nodes.
+func (s *Store) prefetchLeaves(ctx context.Context, t *fileTree, offset, end int64) error {
+	var extents []extent
+	flush := func() {
+		if requests, _ := listRequests(extents); len(requests) > 0 {
+			s.getter.Prefetch(requests)
+		}
+		extents = nil
+	}
+	defer flush()
+	return s.visitStoredBlocks(ctx, t, t.getBlockRange(offset, end), func(index int64, block storedBlock) error {
+		blockOffset := index << t.blockShift
+		extents = appendRange(extents, block.listExtents(), max(offset-blockOffset, 0), min(end-blockOffset, t.getBlockSize()))
+		if len(extents) >= fanout {
+			flush()
+		}
+		return nil
+	})
+}
