@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -57,10 +58,12 @@ func RunTextureReads(ctx context.Context, config Config, mounts []bench.Mount) (
 		}
 		j.PrintProgress("writing %d textures of %d MiB", config.FileCount, config.FileSize>>20)
 		err := j.runThreads(ctx, config.FileCount, func(t *thread) error {
-			if err := t.writeTexture(ctx, &textures.files[t.index]); err != nil {
+			err := t.writeTexture(ctx, &textures.files[t.index])
+			if errors.Is(err, fs.ErrNotExist) { // The run's directory was acknowledged, so this is a stale answer.
 				t.addError(textures.files[t.index].Path, err)
+				return nil
 			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return err
