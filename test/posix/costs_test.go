@@ -41,7 +41,7 @@ func TestWritesMakeNoNetworkCall(t *testing.T) {
 	assert.EqualValues(t, 10*writeSize, statPath(t, c.B+"/f").Size)
 }
 
-func TestSparseReadsFetchOnlyTheirBlocks(t *testing.T) {
+func TestSparseReadsFetchOnlyTheirPages(t *testing.T) {
 	cluster, c := startCluster(t, testcluster.Options{})
 	const readCount, readSize, stride = 8, 16 << 10, 16 * blockSize
 	content := generateContent(readCount * stride)
@@ -54,7 +54,8 @@ func TestSparseReadsFetchOnlyTheirBlocks(t *testing.T) {
 			require.True(t, content[offset:offset+readSize] == string(buffer), "content at offset %d", offset)
 		}
 	})
-	assert.Equal(t, readCount, cachedBytes/blockSize)
+	assert.GreaterOrEqual(t, cachedBytes, readCount*readSize)
+	assert.Less(t, cachedBytes, readCount*readSize*3/2)
 }
 
 func TestCopyFileRangeSharesBlocks(t *testing.T) {
