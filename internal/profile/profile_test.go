@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -175,7 +176,7 @@ func TestNamesThatDifferBetweenTasksAreDropped(t *testing.T) {
 		paths := f.createFiles("shot", 2*shotFileCount)
 		common, frames := paths[:shotFileCount], paths[shotFileCount:]
 		for frame := range 6 {
-			f.runTask(1+frame, append(common[:len(common):len(common)], frames[20*frame:20*frame+20]...))
+			f.runTask(1+frame, slices.Concat(common, frames[20*frame:20*frame+20]))
 		}
 		require.Subset(t, f.listPrefetchedFiles(2), frames[:20], "the second task has only the first one's profile")
 		require.ElementsMatch(t, common, f.listPrefetchedFiles(6))
