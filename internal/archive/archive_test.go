@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -232,6 +233,30 @@ func TestWidthFollowsTheClusterSize(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, f.archives[f.getLastPeer()].AcceptLoss(t.Context()))
 		f.requireReconstructibleUntil(hashes, 8)
+	})
+}
+
+func TestOldFragmentsStayUntilTheNewOnesAreStored(t *testing.T) {
+	runWithFixture(t, options{peerCount: 6}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(60, largeSize)
+		f.setIntercept("archive.Add", func(*rpc.Method, rpc.Message, func() error) error { return errkind.Unavailable })
+		f.addPeers(2)
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, 8, f.getStatus().Code.Width)
+		f.waitForFragmentCount(hashes, 6, 0)
+		f.intercept.Store(nil)
+		f.requireReconstructibleUntil(hashes, 8)
+	})
+}
+
+// An encoder with another plan may take a holder's fragments for moved ones.
+func TestHolderKeepsTheFragmentsOfItsOwnSlots(t *testing.T) {
+	runWithFixture(t, options{peerCount: 6}, func(t *testing.T, f *fixture) {
+		hashes := f.archiveBlocks(1, largeSize)
+		holder := f.Peers[0]
+		request := &archivepb.RemoveRequest{MovedHeaders: f.archives[holder].GetLocalFragments(hashes[0])[0].Encoded[:fragment.HeaderSize]}
+		require.NoError(t, f.Peers[1].Endpoint.Call(t.Context(), holder.Name, archive.RemoveMethod, request, &archivepb.Empty{}))
+		f.waitForFragmentCount(hashes, 6, 0)
 	})
 }
 

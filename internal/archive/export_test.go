@@ -16,3 +16,6 @@ func (s *Service) IsCoordinator() bool { return s.coordinator.isLeading.Load() }
 
 // GetLocalBytes returns the size of this peer's fragment files.
 func (s *Service) GetLocalBytes() int64 { return s.peer.fragments.GetDiskBytes() }
+
+// RemoveMethod lets a test act as an encoder.
+var RemoveMethod = removeMethod

@@ -1,12 +1,14 @@
 package archive_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -97,5 +99,25 @@ func TestFragmentsSentDuringTheSweepAreRemovedLater(t *testing.T) {
 		f.waitForFragmentCount(hashes, 8, 0)
 		f.waitForFragmentCount(hashes, 0, time.Minute)
 		require.Empty(t, f.listHolders(hashes[0]))
+	})
+}
+
+func TestEncoderAdoptsTheNewerStampOfTheFragments(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
+		blocks := f.newBlocks(1, largeSize)
+		hashes := f.upload(blocks, 3)
+		f.waitUntilArchived()
+		holders := f.listHolders(hashes[0])
+		f.deleteCopies(hashes)
+		for _, holder := range holders {
+			require.NoError(t, holder.Store.Put(t.Context(), []blockstore.Block{{Hash: hashes[0], Data: blocks[0], Epoch: 1}}))
+		}
+		f.waitUntil("a copy with the stamp of the fragments", time.Minute, func() bool {
+			return slices.ContainsFunc(holders, func(holder *testPeer) bool {
+				entry, _ := holder.Store.Stat(hashes[0])
+				return entry.Epoch == 3
+			})
+		})
+		f.waitForFragmentCount(hashes, 8, 0)
 	})
 }

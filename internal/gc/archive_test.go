@@ -52,3 +52,31 @@ func TestCycleKeepsVersionsThatAreOnlyInTheArchive(t *testing.T) {
 		f.requireDeleted(garbage.hashes)
 	})
 }
+
+// The holder returns when the last mark no longer covers the buckets that the sweep emptied.
+func TestLaterCycleRemovesTheFragmentsOfAHolderThatMissedTheSweep(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startArchives()
+		f.saveGarbageAndCurrent()
+		setReachable := func(isReachable bool) {
+			for _, peer := range f.Peers[:5] {
+				f.Network.SetReachable(peer.Name, f.Peers[5].Name, isReachable)
+				f.Network.SetReachable(f.Peers[5].Name, peer.Name, isReachable)
+			}
+		}
+		getLiveBytes := func(peerIndex int) int64 {
+			verifiedBytes, _, err := f.archives[peerIndex].VerifyFragments(t.Context())
+			require.NoError(t, err)
+			return verifiedBytes
+		}
+		setReachable(false)
+		f.collectGarbage()
+		f.collectGarbage()
+		require.Greater(t, getLiveBytes(5), getLiveBytes(0))
+		expectedBytes := getLiveBytes(0)
+		setReachable(true)
+		time.Sleep(2 * time.Minute)
+		f.collectGarbage()
+		require.Equal(t, expectedBytes, getLiveBytes(5))
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -89,27 +90,44 @@ func (s *segment) addEntry(h fragment.Header) entry {
 	return e
 }
 
-// findEntries returns the live entries whose hash prefixes are from first to last inclusive.
-func (s *segment) findEntries(first, last uint64) (found []entry, err error) {
-	candidates := s.entries
-	if s.pages != nil {
-		start := max(0, sort.Search(len(s.pages), func(index int) bool { return s.pages[index].firstPrefix >= first })-1)
-		end := sort.Search(len(s.pages), func(index int) bool { return s.pages[index].firstPrefix > last })
-		if candidates, err = s.readPages(start, end); err != nil {
-			return nil, fmt.Errorf("read the index of segment %s: %w", s.getName(), err)
+// visitEntries visits the live entries whose hash prefixes are from first to last inclusive.
+func (s *segment) visitEntries(first, last uint64, visit func(entry)) error {
+	for index := range s.entries {
+		if e := &s.entries[index]; getPrefix(e.Hash)-first <= last-first && !s.isDeleted(*e) {
+			visit(*e)
 		}
 	}
-	for index := range candidates {
-		if e := &candidates[index]; getPrefix(e.Hash)-first <= last-first && !s.isDeleted(*e) {
-			found = append(found, *e)
+	start := max(0, sort.Search(len(s.pages), func(index int) bool { return s.pages[index].firstPrefix >= first })-1)
+	end := sort.Search(len(s.pages), func(index int) bool { return s.pages[index].firstPrefix > last })
+	data, err := s.readPages(start, end)
+	for ; len(data) > 0 && err == nil; data = data[entrySize:] {
+		if getEntryPrefix(data)-first > last-first {
+			continue
+		}
+		e := entry{offset: binary.LittleEndian.Uint32(data[fragment.HeaderSize:]), ordinal: binary.LittleEndian.Uint32(data[fragment.HeaderSize+4:])}
+		if e.Header, err = fragment.DecodeHeader(data); int(e.ordinal) >= s.entryCount {
+			err = errkind.Corrupt.Errorf("an entry has ordinal %d, expected less than %d", e.ordinal, s.entryCount)
+		} else if err == nil && !s.isDeleted(e) {
+			visit(e)
 		}
 	}
-	return found, nil
+	if err != nil {
+		return fmt.Errorf("read the index of segment %s: %w", s.getName(), err)
+	}
+	return nil
 }
 
-func (s *segment) listEntries() ([]entry, error) { return s.findEntries(0, ^uint64(0)) }
+// listEntries returns the live entries, or none after an error.
+func (s *segment) listEntries() ([]entry, error) {
+	entries := make([]entry, 0, s.entryCount)
+	if err := s.visitEntries(0, math.MaxUint64, func(e entry) { entries = append(entries, e) }); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
 
-func (s *segment) readPages(start, end int) ([]entry, error) {
+// readPages returns encoded entries.
+func (s *segment) readPages(start, end int) ([]byte, error) {
 	if start >= end {
 		return nil, nil
 	}
@@ -120,27 +138,18 @@ func (s *segment) readPages(start, end int) ([]entry, error) {
 	if !slices.Equal(summarizePages(data), s.pages[start:end]) {
 		return nil, errkind.Corrupt.Errorf("one of the pages %d to %d fails its checksum", start, end-1)
 	}
-	entries := make([]entry, 0, len(data)/entrySize)
-	for encoded := range slices.Chunk(data, entrySize) {
-		h, err := fragment.DecodeHeader(encoded)
-		if err != nil {
-			return nil, err
-		}
-		location := encoded[fragment.HeaderSize:]
-		e := entry{h, binary.LittleEndian.Uint32(location), binary.LittleEndian.Uint32(location[4:])}
-		if int(e.ordinal) >= s.entryCount {
-			return nil, errkind.Corrupt.Errorf("an entry has ordinal %d, expected less than %d", e.ordinal, s.entryCount)
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
+	return data, nil
+}
+
+// getEntryPrefix reads the block hash, which ends the header, without decoding the rest.
+func getEntryPrefix(encodedEntry []byte) uint64 {
+	return binary.BigEndian.Uint64(encodedEntry[fragment.HeaderSize-len(id.Hash{}):])
 }
 
 func summarizePages(encodedEntries []byte) []page {
 	pages := make([]page, 0, len(encodedEntries)/(entriesPerPage*entrySize)+1)
 	for data := range slices.Chunk(encodedEntries, entriesPerPage*entrySize) {
-		h, _ := fragment.DecodeHeader(data) // readPages reports an invalid header
-		pages = append(pages, page{getPrefix(h.Hash), crc32.Checksum(data, checksumTable)})
+		pages = append(pages, page{getEntryPrefix(data), crc32.Checksum(data, checksumTable)})
 	}
 	return pages
 }

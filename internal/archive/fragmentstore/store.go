@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/archive/fragment"
@@ -33,6 +34,9 @@ const (
 	shared    = 1
 	exclusive = 16
 )
+
+// indexReaderCount goroutines read the indexes at start.
+const indexReaderCount = 4
 
 // Config configures a Store.
 type Config struct {
@@ -226,23 +230,28 @@ func (s *Store) GetSet(h fragment.Header) Set {
 	return Set{Bucket: uint32(getPrefix(h.Hash) >> (64 - s.config.BucketBits)), Width: h.Width, Index: h.Index}
 }
 
-// accountEntry adds e to the counters, or subtracts it if sign is -1.
-func (s *Store) accountEntry(owner *segment, e entry, sign int) {
-	owner.liveBytes += int64(sign) * e.getDiskBytes()
+// accountEntries adds entries to the counters, or subtracts them if sign is -1.
+func (s *Store) accountEntries(owner *segment, sign int, entries ...entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	set := s.GetSet(e.Header)
-	summaries := s.summaries[set.Bucket]
-	index := slices.IndexFunc(summaries, func(other summary) bool { return other.set == set })
-	if index < 0 {
-		index, summaries = len(summaries), append(summaries, summary{set: set})
-	}
-	summaries[index].digest += uint64(sign) * fragment.GetDigestTerm(e.Hash, e.Epoch)
-	if summaries[index].count += sign; summaries[index].count == 0 {
-		summaries = slices.Delete(summaries, index, index+1)
-	}
-	if s.summaries[set.Bucket] = summaries; len(summaries) == 0 {
-		delete(s.summaries, set.Bucket)
+	for len(entries) > 0 {
+		set := s.GetSet(entries[0].Header)
+		summaries := s.summaries[set.Bucket]
+		index := slices.IndexFunc(summaries, func(other summary) bool { return other.set == set })
+		if index < 0 {
+			index, summaries = len(summaries), append(summaries, summary{set: set})
+		}
+		for ; len(entries) > 0 && s.GetSet(entries[0].Header) == set; entries = entries[1:] {
+			owner.liveBytes += int64(sign) * entries[0].getDiskBytes()
+			summaries[index].digest += uint64(sign) * fragment.GetDigestTerm(entries[0].Hash, entries[0].Epoch)
+			summaries[index].count += sign
+		}
+		if summaries[index].count == 0 {
+			summaries = slices.Delete(summaries, index, index+1)
+		}
+		if s.summaries[set.Bucket] = summaries; len(summaries) == 0 {
+			delete(s.summaries, set.Bucket)
+		}
 	}
 }
 
@@ -251,16 +260,23 @@ func (s *Store) rebuildSummaries() {
 	s.mu.Lock()
 	clear(s.summaries)
 	s.mu.Unlock()
-	for _, counted := range slices.Clone(s.segments) {
-		entries, err := counted.listEntries()
+	var readers errgroup.Group
+	readers.SetLimit(indexReaderCount)
+	segments, errs := slices.Clone(s.segments), make([]error, len(s.segments))
+	for index, counted := range segments {
+		readers.Go(func() error {
+			entries, err := counted.listEntries()
+			counted.liveBytes, errs[index] = 0, err
+			s.accountEntries(counted, 1, entries...)
+			return nil
+		})
+	}
+	_ = readers.Wait() // the errors are in errs
+	for index, err := range errs {
 		if err != nil {
 			s.config.Logger.Error("dropping a fragment segment", "error", err)
 			s.lossCount.Add(1)
-			s.removeSegment(counted)
-		}
-		counted.liveBytes = 0
-		for _, e := range entries {
-			s.accountEntry(counted, e, 1)
+			s.removeSegment(segments[index])
 		}
 	}
 	s.updateDiskBytes()
@@ -281,15 +297,14 @@ func (s *Store) isLive(l location) bool {
 // The caller holds s.lock. An unreadable segment is skipped, and the maintenance loop is told to drop it.
 func (s *Store) findLocations(first, last uint64, isSelected func(fragment.Header) bool) (found []location) {
 	for _, searched := range s.segments {
-		entries, err := searched.findEntries(first, last)
-		if err != nil {
-			searched.isSuspect.Store(true)
-			s.changeSignal.Notify()
-		}
-		for _, e := range entries {
+		err := searched.visitEntries(first, last, func(e entry) {
 			if isSelected(e.Header) {
 				found = append(found, location{searched, e})
 			}
+		})
+		if err != nil {
+			searched.isSuspect.Store(true)
+			s.changeSignal.Notify()
 		}
 	}
 	return found

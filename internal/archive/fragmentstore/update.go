@@ -56,7 +56,7 @@ func (s *Store) appendFragments(fragments []fragment.Fragment) error {
 		return fmt.Errorf("write segment %s: %w", s.active.getName(), err)
 	}
 	for _, f := range fragments {
-		s.accountEntry(s.active, s.active.addEntry(f.Header), 1)
+		s.accountEntries(s.active, 1, s.active.addEntry(f.Header))
 	}
 	return nil
 }
@@ -130,7 +130,7 @@ func (s *Store) markDeleted(locations []location) map[*segment]bool {
 	for _, l := range locations {
 		if s.isLive(l) {
 			l.segment.markDeleted(l.entry)
-			s.accountEntry(l.segment, l.entry, -1)
+			s.accountEntries(l.segment, -1, l.entry)
 			changed[l.segment] = true
 		}
 	}
@@ -151,9 +151,7 @@ func (s *Store) Evict(byteCount int64) error {
 // dropSegment removes a segment with its live fragments. The caller holds s.lock exclusively.
 func (s *Store) dropSegment(victim *segment) {
 	entries, err := victim.listEntries()
-	for _, e := range entries {
-		s.accountEntry(victim, e, -1)
-	}
+	s.accountEntries(victim, -1, entries...)
 	s.removeSegment(victim)
 	if err != nil {
 		s.rebuildSummaries()
