@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -127,14 +127,12 @@ func TestCorruptFragmentsAreBypassedAndRepaired(t *testing.T) {
 	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
 		hashes := f.archiveBlocks(50, largeSize)
 		for _, peer := range f.Peers[:4] {
-			names, err := peer.FS.List("archive")
-			require.NoError(t, err)
-			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".fragments") }) {
-				data, err := peer.FS.UnsafeGetFileDataBuffer("archive/" + name)
-				require.NoError(t, err)
-				for offset := 100; offset < len(data); offset += 1000 {
-					data[offset] ^= 1
-				}
+			for _, path := range archivetest.ListSegments(t, peer.FS) {
+				archivetest.DamageFile(t, peer.FS, path, func(data []byte) {
+					for offset := 100; offset < len(data); offset += 1000 {
+						data[offset] ^= 1
+					}
+				})
 			}
 		}
 		_, corruptCount, err := f.archives[f.Peers[0]].VerifyFragments(t.Context())

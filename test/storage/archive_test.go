@@ -71,6 +71,7 @@ func TestVersionsSurviveWipingAllHoldersWithoutTheRing(t *testing.T) {
 		return isArchived(status) && status.UnderReplicatedBuckets == 0 && status.UsedBytes >= 3*20<<20
 	})
 	cluster.Restart("ring1", "ring2")
+	waitForStatus(t, cluster.Connect(readers[1]), func(status *client.Status) bool { return status.RecreatedBuckets == 0 })
 	waitUntilCheckPasses(t, cluster.Connect(readers[1]))
 }
 

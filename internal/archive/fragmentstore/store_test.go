@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 	"github.com/pumalo/pumalo/internal/atomicfile"
@@ -117,18 +117,11 @@ func (f *fixture) adoptContent() {
 	}
 }
 
-func (f *fixture) listSegments() []string {
-	names, err := f.disk.List("archive")
-	require.NoError(f.t, err)
-	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".fragments") })
-}
+func (f *fixture) listSegments() []string { return archivetest.ListSegments(f.t, f.disk) }
 
-// flipByte damages a file while the store has it open. A negative offset counts from the end.
-func (f *fixture) flipByte(name string, offset int) {
-	data, err := f.disk.UnsafeGetFileDataBuffer("archive/" + name)
-	require.NoError(f.t, err)
-	data[(offset+len(data))%len(data)] ^= 1
+// flipByte counts a negative offset from the end.
+func (f *fixture) flipByte(path string, offset int) {
+	archivetest.DamageFile(f.t, f.disk, path, func(data []byte) { data[(offset+len(data))%len(data)] ^= 1 })
 }
 
 func TestStoreMatchesModel(t *testing.T) {
