@@ -1,0 +1,83 @@
+# When the archive encodes, repairs and waits
+
+## Problem
+
+Three demands pull apart. Peers that leave for good, 5% an hour, must be replaced. The 60% that leave every evening must
+not be. And a new block has only three copies until it is archived.
+
+## Who assigns the slots
+
+| Option | Verdict |
+|---|---|
+| Each bucket's encoder chooses its own holders | 4,096 holder sets instead of 32, and so 128 times the chance that a mass failure breaks one |
+| Rendezvous hashing over all peers | Every join moves slots, and nothing can wait for an absent peer |
+| A leader in each group | 32 elections, and no view of the peers' load |
+| The overlay root of a fixed key, as for collection | During an upgrade that root may run the old release, and nothing would be archived |
+| Whichever peer last announced itself; the lower node ID wins a tie | Chosen. Old peers forward the multicast and do not answer |
+
+Plans need no consensus, because no removal depends on one alone. `TestPlansOfTwoPartitionsMerge` lets both sides of a
+partition shrink the code, and then heals it.
+
+## Telling a night from churn
+
+| Signal | Verdict |
+|---|---|
+| A slot has been absent for longer than a night | At 5% an hour, half of a group is gone by then |
+| A limit on the replacements each hour | Churn needs 5%, and a night at that rate still copies everything |
+| Many slots of one group are absent | Churn reaches 24 of 60 by chance about once in 100 days in some group, which then stops repairing |
+| The cluster has fewer than 80% of its usual peers | Chosen. Peers that leave for good are replaced by new ones, and 600 peers have little noise |
+
+Outside a shortage a slot waits for an hour, and a group for 7 such slots. Repair reads whole blocks however few fragments
+it replaces, so that threshold divides the disk reads, to about 7 MB/s for each peer. In `TestChurnIsRepairedLazilyAndOnce`, a
+day of churn lost 2,123 slots and moved 1,943, and no group had more than 13 of its 28 spare slots absent. The price is paid
+in a mass failure during such churn: with 30% of 600 peers failing, a group that lacks 10 slots breaks with a probability of
+13%, against 0.13% for a whole one. A threshold of 3 would cost 16 MB/s of reads.
+
+Wrong guess: that the shortage rule covers the morning too. It ends when 80% are back, and the rest, absent for 14 hours,
+were then overdue at once. An absence now starts to count only when the shortage ends. With departures and arrivals spread
+over up to three hours, `TestEveningAndWeekendMoveAlmostNothing` moves no slot.
+
+## The window before archiving
+
+The first plan was a delay, with an early round once replication's survey had missed a member. The durability model showed
+that the window decides the time to a loss, and the code hardly matters.
+
+| A holder's silent failure is followed by | Mean years to a loss |
+|---|---|
+| Nothing; the delay is 5 minutes | 0.05 |
+| Both survivors encode after the survey, every 5 s with a timeout of 3 s | 130 |
+| The same after a probe, every 0.5 s with a timeout of 0.5 s | 5,000 |
+
+A fourth and fifth copy at the save would do as well, at the cost of the save path. Encoding within a second would cost 60
+requests for each block. The probes cost 0.6% of a core while a peer has blocks that wait (30 local peers, 1.18% against
+0.54%), and nothing afterwards.
+
+The model and the simulation then found two gaps:
+
+- A joining member holds new blocks, but only complete members watched. That was nine times the risk of the healthy state.
+- A writer with an outdated holder list puts a copy on a substitute, which no member watches. One of 11 simulated runs lost a
+  block that way. A substitute now encodes each block at once, and lists only its own blocks to do so.
+
+## Idle peers
+
+The first version polled the block store three times a second, and probed its partners each minute to learn their release.
+An idle peer had 0.07% of a core to spare, so both now follow changes of the store. What remains is one multicast every 15 s,
+which carries a token for each group; an encoder surveys a group only when its token or a bucket has changed.
+
+Two local clusters of 100 peers side by side, after 200 MiB and 3,000 small files, one run, as mean (p99):
+
+| Minute after the writes | Without the archive | With it |
+|---|---|---|
+| 1, CPU | 0.28% (0.37%) | 1.69% (2.00%) |
+| 3, CPU | 0.22% (0.35%) | 0.27% (0.48%) |
+| 8, CPU | 0.20% (0.26%) | 0.23% (0.28%) |
+| 8, open descriptors | 115 | 120, from 220 |
+
+Encoding left about 10 MiB more anonymous memory for five minutes, in connections and buffers. Additions use the connection
+for small messages, which closes after five idle minutes and not after an hour.
+
+## Dropped
+
+After a restore, `status` reported the bucket as recreated for ever. A collection's mark can prove it whole, and that was
+built and passed its tests. It was dropped before it was merged, for an automatic check that also covers corrupt copies and
+holders that were away (replica-placement-and-repair.md).
