@@ -43,7 +43,7 @@ A save seeks an always-on copy only if its bucket has such a member. Any other w
 
 | 60% of the peers switch off | Copied / absent bytes |
 |---|---|
-| At once | 0.0% |
+| At once, 60 of 100, in the first hour | 0.0% |
 | One at a time, 24 of 40, first evening | 41% |
 | The second and third evening, in other orders | 17%, 20% |
 
@@ -76,13 +76,13 @@ always-on substitutes was slower where there were some (234 against 154 ms). Com
 
 With 100 peers, saves of large blocks still took 1.4 s on average. Preferring substitutes that had just answered changed
 nothing (1.5 s), and was dropped. The cause was the latency estimate: a substitute's latency included the wait for the dead
-holder, so each substitution delayed the next. Measuring each attempt by itself gave, in two runs each:
+holder, so each substitution delayed the next. Measuring each attempt by itself gave, in three runs each:
 
 | 100 peers | 100-byte blocks: mean, slowest | 64 KiB blocks: mean, slowest |
 |---|---|---|
-| 30% dead | 58-70 ms, 1.7 s | |
-| 60% dead | 239 ms, 5.7 s | 680-780 ms, 13.6 s |
-| 60% dead, the others always on | 157 ms, 6.7 s | 520-560 ms, 8.1 s |
+| 30% dead | 58-87 ms, 1.7 s | |
+| 60% dead | 239-265 ms, 12.3 s | 680-780 ms, 13.6 s |
+| 60% dead, the others always on | 144-157 ms, 6.7 s | 520-560 ms, 8.7 s |
 
 No save failed. A writer still meets each dead peer once. Probing all known peers after a few failures would end that
 sooner, but on an overloaded network it would open a connection between every pair of peers, so it was not built.
@@ -92,7 +92,7 @@ sooner, but on an overloaded network it would open a connection between every pa
 A reader without cached locations took up to 9.7 s among 100 peers, and one failed although a holder was up. All three
 roots of its bucket were dead, and the multicast that finds the block waited for the dead subtrees. The two overlay
 mechanisms above did not help here either. A stalled read now starts multicasts with timeouts of 0.6, 1.25 and 2.5 s: the
-median is 1.7 s and the slowest of 156 reads took 5.2 s.
+median is 1.7 s. The slowest of 39 reads took 5.2 s in four runs and 9.7 s in a fifth, and none failed.
 
 A read fails after 8 s without progress, unless a request has outlived the transport's timeouts, which proves that its
 holder is only slow. The kernel repeats a failed read, so the repetition gets 1 s.
