@@ -24,6 +24,7 @@ const (
 // Close is one close of a descriptor, duplicates and inherited ones included. lockOwnerID is the closing process's.
 func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
 	f, t := h.file, h.file.table
+	logErr := h.saveWAL(ctx, lockOwnerID)
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
 	h.hadDescriptor = true
@@ -37,7 +38,7 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if lock != nil {
 		acknowledged = appendMissing(acknowledged, f.findWrittenChanges(caller.ProcessID)...)
 	}
-	isKilled := len(acknowledged) > 0 && t.System.WasKilled(caller.ThreadID)
+	isKilled := len(acknowledged) > 0 && t.System.WasKilled(caller.ThreadID) && (logErr != nil || !h.isWALFile(lock))
 	if !isKilled && !hasWritten && slices.Contains(acknowledged, h.changes) && !h.changes.hasMappedWrites && h.isStillHeldByOpener() {
 		return h.releaseAtClose(ctx, lock) // A shell closes the original of a redirection before the command writes.
 	}
@@ -59,7 +60,7 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if isOpener && h.changes != nil && h.changes.isAbandoned {
 		err = cmp.Or(err, errWriterKilled)
 	}
-	return cmp.Or(h.failure, err, h.releaseAtClose(ctx, lock))
+	return cmp.Or(h.failure, logErr, err, h.releaseAtClose(ctx, lock))
 }
 
 func (h *Handle) releaseAtClose(ctx context.Context, lock *heldLock) error {
@@ -200,7 +201,7 @@ func (h *Handle) Release(ctx context.Context) (err error) {
 	}
 	if changes := h.changes; changes != nil && !h.transferChanges() {
 		switch {
-		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id):
+		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id) && !h.isWALFile(nil):
 			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 		case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
 			f.dropChanges(changes)

@@ -155,9 +155,6 @@ func (h *Handle) getOpenerBase() base {
 // recordOpen updates the opener's base for a handle that shows node.
 func (o *opening) recordOpen(name Name, node tree.Node) {
 	t, opened := o.file.table, namespace.GetBase(node)
-	if !o.current.Exists() {
-		return
-	}
 	if !o.intent.Writes {
 		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
 	}
@@ -166,6 +163,8 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 	bases, known, isScene := &o.opener.bases, o.opener.bases.get(name), o.rule == namespace.RuleScene
 	switch reads := !o.intent.Writes || o.readsFirst(); {
 	case o.intent.IsNew:
+	case !o.current.Exists() && (!reads || known.isKnown()):
+		// The file was replaced since its lookup. Reading it must leave some base, which the new file does not match.
 	case known.Base != o.initialBase.Base:
 		// Another thread has saved or read since the open began, and the base must not move backward.
 	case reads && o.intent.Writes && node.Root.Content.Size == 0:

@@ -39,6 +39,7 @@ type heldLock struct {
 	refreshed rangeSet
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
+	isWALConnection  bool
 }
 
 // fencesChildren is false for shared record locks, which an editor holds on its database for days.

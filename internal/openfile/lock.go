@@ -91,6 +91,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 		f.group.locks[owner] = held
 	}
 	held.handle, held.wasLost = h, held.session != session
+	held.isWALConnection = held.isWALConnection || r.lock.ExcludesOtherCaches
 	start, end := getRange(r.lock)
 	if held.locked.add(start, end); r.lock.Type == filelock.Exclusive {
 		held.exclusive.add(start, end)

@@ -25,6 +25,33 @@ func (f *File) isWALDatabase(ctx context.Context) (bool, error) {
 	return len(header) == length && bytes.HasPrefix(header, []byte(sqliteMagic)) && header[sqliteReadVersionOffset] == sqliteWALVersion, err
 }
 
+// A transaction in WAL mode is committed once it is written to the log, by default without a sync, and SQLite recovers
+// from a death at any point. So the writes of a killed connection are published, as those to any other log are.
+
+// isWALFile reports whether the handle is of the log or the index of a database, or holds lock on one in WAL mode.
+func (h *Handle) isWALFile(lock *heldLock) bool {
+	name := h.getName().Name
+	return (lock != nil && lock.isWALConnection) || (h.isReadWrite() && (strings.HasSuffix(name, "-wal") || strings.HasSuffix(name, "-shm")))
+}
+
+// saveWAL publishes the log of a connection whose close is about to admit other workstations. The caller holds no mutex.
+func (h *Handle) saveWAL(ctx context.Context, lockOwnerID uint64) error {
+	t := h.file.table
+	t.mu.Lock()
+	lock := h.file.group.locks[lockOwner{id: lockOwnerID}]
+	isConnection := lock != nil && lock.isWALConnection
+	t.mu.Unlock()
+	if !isConnection {
+		return nil
+	}
+	name := h.getName()
+	log, err := t.loadName(ctx, Name{Directory: name.Directory, Name: name.Name + "-wal"})
+	if err != nil || !log.node.Exists() {
+		return err
+	}
+	return t.savePlacedFile(ctx, lock.locker, log.node.Identity, func() error { return nil })
+}
+
 // isLockedSQLiteJournal reports that changes are those of a transaction to its rollback journal. With
 // journal_mode=persist it overwrites that of the previous transaction, of which it has read only the header.
 func (h *Handle) isLockedSQLiteJournal(changes *changeSet) bool {

@@ -22,6 +22,8 @@ func TestRedirections(t *testing.T) {
 		"background job":         {script: `echo old >$B/f; mkfifo start; { { read <start; echo 2; } & echo 1; } >$A/f; echo >start; wait $!; cat $B/f`, expectedOutput: "1\n2"},
 		"parallel jobs":          {script: `echo old >$B/f; seq 40 | xargs -P 8 -n 1 echo >$A/f; sort -u $B/f | wc -l`, expectedOutput: "40"},
 		"script of another user": {needsRoot: true, script: `echo old >$B/f; { echo 1; run_as_user 61001 /bin/echo 2; echo 3; } >$A/f; cat $B/f`, expectedOutput: "1\n2\n3"},
+		"detached process": {script: `echo old >$B/f; mkfifo start end; setsid -f sh -c 'read line <start; echo 1; exec >&-; echo >end' >$A/f
+			echo >start; read <end; cat $B/f`, expectedOutput: "1"},
 		"counter under flock": {needsRoot: true, script: `echo 0 >$A/count; touch $A/lock; chmod 666 $A/{count,lock}
 			for directory in $A $B; do for uid in 61001 61002; do
 				run_as_user $uid bash -ec 'cd $0; for step in {1..10}; do
@@ -30,6 +32,15 @@ func TestRedirections(t *testing.T) {
 				done' $directory & jobs+=($!)
 			done; done
 			for job in ${jobs[@]}; do wait $job; done; cat $A/count`, expectedOutput: "80"},
+		"counter that is its own lock": {needsRoot: true, script: `echo 0 >$A/count; chmod 666 $A/count
+			for directory in $A $B; do for uid in 61001 61002; do
+				run_as_user $uid bash -ec 'cd $0; for step in {1..5}; do
+					flock count sh -ec "echo \$((\$(cat count) + 1)) >count"
+					{ flock 9; read value <count; echo $((value + 1)) >count; } 9>>count
+					{ flock 9; read value <&9; echo $((value + 1)) >count; } 9<>count
+				done' $directory & jobs+=($!)
+			done; done
+			for job in ${jobs[@]}; do wait $job; done; cat $A/count`, expectedOutput: "60"},
 	})
 }
 

@@ -1,6 +1,7 @@
 package applications
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/pumalo/pumalo/internal/testshell"
@@ -67,6 +68,33 @@ func TestSQLiteConnectionsOfSeveralUsers(t *testing.T) {
 					UPDATE t SET value = 0; INSERT INTO t VALUES (randomblob(1000000))" ".system kill -9 $BASHPID") >/dev/null || [ $? = 137 ]
 			done
 			` + check}
+	}
+	runScriptCases(t, cases)
+}
+
+// A transaction that has committed outlives its process in every mode, also without a sync.
+func TestSQLiteKeepsTheCommitsOfKilledConnections(t *testing.T) {
+	cases := map[string]scriptCase{}
+	for _, mode := range []string{"wal", "persist"} {
+		for _, synchronous := range []string{"normal", "off"} {
+			for otherName, otherStatement := range map[string]string{"alone": "", "beside a reader": "SELECT * FROM t", "beside a writer": "INSERT INTO t VALUES (NULL)"} {
+				cases[fmt.Sprintf("%s, synchronous=%s, %s", mode, synchronous, otherName)] = newPythonCase(fmt.Sprintf(`
+import sqlite3, sys
+connect = """database = sqlite3.connect(path, isolation_level=None, timeout=60)
+database.executescript("PRAGMA journal_mode=%s; PRAGMA synchronous=%s; PRAGMA wal_autocheckpoint=20; CREATE TABLE IF NOT EXISTS t(value)")
+"""
+path, other_statement = A / "db", %q
+exec(connect)
+if not other_statement: database.close()
+for _ in range(3):
+    subprocess.run([sys.executable, "-c", f"import os, sqlite3; path = '{path}'\n{connect}" + """
+for _ in range(10): database.execute("INSERT INTO t VALUES (randomblob(5000))")
+os.kill(os.getpid(), 9)"""])
+    if other_statement: database.execute(other_statement).fetchall()
+database.close(); path = B / "db"; exec(connect)
+print(*database.execute("SELECT count(value) FROM t").fetchone(), *database.execute("PRAGMA integrity_check").fetchone())`, mode, synchronous, otherStatement), "30 ok")
+			}
+		}
 	}
 	runScriptCases(t, cases)
 }

@@ -36,6 +36,11 @@ reader = Process(user_id=61001).run("read_file(A + '/f'); d = os.open(A + '/f', 
 Process(user_id=61002).run("d = os.open(A + '/f', os.O_RDWR); os.write(d, b'peer'); os.close(d)")
 save_file(A + "/f", b"root")
 reader.run("write_file(A + '/f', b'stale')", "ESTALE").run("os.write(d, b'x'); os.close(d)", "ESTALE")`,
+		"read of a file that is replaced between its lookup and its open": `
+save_file(B + "/f", b"base"); save_file(B + "/new", COLLEAGUE)
+found = os.open(A + "/f", os.O_PATH); os.rename(B + "/new", B + "/f")
+assert read_file(f"/proc/self/fd/{found}") == b"base"
+assert_errno(errno.ESTALE, write_file, A + "/f", b"stale")`,
 		"own save after a colleague's": `
 reader = start_outdated_reader("/f")
 save_file(A + "/f", b"own")
