@@ -23,6 +23,7 @@ import (
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
 	"github.com/pumalo/pumalo/test/robustness/faults"
 	"github.com/pumalo/pumalo/test/robustness/history"
 	"github.com/pumalo/pumalo/test/robustness/verdict"
@@ -81,12 +82,13 @@ func TestRandomFaults(t *testing.T) {
 
 func startRun(t *testing.T) *run {
 	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags="+buildTag)
-	r := &run{t: t, program: filepath.Join(t.TempDir(), "robustness")}
+	r := &run{t: t, program: filepath.Join(testcluster.MakeDirectory(t), "robustness")}
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", r.program, commandPackage).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	r.evidenceDirectory, err = os.MkdirTemp("", "pumalo-robustness-")
 	require.NoError(t, err)
-	t.Cleanup(func() { // runs after the cluster's cleanup, which fails the test if a node crashed
+	require.NoError(t, os.Chmod(r.evidenceDirectory, os.ModeSticky|0o777)) // for the clients of other users
+	t.Cleanup(func() {                                                     // runs after the cluster's cleanup, which fails the test if a node crashed
 		if !t.Failed() {
 			assert.NoError(t, os.RemoveAll(r.evidenceDirectory))
 		}
@@ -129,16 +131,26 @@ func selectFaults(t *testing.T, random *rand.Rand) []faults.Fault {
 	return selected
 }
 
-// startTraffic starts two clients on each of the first four peers.
+// startTraffic starts two clients on each of the first four peers, and three more of two other users on each mount.
 func (r *run) startTraffic() (pidsByPeer map[string][]int, stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	pidsByPeer = map[string][]int{}
 	var commands []*exec.Cmd
+	startClient := func(peer *localcluster.Node, uid uint32, arguments ...string) {
+		command := r.newCommand(ctx, "traffic", peer, append(arguments, "--interval", intervalFlag.String(), "--retention", retention.String())...)
+		if uid != 0 && os.Geteuid() == 0 {
+			command.Dir, command.SysProcAttr.Credential = r.evidenceDirectory, &syscall.Credential{Uid: uid, Gid: uid}
+		}
+		require.NoError(r.t, command.Start())
+		commands, pidsByPeer[peer.Name] = append(commands, command), append(pidsByPeer[peer.Name], command.Process.Pid)
+	}
 	for _, peer := range r.cluster.GetPeers()[:4] {
-		for _, argument := range []string{fmt.Sprint("--write-mount=", peer.Mount != ""), fmt.Sprint("--timeout=", shortTimeout)} {
-			command := r.newCommand(ctx, "traffic", peer, argument, "--interval", intervalFlag.String(), "--retention", retention.String())
-			require.NoError(r.t, command.Start())
-			commands, pidsByPeer[peer.Name] = append(commands, command), append(pidsByPeer[peer.Name], command.Process.Pid)
+		startClient(peer, 0, fmt.Sprint("--write-mount=", peer.Mount != ""))
+		startClient(peer, 0, fmt.Sprint("--timeout=", shortTimeout))
+		if peer.Mount != "" {
+			startClient(peer, testshell.OrdinaryUID, "--share-mount")
+			startClient(peer, testshell.OrdinaryUID, "--share-mount", "--second-process")
+			startClient(peer, testshell.OrdinaryUID+1, "--share-mount", fmt.Sprint("--second-process=", os.Geteuid() != 0))
 		}
 	}
 	return pidsByPeer, func() {

@@ -30,6 +30,9 @@ func List(random *rand.Rand) []Fault {
 		{Name: "reboot members", resources: memberProcesses, selectNodes: selectMinority, inject: rebootNodes, restarts: true},
 		{Name: "reboot all", resources: memberProcesses | peerProcesses, selectNodes: selectAll, inject: rebootNodes, restarts: true},
 		{Name: "long pause of peers", resources: peerProcesses, selectNodes: selectPeers, inject: suspendWorkstations, minDuration: longDuration},
+		{Name: "restart workstations' peers", resources: peerProcesses, selectNodes: selectMountedPeers, inject: killNodes, restarts: true},
+		{Name: "full disk on all peers", resources: peerProcesses, selectNodes: selectAllPeers, inject: fillDisks, minDuration: 2 * time.Second, restarts: true},
+		{Name: "long pause of workstations", resources: peerProcesses, selectNodes: selectMountedPeers, inject: suspendWorkstations, minDuration: longDuration},
 		{Name: "long two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: longDuration},
 		{Name: "two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: time.Second},
 		{Name: "one-way partition", resources: firewall, selectNodes: selectSide, inject: partitionOneWay, minDuration: time.Second},
@@ -79,6 +82,8 @@ func selectPeers(i *Injector) []*localcluster.Node {
 func selectMountedPeers(i *Injector) []*localcluster.Node {
 	return shuffleItems(i.Random, i.Cluster.GetPeers()[:max(len(i.Cluster.GetMounts()), 2)])[:i.drawCount()]
 }
+
+func selectAllPeers(i *Injector) []*localcluster.Node { return i.Cluster.GetPeers() }
 
 func selectSide(i *Injector) []*localcluster.Node {
 	return slices.Concat(selectMinority(i), selectPeers(i))

@@ -38,6 +38,9 @@ const (
 
 	Append  Kind = "append"   // adds Value to the log at Key
 	ReadLog Kind = "read-log" // the log has Size records whose HashValues is Value; an audit also lists the Values
+	// FollowLog is ReadLog through a descriptor that was opened earlier, which may lack the newest records.
+	FollowLog Kind = "follow-log"
+	AwaitLog  Kind = "await-log" // unacknowledged appends were committed, or reached a descriptor; Refused if not in time
 
 	Lock Kind = "lock" // an exclusive lock on Key was requested at Since, and held from Call to Return
 

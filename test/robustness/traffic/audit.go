@@ -75,7 +75,7 @@ func (w *worker) listReads(filePath string, depth int) (reads []func() *history.
 func (w *worker) auditKey(key string) *history.Operation {
 	filePath := key
 	switch path.Base(path.Dir(path.Dir(key))) {
-	case logsDirectory:
+	case logsDirectory, liveLogsDirectory:
 		return w.readLog(key, w.Mount != "", true)
 	case namesDirectory:
 		return w.readName(key, w.Mount != "")

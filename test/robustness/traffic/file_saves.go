@@ -22,7 +22,8 @@ func (w *worker) stepInPlaceFile(directory string) {
 }
 
 func (w *worker) stepFile(key string, mayReadMount bool, saveInMount func(key string, base history.Value)) {
-	if drawPercent(70) {
+	// The mount takes a save by its user through its peer's socket for no conflict. stepSharedFile has those that are.
+	if drawPercent(70) || (w.Mount != "" && !w.WritesMount) {
 		w.observeFile(key, mayReadMount)
 		return
 	}
@@ -46,7 +47,7 @@ func (w *worker) stepFile(key string, mayReadMount bool, saveInMount func(key st
 
 func (w *worker) putValue(key string, base history.Value, baseVersionID client.VersionID, value history.Value) {
 	w.recordChange(history.Swap, "client put", key, base, value, func(operation *history.Operation) error {
-		info, err := w.client.Put(w.ctx, "/"+key, bytes.NewReader(encodeContent(value)), client.PutOptions{Replaces: baseVersionID})
+		info, err := w.client.Put(w.ctx, "/"+key, bytes.NewReader(encodeContent(value)), client.PutOptions{Replaces: baseVersionID, Mode: getFileMode(key)})
 		if err == nil {
 			w.recordVersion(operation, info)
 		}

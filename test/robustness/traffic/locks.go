@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -10,15 +11,27 @@ import (
 
 // lockMethods exclude only their own kind, so each has its own key.
 var lockMethods = []struct {
-	name         string
-	lock, unlock func(descriptor int) error
+	name               string
+	lock, wait, unlock func(descriptor int) error
 }{
-	{"flock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) }, func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) }},
-	{"fcntl", func(descriptor int) error { return setRecordLock(descriptor, unix.F_WRLCK) }, func(descriptor int) error { return setRecordLock(descriptor, unix.F_UNLCK) }},
+	{"flock", newFlockCall(unix.LOCK_EX | unix.LOCK_NB), newFlockCall(unix.LOCK_EX), newFlockCall(unix.LOCK_UN)},
+	{"fcntl", newRecordLockCall(unix.F_SETLK, unix.F_WRLCK), newRecordLockCall(unix.F_SETLKW, unix.F_WRLCK), newRecordLockCall(unix.F_SETLK, unix.F_UNLCK)},
 }
 
-func setRecordLock(descriptor int, lockType int16) error {
-	return unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: lockType})
+func newFlockCall(operation int) func(descriptor int) error {
+	return func(descriptor int) error { return unix.Flock(descriptor, operation) }
+}
+
+func newRecordLockCall(command int, lockType int16) func(descriptor int) error {
+	return func(descriptor int) error {
+		return unix.FcntlFlock(uintptr(descriptor), command, &unix.Flock_t{Type: lockType})
+	}
+}
+
+// beginLock records that the lock which was requested at requestTime is held from now on.
+func (w *worker) beginLock(method, key string, requestTime time.Duration) *history.Operation {
+	_, grantTime := w.Recorder.Clock.GetBounds()
+	return w.Recorder.Begin(history.Operation{Kind: history.Lock, Method: method, Key: key, Since: requestTime, Call: grantTime})
 }
 
 // stepLockedFile saves under a lock. Taking it must move the descriptor to the current version, and releasing it must save.
@@ -34,8 +47,7 @@ func (w *worker) stepLockedFile(directory string) {
 			if err := method.lock(descriptor); err != nil {
 				return err
 			}
-			_, grantTime := w.Recorder.Clock.GetBounds()
-			lock := w.Recorder.Begin(history.Operation{Kind: history.Lock, Method: "mount " + method.name, Key: key, Since: requestTime, Call: grantTime})
+			lock := w.beginLock("mount "+method.name, key, requestTime)
 			w.overwriteDescriptor(lock.Method, key, descriptor, requestTime, func(descriptor int, content []byte) error {
 				writeErr := replaceContent(descriptor, content)
 				lock.Return = w.getTime()

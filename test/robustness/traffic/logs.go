@@ -34,13 +34,17 @@ func (w *worker) readLog(key string, usesMount, recordsValues bool) *history.Ope
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		var values []history.Value
-		for record := range slices.Chunk(content, valueSize) {
-			values = append(values, decodeValue(record))
-		}
-		if operation.Size, operation.Value = int64(len(values)), history.HashValues(0, values...); recordsValues {
-			operation.Values = values
-		}
+		recordLogContent(operation, content, recordsValues)
 		return nil
 	})
+}
+
+func recordLogContent(operation *history.Operation, content []byte, recordsValues bool) {
+	var values []history.Value
+	for record := range slices.Chunk(content, valueSize) {
+		values = append(values, decodeValue(record))
+	}
+	if operation.Size, operation.Value = int64(len(values)), history.HashValues(0, values...); recordsValues {
+		operation.Values = values
+	}
 }

@@ -27,7 +27,7 @@ func enterMount(directory string) error {
 
 // withDescriptor opens path, calls use, and closes it. It returns the first error.
 func withDescriptor(path string, flags int, use func(descriptor int) error) error {
-	descriptor, err := unix.Open(path, flags, fileMode)
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, uint32(getFileMode(path)))
 	if err != nil {
 		return fmt.Errorf("open: %w", err)
 	}

@@ -7,9 +7,12 @@ package traffic
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	mathrand "math/rand/v2"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,25 +24,31 @@ import (
 )
 
 const (
-	generationLength = 10 * time.Second
-	errorBackoff     = 100 * time.Millisecond
-	temporaryPrefix  = "tmp-"
-	keysPerDirectory = 4
-	fileMode         = 0o644
-	directoryMode    = 0o755
+	generationLength    = 10 * time.Second
+	errorBackoff        = 100 * time.Millisecond
+	temporaryPrefix     = "tmp-"
+	keysPerDirectory    = 4
+	fileMode            = 0o644
+	directoryMode       = 0o755
+	sharedFileMode      = 0o666
+	sharedDirectoryMode = 0o777
 )
 
 // Config describes one client process.
 type Config struct {
 	Recorder *history.Recorder
+	Peer     string // the name in the history
 	Socket   string
 	Mount    string // absolute; empty: use only the socket
 	// WritesMount may be set for only one process of each mount, because they would see each other's uncommitted writes.
 	WritesMount bool
-	Root        string        // the name of the directory at the tree's root that holds all keys
-	Retention   time.Duration // at most the cluster's
-	Timeout     time.Duration // of the client's calls on the current tree
-	Interval    time.Duration // the mean pause between the steps of the fastest workloads
+	// SharesMount replaces all other workloads by those that any number of processes may run on one mount. Of those that
+	// have the same user, all but one must set IsSecondProcess.
+	SharesMount, IsSecondProcess bool
+	Root                         string        // the name of the directory at the tree's root that holds all keys
+	Retention                    time.Duration // at most the cluster's
+	Timeout                      time.Duration // of the client's calls on the current tree
+	Interval                     time.Duration // the mean pause between the steps of the fastest workloads
 }
 
 type worker struct {
@@ -73,9 +82,44 @@ const (
 	createdDirectory   = "created"
 	logsDirectory      = "logs"
 	publishedDirectory = "published"
+	// Every user may write in these.
+	sharedDirectory   = "shared"
+	liveLogsDirectory = "live-logs"
 )
 
+func isShared(filePath string) bool {
+	return strings.Contains(filePath, "/"+sharedDirectory+"/") || strings.Contains(filePath, "/"+liveLogsDirectory+"/")
+}
+
+func getDirectoryMode(directory string) fs.FileMode {
+	if isShared(directory) {
+		return sharedDirectoryMode
+	}
+	return directoryMode
+}
+
+func getFileMode(filePath string) fs.FileMode {
+	if isShared(filePath) {
+		return sharedFileMode
+	}
+	return fileMode
+}
+
+func (w *worker) listSharedWorkloads() []workload {
+	workloads := []workload{
+		{sharedDirectory, 6, w.stepScene}, {sharedDirectory, 2, w.stepSlowEdit}, {sharedDirectory, 6, w.stepOwnFile},
+		{sharedDirectory, 4, w.stepGuardedFile}, {liveLogsDirectory, 10, w.stepLiveLog},
+	}
+	if w.IsSecondProcess {
+		return append(workloads, workload{liveLogsDirectory, 2, w.stepFollower})
+	}
+	return append(workloads, workload{sharedDirectory, 6, w.stepDocument})
+}
+
 func (w *worker) listWorkloads() []workload {
+	if w.SharesMount {
+		return w.listSharedWorkloads()
+	}
 	workloads := []workload{
 		{renamedDirectory, 1, w.stepRenamedFile}, {inPlaceDirectory, 1, w.stepInPlaceFile}, {parentsDirectory, 1, w.stepParent},
 		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
@@ -104,12 +148,24 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer w.closeClients()
+	if !w.SharesMount {
+		w.createSharedDirectories(ctx)
+	}
 	var group sync.WaitGroup
 	for _, load := range w.listWorkloads() {
 		group.Go(func() { w.runWorkload(ctx, load) })
 	}
 	group.Wait()
 	return w.removePinnedMounts()
+}
+
+// createSharedDirectories is for the users who may not write in Root.
+func (w *worker) createSharedDirectories(ctx context.Context) {
+	for _, name := range []string{sharedDirectory, liveLogsDirectory} {
+		for w.client.MkdirAll(w.ctx, "/"+w.Root+"/"+name, sharedDirectoryMode) != nil && goroutine.Sleep(ctx, errorBackoff) {
+			continue
+		}
+	}
 }
 
 func newWorker(ctx context.Context, config Config) (w *worker, err error) {
@@ -136,7 +192,7 @@ func (w *worker) runWorkload(ctx context.Context, load workload) {
 	for directory := ""; ctx.Err() == nil; goroutine.Sleep(ctx, mathrand.N(2*w.Interval*load.intervalFactor)) {
 		if next := w.formatDirectory(load.directory, w.getTime()); load.directory != "" && next != directory {
 			// After a failure the previous generation stays in use, so that calls continue during an outage.
-			if err := w.client.MkdirAll(w.ctx, "/"+next, directoryMode); err == nil {
+			if err := w.client.MkdirAll(w.ctx, "/"+next, getDirectoryMode(next)); err == nil {
 				directory = next
 			} else if directory == "" {
 				continue
@@ -160,14 +216,20 @@ func (w *worker) getTime() time.Duration {
 // recordCall records operation around call, which stores its results in it.
 func (w *worker) recordCall(operation history.Operation, call func(*history.Operation) error) *history.Operation {
 	begun := w.Recorder.Begin(operation)
-	w.Recorder.End(begun, classifyError(begun, call(begun)))
+	err := call(begun)
+	w.Recorder.End(begun, classifyError(begun, err))
 	if begun.Outcome == history.Failed || begun.Outcome == history.Unknown {
 		time.Sleep(errorBackoff)
 	}
-	if begun.ErrorCode == "ENOTCONN" {
+	w.recoverMount(err)
+	return begun
+}
+
+// recoverMount enters the present mount if err comes from that of a peer that has ended.
+func (w *worker) recoverMount(err error) {
+	if errors.Is(err, unix.ENOTCONN) {
 		_ = enterMount(w.Mount) // repeated after the next failure
 	}
-	return begun
 }
 
 // recordChange records a change of key from expected to value.

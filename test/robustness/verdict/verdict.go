@@ -36,6 +36,7 @@ func Check(operations []*history.Operation, evidenceDirectory string) Report {
 		{"complete history", checkCompleteness(operations)},
 		{"P1, P2: linearizable", checkLinearizability(collectRegisters(operations), evidenceDirectory)},
 		{"P1, P2: appends", checkLogs(operations, evidenceDirectory)},
+		{"live logs", checkLiveLogs(operations)},
 		{"P1: a new pinned mount is current", checkPins(operations)},
 		{"P2: refused saves are kept", checkRefusedSaves(operations, faults)},
 		{"P2: one line of versions", checkVersionLines(operations)},

@@ -82,6 +82,8 @@ var violationCases = []struct {
 	{"refusal without a conflict", "linearizable", []operation{create, replace}, 1, withOutcome(replace, history.Refused)},
 	{"second exclusive create", "linearizable", []operation{create, withOutcome(create, history.Refused)}, 1, create},
 	{"failed save that took effect", "linearizable", []operation{create, withOutcome(replace, history.Unknown), readFirst, readSecond}, 1, withOutcome(replace, history.Failed)},
+	{"killed writer that was published", "linearizable", []operation{create, {Kind: history.Write, Value: second, Outcome: history.Failed}, readFirst}, 2, readSecond},
+	{"empty file after a failed close", "linearizable", []operation{create, withOutcome(replace, history.Unknown), readFirst}, 2, operation{Kind: history.Read, Value: history.Empty}},
 	{"lost save", "linearizable", []operation{withOutcome(create, history.Unknown), {Kind: history.Audit, Client: "auditor"}}, 0, create},
 
 	{"lost append", "appends", []operation{appendFirst, withOutcome(appendSecond, history.Unknown), newLogRead(first)}, 1, appendSecond},
@@ -89,6 +91,9 @@ var violationCases = []struct {
 	{"reordered appends", "appends", []operation{withLateReturn(appendFirst), appendSecond, newLogRead(second, first)}, 0, appendFirst},
 	{"failed append that took effect", "appends", []operation{appendFirst, newLogRead(first)}, 0, withOutcome(appendFirst, history.Failed)},
 	{"stale log", "appends", []operation{appendFirst, newLogRead(first), newLogRead(first)}, 1, newLogRead()},
+	{"follower that mixes versions", "appends", []operation{appendFirst, appendSecond, {Kind: history.FollowLog, Size: 1, Value: history.HashValues(0, first)}, newLogRead(first, second)},
+		2, operation{Kind: history.FollowLog, Size: 1, Value: history.HashValues(0, second)}},
+	{"log that is not live", "live logs", []operation{{Kind: history.AwaitLog}}, 0, operation{Kind: history.AwaitLog, Outcome: history.Refused}},
 
 	{"forked file", "one line", []operation{{Kind: history.Write, Identity: "i", Sequence: 1, Version: "a", CommitIndex: 1}, {Kind: history.Write, Identity: "i", Sequence: 2, Version: "b", CommitIndex: 2}},
 		1, operation{Kind: history.Write, Identity: "i", Sequence: 1, Version: "b", CommitIndex: 2}},

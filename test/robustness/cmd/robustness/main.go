@@ -44,15 +44,17 @@ func serveClock(_ *cobra.Command, arguments []string) error {
 
 func newRecordingCommand(name, description string, run func(context.Context, traffic.Config) error) *cobra.Command {
 	var config traffic.Config
-	var historyDirectory, peerName, clockAddress string
+	var historyDirectory, clockAddress string
 	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.StringVar(&historyDirectory, "history", "history", "directory in which to create the history file")
-	flags.StringVar(&peerName, "peer", "peer", "name of the peer in the history")
+	flags.StringVar(&config.Peer, "peer", "peer", "name of the peer in the history")
 	flags.StringVar(&clockAddress, "clock", "", "address of the reference clock; required unless all clients share one machine")
 	flags.StringVar(&config.Socket, "socket", client.DefaultSocketPath, "the peer's socket")
 	flags.StringVar(&config.Mount, "mount", "", "absolute path of the peer's mount; without it only the socket is used")
 	flags.BoolVar(&config.WritesMount, "write-mount", false, "also write through the mount; for at most one process of each mount")
+	flags.BoolVar(&config.SharesMount, "share-mount", false, "run only the workloads for several users and processes of one mount")
+	flags.BoolVar(&config.IsSecondProcess, "second-process", false, "with --share-mount: another process on this mount has the same user")
 	flags.StringVar(&config.Root, "root", "robustness", "name of the directory at the tree's root; use a new one for each history")
 	flags.DurationVar(&config.Retention, "retention", 24*time.Hour, "how long a replaced version must stay readable")
 	flags.DurationVar(&config.Timeout, "timeout", client.DefaultTimeout, "timeout of calls on the socket")
@@ -61,8 +63,11 @@ func newRecordingCommand(name, description string, run func(context.Context, tra
 		if config.Interval <= 0 {
 			return fmt.Errorf("--interval is %s, expected a positive duration", config.Interval)
 		}
-		if (config.WritesMount || config.Mount != "") && !filepath.IsAbs(config.Mount) {
+		if (config.WritesMount || config.SharesMount || config.Mount != "") && !filepath.IsAbs(config.Mount) {
 			return fmt.Errorf("--mount is %q, expected an absolute path", config.Mount)
+		}
+		if config.Peer == "" {
+			return errors.New("--peer is empty, expected a name")
 		}
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
@@ -72,7 +77,7 @@ func newRecordingCommand(name, description string, run func(context.Context, tra
 				return err
 			}
 		}
-		if config.Recorder, err = history.NewRecorder(historyDirectory, peerName, clock); err != nil {
+		if config.Recorder, err = history.NewRecorder(historyDirectory, config.Peer, clock); err != nil {
 			return err
 		}
 		return errors.Join(run(ctx, config), config.Recorder.Close())
