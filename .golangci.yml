@@ -187,7 +187,7 @@ linters:
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         mount:
-          files: ["**/internal/{mount,pinnedmount}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{mount,pinnedmount,taskview}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: *module
           allow:
@@ -203,6 +203,7 @@ linters:
             - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/profile
             - github.com/pumalo/pumalo/internal/ring/lease
+            - github.com/pumalo/pumalo/internal/taskview
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         fuse:

@@ -47,13 +47,17 @@ func (e *environment) connectToPaths(ctx context.Context, arguments []string) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	socketPath := cmp.Or(e.socketPath, os.Getenv(socketEnvironmentVariable), mountSocketPath, client.DefaultSocketPath)
-	peer, err := client.Dial(ctx, socketPath, client.WithTimeout(e.timeout))
+	peer, err := client.Dial(ctx, e.chooseSocket(mountSocketPath), client.WithTimeout(e.timeout))
 	if err != nil {
 		return nil, nil, err
 	}
 	e.clients = append(e.clients, peer)
 	return peer, treePaths, nil
+}
+
+// chooseSocket returns the socket of the command's peer. mountSocketPath, from translatePaths, may be empty.
+func (e *environment) chooseSocket(mountSocketPath string) string {
+	return cmp.Or(e.socketPath, os.Getenv(socketEnvironmentVariable), mountSocketPath, client.DefaultSocketPath)
 }
 
 func (e *environment) closeClients() {

@@ -27,13 +27,22 @@ type pastView struct {
 	// inodeSalt derives from the view's name under .pumalo/at.
 	inodeSalt uint64
 	isLagging bool
+	// moving, if not nil, has the index.
+	moving *View
+}
+
+func (v pastView) getIndex() id.CommitIndex {
+	if v.moving != nil {
+		return v.moving.GetIndex()
+	}
+	return v.index
 }
 
 func (v pastView) getSnapshot(source *tree.Tree) *tree.Snapshot {
 	if v.isLagging {
 		return source.AtLagging(v.index)
 	}
-	return source.At(v.index)
+	return source.At(v.getIndex())
 }
 
 func (i *inode) isSynthetic() bool { return i.kind >= controlDirectory }
@@ -75,6 +84,11 @@ func (r *request) lookupSynthetic(name string, out *fuse.EntryOut) error {
 		return r.lookupPastTree(name, out)
 	case versionsDirectory:
 		return r.lookupVersion(name, out)
+	case placeholderDirectory:
+		if !r.lookupPlaceholder(name, out) {
+			return errkind.NotFound
+		}
+		return nil
 	case controlDirectory:
 		for _, entry := range controlEntries {
 			if entry.name == name {

@@ -33,6 +33,7 @@ type fileSystem struct {
 	threads   *otter.Cache[fuse.Caller, *thread]
 	openFiles *openfile.Table // nil on a pinned mount
 	accesses  *profile.Recorder
+	view      *View // nil unless this is a task's view
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -55,7 +56,7 @@ func newFileSystem(config Config) *fileSystem {
 	registerer := config.Metrics
 	var recorderConfig profile.RecorderConfig
 	if fs.isPinned() {
-		recorderConfig.GetIndex = func() id.CommitIndex { return config.PinnedIndex }
+		recorderConfig.GetIndex = func() id.CommitIndex { return root.view.getIndex() }
 		// A peer may have any number of pinned mounts, whose metrics would collide.
 		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
 	}
@@ -91,7 +92,7 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
 	}
 	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
-		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.PinnedIndex, err)
+		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", r.fs.inodes.get(fuse.FUSE_ROOT_ID).view.getIndex(), err)
 	}
 	r.finish()
 	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,10 +23,11 @@ const (
 	currentDirectory
 	pastFile
 	pastDirectory
-	controlDirectory   // .pumalo
-	pastTreesDirectory // .pumalo/at
-	versionsDirectory  // .pumalo/versions
-	timeLink           // .pumalo/at/90m
+	controlDirectory     // .pumalo
+	pastTreesDirectory   // .pumalo/at
+	versionsDirectory    // .pumalo/versions
+	timeLink             // .pumalo/at/90m
+	placeholderDirectory // a mount point in a View that the tree lacks
 )
 
 // dentry is a name under which the kernel may have cached an inode.
@@ -53,6 +55,8 @@ type inode struct {
 	content contentState
 
 	readahead readahead
+	// hasUnlimitedEntry is set in a View while the kernel may keep the inode's entry without a timeout.
+	hasUnlimitedEntry atomic.Bool
 }
 
 // inodeTable has every inode that the kernel knows.
@@ -143,9 +147,7 @@ func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	if t.currentDirectories[forgotten.identity] == forgotten {
 		delete(t.currentDirectories, forgotten.identity)
 	}
-	if forgotten.kind == pastFile {
-		delete(t.pastFiles, pastFileKey{forgotten.content.pointer.Version, forgotten.past.path})
-	}
+	t.removePastFileLocked(forgotten)
 }
 
 // findIdentity returns the identity that entry named when it was last looked up, or zero.

@@ -124,7 +124,7 @@ func (r *request) readDirectory(read func(snapshot *tree.Snapshot, directory tre
 // readTree runs read on the tree that the request's directory belongs to.
 func (r *request) readTree(read func(*tree.Snapshot) error) error {
 	if r.inode.kind == pastDirectory {
-		return read(r.inode.view.getSnapshot(r.fs.tree))
+		return r.readPast(func(snapshot *tree.Snapshot) ([]tree.Node, error) { return nil, read(snapshot) })
 	}
 	err := r.fs.tree.Read(r, read)
 	if !r.fs.ServeLastKnown || errkind.Of(err) != errkind.Unavailable {

@@ -22,7 +22,11 @@ const (
 	pastEntryTimeout = 30 * time.Second
 	// pinnedDirectoryTimeout is shorter because a pinned mount has no OPEN request at which to check the path.
 	pinnedDirectoryTimeout = time.Second
+
+	readAndExecute = namespace.AccessRead | namespace.AccessExecute
 )
+
+func isRevoked(access namespace.PastAccess) bool { return access.Revoked&readAndExecute != 0 }
 
 // pastName is where an inode is in a past tree. It is immutable.
 type pastName struct {
@@ -81,6 +85,12 @@ func (r *request) evaluatePastChildren(children ...tree.Child) ([]pastChild, err
 		evaluated[index] = pastChild{Node: child.Node, pastName: pastName{entry: entries[index], path: r.inode.past.path + "/" + child.Name,
 			linkTarget: r.findRelativeTarget(child.Node)}}
 	}
+	if r.fs.view.hasCurrentPermissions() {
+		for index := range evaluated {
+			evaluated[index].access = namespace.PastAccess{IsReachable: true, Granted: readAndExecute}
+		}
+		return evaluated, nil
+	}
 	credentials := r.getCredentials()
 	accesses, err := r.fs.Namespace.GetPastAccess(r, credentials, entries...)
 	if err != nil && !credentials.IsRoot() {
@@ -91,18 +101,19 @@ func (r *request) evaluatePastChildren(children ...tree.Child) ([]pastChild, err
 		if err == nil {
 			child.access = accesses[index]
 		} else { // Root needs no permission, but the kernel must keep nothing for other users.
-			const readAndExecute = namespace.AccessRead | namespace.AccessExecute
 			child.access = namespace.PastAccess{IsReachable: true, Granted: readAndExecute, Revoked: readAndExecute}
 		}
-		child.isRestricted = child.IsDirectory() && child.access.Revoked&namespace.AccessExecute != 0
+		// A view invalidates the entries instead, because a new inode would detach the mounts below it.
+		child.isRestricted = r.fs.view == nil && child.IsDirectory() && child.access.Revoked&namespace.AccessExecute != 0
 	}
 	return evaluated, nil
 }
 
 // findRelativeTarget returns the relative form of a symlink in the request's directory whose absolute target is in the
-// mount, so that the kernel follows it within the past tree. It returns the empty string for any other node.
+// mount, so that the kernel follows it within the past tree. It returns the empty string for any other node, and in a
+// View, which is at the mount's own path.
 func (r *request) findRelativeTarget(node tree.Node) string {
-	if !node.Exists() || node.Root.Kind != version.KindSymlink {
+	if r.fs.view != nil || !node.Exists() || node.Root.Kind != version.KindSymlink {
 		return ""
 	}
 	treePath, isInTree := r.fs.Namespace.FindTreePath(namespace.GetSymlinkTarget(node.Root))
@@ -123,8 +134,12 @@ func (r *request) findRelativeTarget(node tree.Node) string {
 
 // lookupPast looks up name in the request's past directory. The kernel has checked the permissions of that time.
 func (r *request) lookupPast(name string, out *fuse.EntryOut) error {
-	node, _, err := r.findChild(name)
-	if err != nil {
+	var node tree.Node
+	err := r.readPast(func(*tree.Snapshot) (_ []tree.Node, err error) {
+		node, _, err = r.findChild(name)
+		return []tree.Node{node}, err
+	})
+	if err != nil || !node.Exists() && r.lookupPlaceholder(name, out) {
 		return err
 	}
 	children, err := r.evaluatePastChildren(tree.Child{Name: name, Node: node})
@@ -146,11 +161,11 @@ func (r *request) lookupPast(name string, out *fuse.EntryOut) error {
 // getPastEntryTimeout returns how long the kernel may answer every user with the entry of child.
 func (r *request) getPastEntryTimeout(child pastChild) time.Duration {
 	switch {
-	case child.access.Revoked&(namespace.AccessRead|namespace.AccessExecute) != 0:
+	case isRevoked(child.access):
 		return 0
-	case !child.Exists():
+	case !child.Exists(), r.fs.view != nil && r.fs.view.isTracking():
 		return unlimitedTimeout
-	case child.IsDirectory() && r.fs.isPinned():
+	case child.IsDirectory() && r.fs.isPinned(), r.fs.view != nil:
 		return pinnedDirectoryTimeout
 	}
 	return pastEntryTimeout
@@ -165,6 +180,7 @@ func (r *request) replyWithPastEntry(name string, child pastChild, view pastView
 		return
 	}
 	attached := r.fs.inodes.attachPast(dentry{r.inode, name}, child, view)
+	attached.hasUnlimitedEntry.Store(timeout == unlimitedTimeout)
 	out.NodeId, out.Attr = attached.nodeID, newAttributes(openfile.NewState(child.Node), r.fs.getPastInodeNumber(child.Node, view))
 	attached.past.adjustAttributes(&out.Attr)
 	out.SetAttrTimeout(unlimitedTimeout)
@@ -203,9 +219,23 @@ func (t *inodeTable) attachPast(entry dentry, child pastChild, view pastView) *i
 	return attached
 }
 
+// removePastFileLocked keeps attachPast from reusing an inode, which may be of any kind.
+func (t *inodeTable) removePastFileLocked(removed *inode) {
+	if key := (pastFileKey{removed.content.pointer.Version, removed.past.path}); t.pastFiles[key] == removed {
+		delete(t.pastFiles, key)
+	}
+}
+
 // listPastPage returns the entries of the request's past directory that follow the name after.
 func (r *request) listPastPage(directory tree.Node, after string) ([]listedEntry, error) {
-	children, err := r.inode.view.getSnapshot(r.fs.tree).List(r, directory, after, listingPageSize)
+	var children []tree.Child
+	err := r.readPast(func(snapshot *tree.Snapshot) (nodes []tree.Node, err error) {
+		children, err = snapshot.List(r, directory, after, listingPageSize)
+		for _, child := range children {
+			nodes = append(nodes, child.Node)
+		}
+		return nodes, err
+	})
 	var evaluated []pastChild
 	if err == nil && r.fs.isPinned() && len(children) > 0 {
 		evaluated, err = r.evaluatePastChildren(children...)

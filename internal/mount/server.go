@@ -70,6 +70,10 @@ type Config struct {
 	Metrics  prometheus.Registerer
 }
 
+func (c *Config) setDefaults() {
+	c.Timeout, c.Logger = cmp.Or(c.Timeout, namespace.DefaultTimeout), cmp.Or(c.Logger, slog.Default())
+}
+
 // Server is a mounted file system.
 type Server struct {
 	fs *fileSystem
@@ -78,8 +82,7 @@ type Server struct {
 // Mount mounts the tree at config.Directory, replacing the mount of a dead daemon there. A mount by root is open
 // to all users, subject to each file's permissions; any other is open only to the user who made it.
 func Mount(config Config) (*Server, error) {
-	config.Timeout = cmp.Or(config.Timeout, namespace.DefaultTimeout)
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.setDefaults()
 	if err := CheckAvailable(); err != nil {
 		return nil, err
 	}

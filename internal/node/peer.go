@@ -26,6 +26,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -159,6 +160,11 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return nil
 	}
 
+	views, err := taskview.Start(taskview.Config{Mount: mountConfig, DataDirectory: p.config.DataDirectory, Metrics: p.metrics})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(views.Close)
 	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
 	mounted, err := mount.Mount(mountConfig)
 	if err != nil {

@@ -162,10 +162,15 @@ func (t *Tree) readCurrent(ctx context.Context, identities []id.Identity) ([]poi
 func (t *Tree) readFixed(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
 	pointers, err := t.Ring.ReadAt(ctx, index, identities)
 	for position, fixed := range pointers {
-		t.RecordSeen(identities[position], fixed.Index)
-		t.fixedPointers.Set(fixedKey{index, identities[position]}, fixed)
+		t.RememberAt(index, identities[position], fixed)
 	}
 	return pointers, err
+}
+
+// RememberAt caches the pointer that identity has as of index.
+func (t *Tree) RememberAt(index id.CommitIndex, identity id.Identity, fixed pointer.Pointer) {
+	t.RecordSeen(identity, fixed.Index)
+	t.fixedPointers.Set(fixedKey{index, identity}, fixed)
 }
 
 // getCachedNode returns the node that a pointer names, if that needs no I/O.

@@ -39,7 +39,7 @@ type adapter struct {
 	channel *Channel
 }
 
-// GetAttr answers the permission check of disablePollRequests, so that mounting does not wait for the file system.
+// GetAttr answers the permission check of SkipRootCheck, so that mounting does not wait for the file system.
 func (r adapter) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if input.Pid == 0 || input.Pid != r.channel.mountingThreadID.Load() {
 		return r.RawFileSystem.GetAttr(interrupt, input, out)
@@ -79,6 +79,11 @@ func (c *Channel) InodeNotify(nodeID uint64, offset, length int64) fuse.Status {
 		c.EnsureReader() // A page stays locked until its READ or WRITE is answered.
 	}
 	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
+}
+
+// EntryNotify drops the kernel's entry of name in a directory. It waits for the lookups in that directory.
+func (c *Channel) EntryNotify(parentID uint64, name string) fuse.Status {
+	return c.sendNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}), append([]byte(name), 0))
 }
 
 // InodeNotifyStoreCache copies data, of at most MaxTransferBytes, into the kernel's pages of an inode.

@@ -1,0 +1,195 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// maxObservedCount bounds the identities that a view tracks, and so the ring read that advances it.
+const maxObservedCount = 1 << 16
+
+// View is a pinned mount whose commit index can change (view_advance.go). Its entries have no timeout, so its user
+// calls CheckPermissions regularly. Its user also retains the index. See journal/task-views.md.
+type View struct {
+	fs *fileSystem
+	// anchor keeps the kernel's caches between tasks. It is nil for a view with a mount point.
+	anchor *os.File
+	// placeholders are paths that the tree lacks, and at which the view has a directory to mount on.
+	placeholders []string
+
+	mu    sync.Mutex
+	index id.CommitIndex
+	// currentTime is a time at which index was current, or zero.
+	currentTime time.Time
+	// versions has what the kernel may have cached, and what it has evicted since the view was last idle. identities
+	// has its keys in the order of insertion.
+	versions     map[id.Identity]id.Version
+	identities   []id.Identity
+	isOverflowed bool
+}
+
+// NewView serves the tree as of config.PinnedIndex, which was current at currentTime unless that is zero. If
+// config.Directory is empty the view has no mount point, and lasts until Release and the end of each OpenMount.
+func NewView(config Config, currentTime time.Time, placeholders []string) (view *View, err error) {
+	config.setDefaults()
+	fs := newFileSystem(config)
+	v := &View{fs: fs, placeholders: placeholders, index: config.PinnedIndex, currentTime: currentTime, versions: make(map[id.Identity]id.Version)}
+	fs.view, fs.inodes.get(fuse.FUSE_ROOT_ID).view = v, pastView{moving: v}
+	options := newMountOptions(config)
+	options.FsName = config.SocketPath
+	if fs.kernel = fusechannel.New(fs, options); config.Directory != "" {
+		return v, fs.kernel.Mount(config.Directory)
+	}
+	v.anchor, err = fs.kernel.MountDetached()
+	return v, err
+}
+
+// OpenMount returns a new detached mount of a view that has no mount point, after passing it to prepare. A permission
+// check on its root then does not wait for the ring. Calls must not overlap.
+func (v *View) OpenMount(prepare func(mount *os.File) error) (*os.File, error) {
+	mount, err := v.fs.kernel.OpenMount()
+	if err != nil {
+		return nil, err
+	}
+	defer v.fs.kernel.SkipRootCheck()()
+	if err := prepare(mount); err != nil {
+		return nil, errors.Join(err, mount.Close())
+	}
+	return mount, nil
+}
+
+// Release lets the view end with its last mount.
+func (v *View) Release() {
+	_ = v.anchor.Close() // It may be nil.
+}
+
+// Stop makes every call that reaches the peer fail with ENOTCONN.
+func (v *View) Stop() { v.fs.kernel.Stop() }
+
+// Done is closed once the view has ended.
+func (v *View) Done() <-chan struct{} { return v.fs.kernel.Done() }
+
+// GetIndex returns the commit index that the view shows.
+func (v *View) GetIndex() id.CommitIndex {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.index
+}
+
+// WasCurrentSince reports whether the view has every commit that was acknowledged before start.
+func (v *View) WasCurrentSince(start time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.currentTime.After(start)
+}
+
+// CanAdvance reports whether the view knows everything that it has shown, and shows nothing but the tree.
+func (v *View) CanAdvance() bool { return v.isTracking() && len(v.placeholders) == 0 }
+
+func (v *View) isTracking() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.isOverflowed
+}
+
+// HasPlaceholders reports whether NewView was given these placeholders.
+func (v *View) HasPlaceholders(placeholders []string) bool {
+	return slices.Equal(v.placeholders, placeholders)
+}
+
+// observe records nodes before the kernel gets them. It returns false if the view is no longer at index.
+func (v *View) observe(index id.CommitIndex, nodes []tree.Node) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if index != v.index {
+		return false
+	}
+	for _, node := range nodes {
+		if _, isKnown := v.versions[node.Identity]; isKnown || !node.Exists() {
+			continue
+		}
+		if v.isOverflowed = len(v.identities) >= maxObservedCount; !v.isOverflowed {
+			v.versions[node.Identity], v.identities = node.Pointer.Version, append(v.identities, node.Identity)
+		}
+	}
+	return true
+}
+
+// readPast runs read on the tree of the request's past directory. read returns the nodes that the kernel will learn of.
+func (r *request) readPast(read func(*tree.Snapshot) ([]tree.Node, error)) error {
+	for {
+		snapshot := r.inode.view.getSnapshot(r.fs.tree)
+		nodes, err := read(snapshot)
+		if r.fs.view != nil && r.inode.nodeID == fuse.FUSE_ROOT_ID { // No lookup has found the root.
+			root, loadErr := snapshot.Load(r, id.RootIdentity)
+			nodes, err = append(nodes, root), cmp.Or(err, loadErr)
+		}
+		if r.fs.view == nil || r.fs.view.observe(snapshot.GetIndex(), nodes) {
+			return err
+		}
+	}
+}
+
+// lookupPlaceholder answers the lookup of a name that the tree lacks, if it leads to a placeholder.
+func (r *request) lookupPlaceholder(name string, out *fuse.EntryOut) (isFound bool) {
+	if r.fs.view == nil || len(r.fs.view.placeholders) == 0 {
+		return false
+	}
+	if isFound = leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.placeholders); isFound {
+		r.replyWithSyntheticEntry(name, placeholderDirectory, out)
+	}
+	return isFound
+}
+
+// leadsToAny reports whether directory is one of paths, or an ancestor of one.
+func leadsToAny(directory string, paths []string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path+"/", directory+"/") })
+}
+
+// cachedInode is an inode of a view with the entry under which the kernel may have it.
+type cachedInode struct {
+	*inode
+	entry dentry // zero for the root
+}
+
+// walkCached visits the past inodes of a view, parents first. It skips what is below an inode if visit returns false.
+// The table is locked meanwhile.
+func (t *inodeTable) walkCached(visit func(cachedInode) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	walkCachedLocked(cachedInode{inode: t.byNodeID[fuse.FUSE_ROOT_ID]}, visit)
+}
+
+func walkCachedLocked(top cachedInode, visit func(cachedInode) bool) {
+	if !top.isPast() || !visit(top) {
+		return
+	}
+	for name, children := range top.children {
+		for _, child := range children {
+			walkCachedLocked(cachedInode{child, dentry{top.inode, name}}, visit)
+		}
+	}
+}
+
+// invalidateEntry drops an entry, and the unused entries below it, from the kernel's cache.
+func (v *View) invalidateEntry(entry dentry) error {
+	return checkNotification(v.fs.kernel.EntryNotify(entry.parent.nodeID, entry.name))
+}
+
+func checkNotification(status fuse.Status) error {
+	if status.Ok() || status == fuse.ENOENT { // The kernel has not cached it.
+		return nil
+	}
+	return errors.New("invalidate the kernel's cache: " + status.String())
+}

@@ -1,0 +1,214 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// A view needs no record of missing names or listings: they change only with their directory's version.
+
+const (
+	// maxShareAttempts bounds the ring reads with which Share catches up with the lookups of running tasks.
+	maxShareAttempts = 3
+	// maxChangedNames is the number of changed names in a directory beyond which all that is below it is dropped.
+	maxChangedNames = 4096
+	// diffConcurrency bounds the changed directories that are loaded at once.
+	diffConcurrency = 32
+)
+
+var errTooManyChanges = errors.New("the root directory's permissions, or too many of its names, have changed")
+
+// Comparison has the pointers of what a view had shown, as of another commit index.
+type Comparison struct {
+	Index id.CommitIndex
+	// CurrentTime is a time at which Index was current, or zero.
+	CurrentTime time.Time
+
+	identities []id.Identity
+	pointers   []pointer.Pointer
+}
+
+// Compare reads, in one ring request, the pointers of what the view has shown as of index. Zero means the current tree.
+func (v *View) Compare(ctx context.Context, index id.CommitIndex) (c Comparison, err error) {
+	v.mu.Lock()
+	c = Comparison{Index: index, identities: v.identities}
+	v.mu.Unlock()
+	if index == 0 {
+		c.CurrentTime = time.Now()
+		c.pointers, c.Index, err = v.fs.tree.Ring.Read(ctx, c.identities)
+	} else {
+		c.pointers, err = v.fs.tree.Ring.ReadAt(ctx, index, c.identities)
+	}
+	return c, err
+}
+
+// Share advances a view that is in use, if no task can tell: nothing that it has shown may have changed. Calls of Share
+// and Advance must not overlap.
+func (v *View) Share(ctx context.Context, c Comparison) (isShared bool) {
+	checkedCount := 0
+	for range maxShareAttempts {
+		v.mu.Lock()
+		isUnchanged := !v.isOverflowed && len(v.findChangedLocked(c)) == 0
+		checkedCount += len(c.identities)
+		c.identities = v.identities[checkedCount:]
+		if isShared = isUnchanged && (len(c.identities) == 0 || c.Index == v.index); isShared {
+			v.index, v.currentTime = c.Index, c.CurrentTime
+		}
+		v.mu.Unlock()
+		if isShared || !isUnchanged {
+			return isShared
+		}
+		var err error
+		if c.pointers, err = v.fs.tree.Ring.ReadAt(ctx, c.Index, c.identities); err != nil {
+			break
+		}
+	}
+	return false
+}
+
+func (v *View) findChangedLocked(c Comparison) map[id.Identity]pointer.Pointer {
+	changed := make(map[id.Identity]pointer.Pointer)
+	for position, identity := range c.identities {
+		if c.pointers[position].Version != v.versions[identity] {
+			changed[identity] = c.pointers[position]
+		}
+	}
+	return changed
+}
+
+// directoryChange is what Advance must invalidate in one directory.
+type directoryChange struct {
+	cachedInode
+	names []string
+	// isReplaced is set if nothing below the directory can be kept.
+	isReplaced bool
+}
+
+// Advance makes an idle view show the tree of c, by invalidating what differs. After an error the view is unusable.
+func (v *View) Advance(ctx context.Context, c Comparison) error {
+	v.mu.Lock()
+	changed, wasIdle := v.findChangedLocked(c), len(c.identities) == len(v.identities)
+	v.index, v.currentTime = c.Index, c.CurrentTime
+	v.mu.Unlock()
+	if !wasIdle {
+		return errors.New("the view was used during its advance")
+	}
+	for identity, current := range changed {
+		v.fs.tree.RememberAt(c.Index, identity, current)
+	}
+	var staleEntries []dentry
+	var directories []directoryChange
+	v.fs.inodes.walkCached(func(cached cachedInode) bool {
+		if _, isChanged := changed[cached.identity]; isChanged && cached.kind == pastFile {
+			staleEntries = append(staleEntries, cached.entry)
+		} else if isChanged {
+			directories = append(directories, directoryChange{cachedInode: cached})
+		}
+		return true
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(diffConcurrency)
+	for index := range directories {
+		group.Go(func() error { return v.diffDirectory(ctx, &directories[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, directory := range directories {
+		if directory.isReplaced && directory.entry.parent == nil {
+			return errTooManyChanges
+		} else if directory.isReplaced {
+			staleEntries = append(staleEntries, directory.entry)
+			continue
+		}
+		for _, name := range directory.names {
+			staleEntries = append(staleEntries, dentry{directory.inode, name})
+		}
+		if err := checkNotification(v.fs.kernel.InodeNotify(directory.nodeID, 0, 0)); err != nil { // The pages are its listing.
+			return err
+		}
+	}
+	for _, entry := range staleEntries {
+		v.fs.inodes.detachPast(entry)
+		if err := v.invalidateEntry(entry); err != nil {
+			return err
+		}
+	}
+	v.resetObservations(c)
+	return nil
+}
+
+func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error {
+	v.mu.Lock()
+	shownVersion := v.versions[change.identity]
+	v.mu.Unlock()
+	if change.isReplaced = shownVersion.IsZero(); change.isReplaced { // The root of a new cluster has no version.
+		return nil
+	}
+	before, err := v.fs.tree.Versions.LoadRoot(ctx, shownVersion)
+	if err != nil {
+		return err
+	}
+	after, err := v.fs.tree.At(v.GetIndex()).Load(ctx, change.identity)
+	if err != nil {
+		return err
+	}
+	// The inodes below a directory have its permissions in their namespace.PastEntry.
+	if !after.Exists() || after.Root.Mode != before.Mode || after.Root.UID != before.UID || after.Root.GID != before.GID {
+		change.isReplaced = true
+		return nil
+	}
+	err = v.fs.tree.Versions.DiffEntries(ctx, before.Content, after.Root.Content, func(before, after version.Entry) error {
+		if change.names = append(change.names, max(before.Name, after.Name)); len(change.names) > maxChangedNames {
+			return errTooManyChanges
+		}
+		return nil
+	})
+	if change.isReplaced = errors.Is(err, errTooManyChanges); change.isReplaced {
+		return nil
+	}
+	return err
+}
+
+// detachPast makes sure that no lookup reuses an inode at or below entry. The kernel forgets them later.
+func (t *inodeTable) detachPast(entry dentry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, top := range slices.Clone(entry.parent.children[entry.name]) {
+		walkCachedLocked(cachedInode{top, entry}, func(cached cachedInode) bool {
+			t.removePastFileLocked(cached.inode)
+			return true
+		})
+		entry.unlink(top)
+	}
+}
+
+// resetObservations keeps only what the kernel still has. It saves lookups in the kept directories their ring read.
+func (v *View) resetObservations(c Comparison) {
+	kinds := make(map[id.Identity]inodeKind, len(c.identities))
+	v.fs.inodes.walkCached(func(cached cachedInode) bool {
+		kinds[cached.identity] = cached.kind
+		return true
+	})
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.identities = make([]id.Identity, 0, len(kinds))
+	for position, identity := range c.identities {
+		kind, isCached := kinds[identity]
+		if !isCached {
+			delete(v.versions, identity)
+			continue
+		}
+		if v.versions[identity], v.identities = c.pointers[position].Version, append(v.identities, identity); kind == pastDirectory {
+			v.fs.tree.RememberAt(c.Index, identity, c.pointers[position])
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// enterNamespace moves the calling thread to a new mount namespace, and mounts the view there. The descriptors that it
+// opens end with the exec.
+func (p *plan) enterNamespace() (err error) {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("create a mount namespace: %w", err)
+	}
+	// Later mounts of the host, such as automounts, still appear.
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return os.NewSyscallError("mount", err)
+	}
+	liveMounts := make([]int, len(p.WritePaths))
+	for index, path := range p.WritePaths {
+		if liveMounts[index], err = cloneMounts(p.MountPoint + path); err != nil {
+			return err
+		}
+	}
+	if p.stagingDirectory != "" {
+		p.view, err = cloneMounts(p.stagingDirectory)
+	} else {
+		err = attachMount(p.sentinel, p.MountPoint)
+	}
+	if err != nil {
+		return err
+	}
+	if err := attachMount(p.view, p.MountPoint); err != nil {
+		return err
+	}
+	for index, path := range p.WritePaths {
+		if err := attachMount(liveMounts[index], p.MountPoint+path); err != nil {
+			return err
+		}
+	}
+	for index, alias := range p.Aliases {
+		mount, err := cloneMounts(p.MountPoint + p.AliasPaths[index])
+		if err == nil {
+			err = attachMount(mount, alias)
+		}
+		if err != nil {
+			return fmt.Errorf("pin the bind mount %q: %w", alias, err)
+		}
+	}
+	if p.WorkingDirectory == "" {
+		return nil
+	}
+	if err := unix.Chdir(p.WorkingDirectory); err != nil {
+		return fmt.Errorf("enter the working directory %q in the pinned tree: %w", p.WorkingDirectory, err)
+	}
+	return nil
+}
+
+// withDirectory calls use with a descriptor of path, which must have no symlink: the pinned tree may have one where
+// the live tree has a directory.
+func withDirectory(path string, use func(directory int) error) error {
+	directory, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err == nil {
+		err = cmp.Or(use(directory), unix.Close(directory))
+	}
+	if err != nil {
+		return fmt.Errorf("mount directory %q: %w", path, err)
+	}
+	return nil
+}
+
+// cloneMounts returns a detached copy of the directory at path. It includes the mounts below, so it uncovers nothing.
+func cloneMounts(path string) (mount int, err error) {
+	err = withDirectory(path, func(directory int) (err error) {
+		mount, err = unix.OpenTree(directory, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		return err
+	})
+	return mount, err
+}
+
+func attachMount(mount int, path string) error {
+	return withDirectory(path, func(directory int) error {
+		return unix.MoveMount(mount, "", directory, "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH)
+	})
+}

@@ -1,0 +1,170 @@
+// Package launch is the caller's side of `pumalo run`: it asks the peer for a view, enters a mount namespace that shows
+// the view, and executes the command. The command replaces the calling process, so signals, the exit code, the terminal
+// and every limit need no forwarding. See journal/task-views.md.
+package launch
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// docs/formats/task-socket.md describes the messages.
+const (
+	protocolVersion = "1"
+	// SocketSuffix is appended to the path of a peer's socket.
+	SocketSuffix = ".tasks"
+	// MaxMessageBytes bounds a request or reply.
+	MaxMessageBytes = 64 << 10
+	// maxDescriptorCount is the number of descriptors in a Reply.
+	maxDescriptorCount = 3
+)
+
+// Request asks a peer for a view.
+type Request struct {
+	Timeout time.Duration
+	// When is empty for the current tree.
+	When string
+	// WritePaths are the directories, from the tree's root, that the caller will mount on.
+	WritePaths []string
+}
+
+// Reply has either StagingDirectory, or View and Sentinel.
+type Reply struct {
+	// StagingDirectory is where the view is mounted until the connection ends.
+	StagingDirectory string
+	// Sentinel and View are detached mounts. The task lasts at least as long as any copy of Sentinel.
+	Sentinel, View *os.File
+	// Launcher, if not nil, is this program with the capability to create a mount namespace.
+	Launcher *os.File
+}
+
+func joinFields(fields ...string) []byte { return []byte(strings.Join(fields, "\x00")) }
+
+func splitFields(message []byte) []string { return strings.Split(string(message), "\x00") }
+
+// Encode returns the message of r.
+func (r Request) Encode() []byte {
+	return joinFields(append([]string{protocolVersion, r.Timeout.String(), r.When}, r.WritePaths...)...)
+}
+
+// DecodeRequest is the inverse of Request.Encode.
+func DecodeRequest(message []byte) (Request, error) {
+	fields := splitFields(message)
+	if len(message) > MaxMessageBytes || len(fields) < 3 || fields[0] != protocolVersion {
+		return Request{}, errkind.Invalid.Errorf("expected a request of protocol version %s and at most %d bytes; use the peer's release of pumalo", protocolVersion, MaxMessageBytes)
+	}
+	timeout, err := time.ParseDuration(fields[1])
+	if err != nil || timeout <= 0 {
+		return Request{}, errkind.Invalid.Errorf("the timeout is %q, expected a positive duration", fields[1])
+	}
+	return Request{Timeout: timeout, When: fields[2], WritePaths: fields[3:]}, nil
+}
+
+// EncodeReply returns the message and the control message of reply, or of err if that is not nil.
+func EncodeReply(reply Reply, err error) (message, control []byte) {
+	if err != nil {
+		text := strings.ReplaceAll(err.Error(), "\x00", "")
+		return joinFields(strconv.Itoa(int(errkind.Of(err))), text[:min(len(text), MaxMessageBytes/2)]), nil
+	}
+	var descriptors []int
+	for _, file := range []*os.File{reply.Sentinel, reply.View, reply.Launcher} {
+		if file != nil {
+			descriptors = append(descriptors, int(file.Fd()))
+		}
+	}
+	if len(descriptors) > 0 {
+		control = unix.UnixRights(descriptors...)
+	}
+	return joinFields(strconv.Itoa(int(errkind.None)), reply.StagingDirectory), control
+}
+
+func decodeReply(message []byte, files []*os.File) (reply Reply, err error) {
+	kindField, text, isComplete := strings.Cut(string(message), "\x00")
+	kind, err := strconv.ParseUint(kindField, 10, 8)
+	switch {
+	case err != nil || !isComplete:
+		return reply, errkind.Unavailable.Errorf("the peer closed the connection without a reply")
+	case errkind.Kind(kind) != errkind.None:
+		return reply, errkind.Kind(kind).Errorf("%s", text)
+	case text != "":
+		reply.StagingDirectory = text
+	case len(files) < 2:
+		return reply, errors.New("the peer's reply lacks its descriptors; the process may have too many open files")
+	default:
+		reply.Sentinel, reply.View, files = files[0], files[1], files[2:]
+	}
+	if len(files) > 0 {
+		reply.Launcher = files[0]
+	}
+	return reply, nil
+}
+
+// WithTaskSocketAddress calls use with an address of the task socket of the peer at socketPath, however long that is.
+func WithTaskSocketAddress(socketPath string, use func(address string) error) error {
+	nameIndex := strings.LastIndexByte(socketPath, '/') + 1
+	directory, err := unix.Open(socketPath[:nameIndex]+".", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	return use(getDescriptorPath(directory) + "/" + socketPath[nameIndex:] + SocketSuffix)
+}
+
+func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+
+// Connection is a connection to a peer's task socket.
+type Connection struct{ descriptor int }
+
+// Connect connects to the peer at socketPath.
+func Connect(socketPath string) (Connection, error) {
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return Connection{}, err
+	}
+	if err := WithTaskSocketAddress(socketPath, func(address string) error { return unix.Connect(descriptor, &unix.SockaddrUnix{Name: address}) }); err != nil {
+		return Connection{}, errors.Join(err, unix.Close(descriptor))
+	}
+	return Connection{descriptor}, nil
+}
+
+// RequestView sends request and waits for the reply.
+func (c Connection) RequestView(request Request) (Reply, error) {
+	message := request.Encode()
+	if len(message) > MaxMessageBytes {
+		return Reply{}, errkind.TooLarge.Errorf("WHEN and the --write paths have %d bytes, and the limit is %d", len(message), MaxMessageBytes)
+	}
+	if err := unix.Send(c.descriptor, message, unix.MSG_NOSIGNAL); err != nil {
+		return Reply{}, errkind.Unavailable.Errorf("send the request to the peer: %w", err)
+	}
+	buffer, control := make([]byte, MaxMessageBytes), make([]byte, unix.CmsgSpace(4*maxDescriptorCount))
+	for deadline := time.Now().Add(request.Timeout); time.Until(deadline) > 0; {
+		// The receive reports any error.
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLIN}}, int(min(time.Until(deadline), time.Minute).Milliseconds())+1)
+		length, controlLength, _, _, err := unix.Recvmsg(c.descriptor, buffer, control, unix.MSG_CMSG_CLOEXEC)
+		if err == nil {
+			return decodeReply(buffer[:length], ParseFiles(control[:controlLength]))
+		} else if !errors.Is(err, unix.EAGAIN) {
+			return Reply{}, errkind.Unavailable.Errorf("receive the peer's reply: %w", err)
+		}
+	}
+	return Reply{}, errkind.Unavailable.Errorf("the peer did not answer within %v", request.Timeout)
+}
+
+// ParseFiles returns the descriptors of a control message.
+func ParseFiles(control []byte) (files []*os.File) {
+	messages, _ := unix.ParseSocketControlMessage(control)
+	for index := range messages {
+		descriptors, _ := unix.ParseUnixRights(&messages[index])
+		for _, descriptor := range descriptors {
+			files = append(files, os.NewFile(uintptr(descriptor), "received descriptor"))
+		}
+	}
+	return files
+}

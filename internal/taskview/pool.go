@@ -1,0 +1,136 @@
+package taskview
+
+import (
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/mount"
+)
+
+const (
+	maxViewsPerUser = 128
+	maxTasksPerUser = 1024
+	// maxIdleViewCount and idleTimeout bound the memory of views that have no task.
+	maxIdleViewCount = 8
+	idleTimeout      = 10 * time.Minute
+)
+
+// pool has the views of one peer.
+type pool struct {
+	template   mount.Config
+	getWatcher func() (mountWatcher, error)
+	starts     *prometheus.CounterVec
+
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mu    sync.Mutex
+	views []*view
+	// startSlots serialize the starts of each key, so that simultaneous tasks share a view and its ring read.
+	startSlots    map[viewKey]chan struct{}
+	isMaintaining bool
+	// isStaging is set if views cannot have several detached mounts.
+	isStaging bool
+}
+
+func newPool(config Config) *pool {
+	p := &pool{template: config.Mount, getWatcher: sync.OnceValues(newMountWatcher), startSlots: make(map[viewKey]chan struct{}), isStaging: os.Geteuid() != 0}
+	p.lifetime, p.cancel = context.WithCancel(context.Background())
+	metrics := promauto.With(config.Metrics)
+	p.starts = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "pumalo_task_starts_total", Help: "Tasks of `pumalo run`, by whether their view was new, advanced or shared.",
+	}, []string{"view"})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_task_views", Help: "Views of `pumalo run`, idle ones included."},
+		func() float64 { return p.countViews(func(*view) bool { return true }) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pumalo_task_pins", Help: "Views that retain their tree for a running task."},
+		func() float64 { return p.countViews(func(v *view) bool { return v.pinnedIndex != 0 }) })
+	return p
+}
+
+func (p *pool) countViews(matches func(*view) bool) (viewCount float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range p.views {
+		if matches(v) {
+			viewCount++
+		}
+	}
+	return viewCount
+}
+
+func (p *pool) close() {
+	p.cancel()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range p.views {
+		v.Stop()
+	}
+}
+
+func (p *pool) addViewLocked(v *view) {
+	if p.views = append(p.views, v); !p.isMaintaining {
+		p.isMaintaining = true
+		go p.runMaintenance()
+	}
+}
+
+func (p *pool) removeViewLocked(v *view) {
+	p.views = slices.DeleteFunc(p.views, func(other *view) bool { return other == v })
+	v.updatePin(nil)
+	go v.Release() // The kernel frees its caches meanwhile.
+}
+
+// runMaintenance lasts while there are views. A tree that was current a moment ago needs no pin yet, so short tasks
+// cost the ring no commit.
+func (p *pool) runMaintenance() {
+	for isRunning := true; isRunning && goroutine.Sleep(p.lifetime, mount.DirectoryCheckInterval); {
+		p.mu.Lock()
+		p.refreshLocked()
+		for _, v := range p.views {
+			if v.isReserved {
+				continue
+			}
+			if v.updatePin(p.template.Namespace.PinIndex); len(v.tasks) > 0 && !v.isChecking {
+				p.startPermissionCheck(v)
+			}
+		}
+		p.isMaintaining = len(p.views) > 0
+		isRunning = p.isMaintaining
+		p.mu.Unlock()
+	}
+}
+
+// refreshLocked removes the tasks that have ended and the surplus views, and sorts the views by their last use, newest first.
+func (p *pool) refreshLocked() {
+	var marks map[mountMark]bool
+	if !p.isStaging && len(p.views) > 0 {
+		watcher, err := p.getWatcher()
+		if err == nil {
+			marks, err = watcher.listMarks()
+		}
+		if err != nil {
+			p.template.Logger.Warn("listing the mounts of tasks failed", "error", err)
+			return
+		}
+	}
+	for _, v := range p.views {
+		v.removeEndedTasks(marks)
+	}
+	slices.SortStableFunc(p.views, func(a, b *view) int { return b.lastUseTime.Compare(a.lastUseTime) })
+	idleCount := 0
+	for _, v := range slices.Clone(p.views) {
+		if !v.isIdle() {
+			continue
+		}
+		if idleCount++; v.isStaged || idleCount > maxIdleViewCount || time.Since(v.lastUseTime) > idleTimeout {
+			p.removeViewLocked(v)
+		}
+	}
+}

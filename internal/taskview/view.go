@@ -1,0 +1,116 @@
+package taskview
+
+import (
+	"context"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount"
+)
+
+// view is a mount.View with its tasks. Its fields are guarded by pool.mu.
+type view struct {
+	*mount.View
+	key viewKey
+	// isStaged marks a view that has one task, and ends with it.
+	isStaged bool
+	tasks    []*task
+	// isReserved is set while a starting task advances the view or is being added to it.
+	isReserved bool
+	// isOutdated is set once something that the running tasks have seen has changed.
+	isOutdated bool
+	// lastUseTime is when a task last started or ended.
+	lastUseTime time.Time
+
+	pinnedIndex id.CommitIndex
+	unpin       func()
+
+	isChecking    bool
+	fileCheckTime time.Time
+}
+
+// viewKey names the tasks that may use one view at the same time. Users share none, because before Linux 6.2 the
+// denial of one user's lookup detaches the other's mounts below that name.
+type viewKey struct {
+	uid uint32
+	// isFixed marks tasks that chose their tree.
+	isFixed bool
+}
+
+// task is one command. It lasts while the command runs, or any process can still reach its mounts.
+type task struct {
+	writePaths []string
+	process    *os.File // a pidfd; nil in a staged view
+	marks      [2]mountMark
+}
+
+func (v *view) isIdle() bool { return len(v.tasks) == 0 && !v.isReserved }
+
+// removeEndedTasks takes the marks that remain.
+func (v *view) removeEndedTasks(marks map[mountMark]bool) {
+	v.tasks = slices.DeleteFunc(v.tasks, func(t *task) bool {
+		if v.isStaged {
+			select {
+			case <-v.Done():
+				return true
+			default:
+				return false
+			}
+		}
+		if marks[t.marks[0]] || marks[t.marks[1]] || !hasExited(t.process) {
+			return false
+		}
+		_, v.lastUseTime = t.process.Close(), time.Now()
+		return true
+	})
+}
+
+// updatePin retains the view's tree exactly while it has tasks.
+func (v *view) updatePin(pinIndex func(id.CommitIndex) func()) {
+	var index id.CommitIndex
+	if len(v.tasks) > 0 {
+		index = v.GetIndex()
+	}
+	if index == v.pinnedIndex {
+		return
+	}
+	if v.pinnedIndex != 0 {
+		v.unpin()
+	}
+	if v.pinnedIndex = index; index != 0 {
+		v.unpin = pinIndex(index)
+	}
+}
+
+// startPermissionCheck applies today's permissions to what the view has cached, in the background.
+func (p *pool) startPermissionCheck(v *view) {
+	start := time.Now()
+	includesFiles := start.Sub(v.fileCheckTime) >= mount.FileCheckInterval-2*mount.DirectoryCheckInterval
+	v.isChecking = true
+	go func() {
+		ctx, cancel := context.WithTimeout(p.lifetime, mount.FileCheckInterval)
+		defer cancel()
+		err := p.checkPermissions(ctx, v, includesFiles)
+		if err != nil && p.lifetime.Err() == nil {
+			p.template.Logger.Warn("checking the permissions of a task's view failed", "uid", v.key.uid, "error", err)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if v.isChecking = false; includesFiles && err == nil {
+			v.fileCheckTime = start
+		}
+	}()
+}
+
+func (p *pool) checkPermissions(ctx context.Context, v *view, includesFiles bool) error {
+	return v.CheckPermissions(ctx, includesFiles, func() (writePaths []string) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, t := range v.tasks {
+			writePaths = append(writePaths, t.writePaths...)
+		}
+		return writePaths
+	})
+}

@@ -1,0 +1,128 @@
+package tasks
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+// checkCommand tests what holds for every kind of caller. $A is the mount, and $B shows the same tree.
+func checkCommand(t *testing.T, sh testshell.Shell) {
+	sh = sh.WithVariable("D", filepath.Base(filepath.Dir(sh.Directory))+filepath.Base(sh.Directory))
+	sh.MustRun(`mkdir -p $A/$D/{shot,out/sub}; echo old >$A/$D/shot/scene; ln -s $A/$D/shot/scene $A/$D/link; ln -s out $A/$D/out-link`)
+
+	t.Log("process state")
+	const describe = `bash -c 'echo $$ $(id -u) $(id -g) $(umask); pwd; env | grep -v "^_=\|^SHLVL" | sort; ulimit -a; ls /proc/$$/fd; cat <&7
+		grep "^Groups\|^Cap[PEA]\|^SigIgn\|^Cpus_allowed:" /proc/$$/status | grep -v "$IGNORED"; cat /proc/self/cgroup'`
+	sh.MustRun(`cd $A/$D/shot; export LD_LIBRARY_PATH=/missing EMPTY= IGNORED=^Groups; ulimit -Ss 16384; ulimit -Sn 512; umask 027; trap '' HUP
+		(echo $BASHPID; exec ` + describe + `) 7<<<input | sed -z 's/^\([0-9]*\)\n\1 //' >~/expected
+		(echo $BASHPID; exec pumalo run -- ` + describe + `) 7<<<input | sed -z 's/^\([0-9]*\)\n\1 //' | diff ~/expected -`)
+	sh.AssertFailure(`pumalo run -- sh -c 'exit 42'`, 42, "")
+	sh.AssertFailure(`pumalo run no-such-program --help`, 127, "no-such-program")
+	sh.AssertFailure(`pumalo run -- $A/$D/shot/scene`, 126, "permission denied")
+	sh.AssertFailure(`pumalo run --write $A/$D/missing -- true`, 5, "existing directory")
+	sh.AssertFailure(`pumalo run --write $A/$D/shot/scene -- true`, 1, "not a directory")
+	sh.AssertFailure(`pumalo run --write $A/.pumalo/at -- true`, 2, "not in the current tree")
+	sh.AssertFailure(`pumalo run --at @999999999 -- true`, 5, "future")
+	sh.AssertFailure(`pumalo run --socket missing.sock -- true`, 4, "Start the peer")
+
+	t.Log("one tree, and live directories")
+	task := startTask(t, sh, `--write $A/$D/out-link --write $A/$D/out/sub`)
+	sh.MustRun(`echo new >$B/$D/shot/scene; echo new >$B/$D/shot/added; echo live >$B/$D/out/input`)
+	task.assertOutput(`cd $A/$D; cat link shot/scene out/../shot/scene out/input; ls shot; [ $(readlink link) = $A/$D/shot/scene ]`, "old\nold\nold\nlive\nscene")
+	require.Contains(t, task.runLine(`touch shot/scene`), "Read-only file system")
+	task.assertOutput(`echo frame >out/frame@; mv out/frame@ out/sub/frame`, "")
+	sh.AssertOutput(`cat $B/$D/out/sub/frame; pumalo run -- cat $A/$D/link $A/$D/shot/added`, "frame\nnew\nnew")
+	testcluster.WaitUntil(t, func() error {
+		return sh.NewCommand(`! grep -F "$A" /proc/self/mountinfo | grep -q $D && ! grep -F "$(dirname $PUMALO_SOCKET)" /proc/self/mountinfo | grep -q staging`).Run()
+	})
+	require.NoError(t, task.command.Process.Signal(syscall.SIGTERM))
+	require.EqualError(t, task.command.Wait(), "signal: terminated")
+
+	t.Log("an earlier tree, which lacks the directory to write to")
+	sh.AssertOutput(`pumalo snapshot create $D >/dev/null; echo newer >$A/$D/shot/scene; mkdir -p $A/$D/job/17; cd $A/$D/job/17
+		pumalo run --at $D --write . -- cp ../../link frame; cat $B/$D/job/17/frame; cd; pumalo run --at $D -- ls $A/$D`, "new\nlink\nout\nout-link\nshot")
+	sh.AssertFailure(`cd $A/$D/job; pumalo run --at $D -- true`, 5, "working directory")
+	sh.AssertOutput(`pumalo run --write $A/$D/out -- pumalo run --at $D --write $A/$D/out -- sh -c 'cat $A/$D/link; : >$A/$D/out/nested'`, "new")
+}
+
+func TestCommandWithRootsPeer(t *testing.T) {
+	_, sh := startCluster(t)
+	t.Run("root", func(t *testing.T) { checkCommand(t, sh.WithTest(t)) })
+	t.Run("ordinary user", func(t *testing.T) { checkCommand(t, sh.WithTest(t).WithUser(testshell.OrdinaryUID, 61100)) })
+}
+
+func TestCommandWithAnOrdinaryUsersPeer(t *testing.T) {
+	t.Parallel()
+	if err := mount.CheckAvailable(); err != nil {
+		t.Skipf("the test needs a mount: %v", err)
+	}
+	sh := testshell.New(t, testcluster.InstallProgram(t))
+	if os.Geteuid() == 0 {
+		sh = sh.WithUser(65534) // fusermount3 needs an entry in /etc/passwd.
+	}
+	if sh.RunScript(`command -v fusermount3; : <>/dev/fuse; unshare --user true`).ExitCode != 0 {
+		t.Skip("the test needs fusermount3, user namespaces, and /dev/fuse to be open to all users")
+	}
+	t.Cleanup(func() { testcluster.CheckClusterLogs(t, sh.Directory+"/c") })
+	sh.Cleanup(`pumalo cluster down --dir c`)
+	sh.MustRun(`pumalo cluster up --dir c --ring 1 --peers 3 --mounts 2`)
+	checkCommand(t, sh.WithVariable("A", sh.Directory+"/c/mnt/peer1").WithVariable("B", sh.Directory+"/c/mnt/peer2").WithSocket(sh.Directory+"/c/peer1/peer.sock"))
+}
+
+func TestOrdinaryUserKeepsTheirIdentityAndGainsNothing(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(`cd $A; echo shared >group; chown 61002:61100 group; chmod 640 group; echo secret >private; chmod 600 private
+		cp $(command -v id) setuid; chmod 4755 setuid`)
+	user := root.WithUser(testshell.OrdinaryUID, 61100)
+	user.AssertOutput(`pumalo run -- sh -c 'id -G; stat -c %u:%g $A/group /etc/passwd; cat $A/group'`, "61001 61100\n61002:61100\n0:0\nshared")
+	// With no_new_privs the kernel ignores the launcher's capability, so the task gets a user namespace.
+	for _, prefix := range []string{"", "setpriv --no-new-privs "} {
+		user.AssertOutput(prefix+`pumalo run -- sh -c 'cat $A/group; $A/setuid -u; grep "^Cap[IPEA]" /proc/self/status | cut -f2 | uniq'`, "shared\n61001\n0000000000000000")
+		user.AssertFailure(prefix+`pumalo run -- cat $A/private`, 1, "Permission denied")
+		user.MustRun(prefix + `pumalo run -- sh -c '! umount $A'`)
+	}
+}
+
+func TestWritesKeepTheSavePolicy(t *testing.T) {
+	_, root := startCluster(t)
+	sh := root.WithUser(testshell.OrdinaryUID)
+	sh.MustRun(`mkdir $A/out; echo first >$A/out/scene.blend`)
+	task := startTask(t, sh, `--write $A/out`)
+	task.assertOutput(`read line <$A/out/scene.blend`, "")
+	sh.MustRun(`echo second >$B/out/scene.blend`)
+	require.Contains(t, task.runLine(`echo stale >$A/out/scene.blend`), "Stale file handle")
+	sh.AssertOutput(`cat $B/out/scene.blend`, "second")
+	task.assertOutput(`read line <$A/out/scene.blend; echo third >$A/out/scene.blend; cat $B/out/scene.blend`, "third")
+}
+
+func TestBindMountsOfTheTreeArePinnedToo(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.AssertOutput(`mkdir -p alias $A/show/out; echo old >$A/show/scene
+		unshare --mount sh -c 'mount --bind $A/show alias; cd alias
+			pumalo run --write out -- sh -c "echo new >$B/show/scene; cat scene ~/alias/scene; echo frame >out/frame"'; cat $B/show/out/frame`, "old\nold\nframe")
+}
+
+func TestPinEndsWithTheLastProcess(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`echo old >$A/scene`)
+	task := startTask(t, sh, ``)
+	waitForMetric(t, cluster, "pumalo_task_pins", 1)
+	require.NoError(t, task.command.Process.Kill())
+	require.Error(t, task.command.Wait())
+	waitForMetric(t, cluster, "pumalo_task_pins", 0)
+}
+
+func TestBenchmarkLoadsShotsInTasks(t *testing.T) {
+	_, sh := startCluster(t)
+	report := sh.MustRun(`pumalo bench shot-load --tasks --vary-tasks --mounts $A,$B --shots 2 --files-per-shot 30 --large-shot-files 0 \
+		--max-file-size 128KiB --duration 1s --rate 10 --timeout 2m --keep`)
+	require.Regexp(t, `(?s)next-frame.*local-frame`, report)
+}

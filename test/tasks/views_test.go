@@ -1,0 +1,131 @@
+package tasks
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+func TestNextTaskKeepsWhatHasNotChanged(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot $A/library; echo old >$A/shot/scene; echo asset >$A/library/asset`)
+	sh.AssertOutput(`pumalo run -- sh -c 'cat $A/shot/scene $A/library/asset; ls $A/library/missing 2>/dev/null; true'; echo new >$B/shot/scene`, "old\nasset")
+	task := startTask(t, sh, ``)
+	task.assertOutput(`cat $A/shot/scene`, "new")
+	cluster.Pause("peer1")
+	task.assertOutput(`cat $A/library/asset; [ ! -e $A/library/missing ]`, "asset")
+	cluster.Resume("peer1")
+	waitForMetric(t, cluster, "pumalo_task_views", 1)
+}
+
+func TestBusyViewIsSharedOnlyWhileItsTasksCannotTell(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot $A/other; echo old >$A/shot/scene; echo old >$A/other/scene`)
+	first := startTask(t, sh, ``)
+	first.assertOutput(`cat $A/shot/scene`, "old")
+	sh.AssertOutput(`echo new >$B/other/scene; pumalo run -- cat $A/other/scene`, "new")
+	waitForMetric(t, cluster, "pumalo_task_views", 1)
+
+	t.Log("a file that the kernel has evicted still counts")
+	evictEntries(t, first.getViewPath(cluster.Mounts[0]))
+	sh.AssertOutput(`echo new >$B/shot/scene; pumalo run -- cat $A/shot/scene`, "new")
+	first.assertOutput(`cat $A/shot/scene`, "old")
+	waitForMetric(t, cluster, "pumalo_task_views", 2)
+	first.finish()
+
+	t.Log("a task that chose its tree keeps it")
+	fixed := startTask(t, sh, `--at now`)
+	sh.AssertOutput(`echo newer >$B/other/scene; pumalo run --at now -- cat $A/other/scene; pumalo run -- cat $A/other/scene`, "newer\nnewer")
+	fixed.assertOutput(`cat $A/other/scene`, "new")
+}
+
+// evictEntries drops the unused entries of one file system, as a reconfiguration does.
+func evictEntries(t *testing.T, mountPoint string) {
+	configuration, err := unix.Fspick(unix.AT_FDCWD, mountPoint, unix.FSPICK_CLOEXEC)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.FsconfigSetFlag(configuration, "ro"), unix.FsconfigReconfigure(configuration), unix.Close(configuration)))
+}
+
+func TestViewStaysWhileAnythingCanReachIt(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo old >$A/shot/scene; mkfifo proceed result`)
+	requireNewTaskSeesSave := func() { sh.AssertOutput(`echo new >$B/shot/scene; pumalo run -- cat $A/shot/scene`, "new") }
+
+	t.Log("a descriptor in another process")
+	task := startTask(t, sh, ``)
+	task.assertOutput(`cat $A/shot/scene`, "old")
+	directory, err := os.OpenFile(task.getViewPath(cluster.Mounts[0]+"/shot"), unix.O_PATH, 0)
+	require.NoError(t, err)
+	task.finish()
+	requireNewTaskSeesSave()
+	content, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/scene", directory.Fd()))
+	require.NoError(t, errors.Join(err, directory.Close()))
+	require.Equal(t, "old\n", string(content))
+
+	t.Log("a background process in a copy of the namespace")
+	sh.MustRun(`echo old >$B/shot/scene
+		pumalo run -- unshare --mount sh -c 'cat $A/shot/scene; (read line <proceed; cat $A/shot/scene >result) >/dev/null 2>&1 &'`)
+	requireNewTaskSeesSave()
+	sh.AssertOutput(`echo >proceed; cat result`, "old")
+}
+
+func TestIdleViewsAreBounded(t *testing.T) {
+	cluster, sh := startCluster(t)
+	var tasks []*runningTask
+	for generation := range 10 {
+		sh.MustRun(fmt.Sprint(`echo `, generation, ` >$B/scene`))
+		tasks = append(tasks, startTask(t, sh, ``))
+		tasks[generation].assertOutput(`cat $A/scene`, fmt.Sprint(generation))
+	}
+	for generation, task := range tasks {
+		task.assertOutput(`cat $A/scene`, fmt.Sprint(generation))
+		task.finish()
+	}
+	waitForMetric(t, cluster, "pumalo_task_views", 8)
+}
+
+func TestTodaysPermissionsApply(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(`mkdir -p $A/{show,group}/shot $A/group/out; chmod 777 $A/group/out; echo scene | tee $A/{show,group}/shot/scene; pumalo snapshot create open`)
+	user := root.WithUser(testshell.OrdinaryUID, 61100)
+	const readScenes = `cat $A/show/shot/scene $A/group/shot/scene`
+	task := startTask(t, user, `--write $A/group/out`)
+	task.assertOutput(readScenes, "scene\nscene")
+	user.AssertOutput(`pumalo run --at open -- `+readScenes, "scene\nscene")
+
+	root.MustRun(`chgrp 61100 $B/group; chmod 750 $B/group; chmod 700 $B/show`)
+	user.AssertFailure(`pumalo run --at open -- `+readScenes, 1, "show/shot/scene: Permission denied")
+	user.AssertFailure(`pumalo run -- `+readScenes, 1, "show/shot/scene: Permission denied")
+	testcluster.WaitUntil(t, func() error {
+		if output := task.runLine(readScenes); !strings.HasSuffix(output, "show/shot/scene: Permission denied\nscene") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	task.assertOutput(`echo frame >$A/group/out/frame`, "")
+	root.MustRun(`chmod 755 $B/show`)
+	task.assertOutput(readScenes, "scene\nscene")
+}
+
+func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the test needs peers that run as root")
+	}
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 3, Mounts: 1})
+	sh.MustRun(`echo scene >$A/scene; pumalo snapshot create saved; pumalo run -- cat $A/scene`)
+	task := startTask(t, sh, ``)
+	cluster.Kill("ring2", "ring3")
+	task.assertOutput(`cat $A/scene`, "scene")
+	task.finish()
+	sh.AssertFailure(`pumalo run --timeout 3s -- echo started`, 4, "")
+	cluster.Restart("ring2")
+	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
+}
