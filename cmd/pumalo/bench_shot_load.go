@@ -14,7 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/bench/shotload"
 )
 
-func init() { registerWorkload(newShotLoadCommand, newHotShotCommand) }
+func init() { registerWorkload(newShotLoadCommand, newHotShotCommand, newShotTaskCommand) }
 
 func newShotLoadCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
@@ -25,7 +25,10 @@ each file a task makes three failed lookups and a stat, and then reads it: whole
 through mmap if it is large. Latency counts from the intended start, and a failed load counts as --timeout.
 
 Every byte is checked, and every version against the saves that were acknowledged before the call. On Pumalo
-mounts a further phase loads pinned trees.`,
+mounts a further phase loads pinned trees.
+
+With --tasks each load is a new process, whose start counts. On Pumalo it is started by "pumalo run", and must see
+one tree. A further phase then repeats a shot on each mount once a second, in turn with a copy in TMPDIR.`,
 		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b --rate 10 --duration 30s",
 	}
 	config := shotload.NewConfig()
@@ -40,6 +43,7 @@ mounts a further phase loads pinned trees.`,
 	flags.BoolVar(&config.VariesTasks, "vary-tasks", false, "make the loads of a shot read different ranges, and differ in a fifth of their files")
 	flags.DurationVar(&config.TargetP99, "target-p99", 0, "search for the highest rate, from --rate, whose p99 is at most this")
 	useHistoryDirectory := flags.Bool("history-directory", false, "load pinned trees under .pumalo/at instead of through pinned mounts")
+	usesTasks := flags.Bool("tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
 	addShotFlags(command, &config)
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
 		config.Timeout = env.timeout
@@ -49,10 +53,36 @@ mounts a further phase loads pinned trees.`,
 				return pinned.pinMount(ctx, mounts[localIndex], *useHistoryDirectory)
 			}
 		}
+		if *usesTasks {
+			program, err := os.Executable()
+			if err != nil {
+				return nil, err
+			}
+			config.GetTask = func(localIndex int) shotload.Task { return newShotTask(program, mounts, localIndex) }
+		}
 		report, err := shotload.Run(ctx, config, bench.ConvertMounts(mounts))
 		return report, errors.Join(err, pinned.removeAll())
 	})
 	return command
+}
+
+func newShotTask(program string, mounts []bench.Mount, localIndex int) shotload.Task {
+	task := shotload.Task{Arguments: []string{program, "bench", "shot-task"}}
+	if localIndex < 0 {
+		return task
+	}
+	task.Directory = string(mounts[localIndex])
+	if _, socketPath, _ := translatePaths([]string{task.Directory}); isInPumaloMount(mounts[localIndex]) {
+		task.Arguments, task.IsPinned = append([]string{program, "run", "--socket", socketPath, "--"}, task.Arguments...), true
+	}
+	return task
+}
+
+func newShotTaskCommand(env *environment) *cobra.Command {
+	return &cobra.Command{Use: "shot-task", Short: "Run one load of shot-load --tasks", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return shotload.RunTask(command.Context(), env.stdin, env.stdout)
+		}}
 }
 
 func newHotShotCommand(env *environment) *cobra.Command {

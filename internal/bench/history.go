@@ -37,6 +37,8 @@ type Observation struct {
 	IsStat     bool
 	// Damage is Mixed or Corrupt if the answer is not exactly one generation.
 	Damage Failure
+	// TreeID, if not zero, is shared by answers that must be of one moment. One machine saves all their files.
+	TreeID uint64
 }
 
 // History holds saves and observations until Check compares them. Checking afterwards keeps the
@@ -75,6 +77,7 @@ func (h *History) Merge(other *History) {
 
 // Check records every observation that the saves do not permit. Nothing may be added concurrently.
 func (h *History) Check(recorder *Recorder, maxClockSkew time.Duration) {
+	trees := make(map[uint64]*treeBounds)
 	for _, observation := range h.Observations {
 		saves := h.Saves[observation.Path]
 		start, end := observation.Start-int64(maxClockSkew), observation.End+int64(maxClockSkew)
@@ -94,7 +97,36 @@ func (h *History) Check(recorder *Recorder, maxClockSkew time.Duration) {
 			}
 			recorder.AddFailure(failure, "%s of %s on mount %d gave %s, expected generation %d to %d",
 				operation, observation.Path, observation.MountIndex, answer, oldest, newest)
+		} else if observation.TreeID != 0 {
+			if trees[observation.TreeID] == nil {
+				trees[observation.TreeID] = &treeBounds{end: math.MaxInt64}
+			}
+			generation := observation.Generation
+			if observation.IsStat {
+				generation = uint64(oldest) + (generation-uint64(oldest))%sizeCycle
+			}
+			trees[observation.TreeID].narrow(observation, generation, saves)
 		}
+	}
+	for _, bounds := range trees {
+		if bounds.start > bounds.end {
+			recorder.AddFailure(Mixed, "a task saw two trees: %s was saved only after %s had been replaced", bounds.newest, bounds.oldest)
+		}
+	}
+}
+
+// treeBounds is the period in which all answers of one tree may have been current, with the answers that limit it.
+type treeBounds struct {
+	start, end     int64
+	newest, oldest string
+}
+
+func (b *treeBounds) narrow(o Observation, generation uint64, saves []Save) {
+	if generation > 0 && saves[generation-1].Start > b.start {
+		b.start, b.newest = saves[generation-1].Start, fmt.Sprintf("generation %d of %s", generation, o.Path)
+	}
+	if generation < uint64(len(saves)) && saves[generation].End < b.end {
+		b.end, b.oldest = saves[generation].End, fmt.Sprintf("generation %d of %s", generation, o.Path)
 	}
 }
 

@@ -75,3 +75,16 @@ func TestDrawZipfFollowsTheHarmonicSeries(t *testing.T) {
 		require.InEpsilon(t, counts[0]/float64(index+1), count, 0.15)
 	}
 }
+
+func TestCheckFindsTwoTreesInOneTask(t *testing.T) {
+	for firstGeneration, expectedCount := range []int64{1, 0} {
+		var history History
+		var recorder Recorder
+		history.AddSaves("first", Save{Start: 10, End: 20})
+		history.AddSaves("second", Save{Start: 30, End: 40})
+		history.AddObservations(Observation{Path: "first", End: 50, Generation: uint64(firstGeneration), IsStat: true, TreeID: 1},
+			Observation{Path: "second", End: 50, Generation: 1, TreeID: 1}, Observation{Path: "first", End: 50, TreeID: 2})
+		history.Check(&recorder, 0)
+		require.EqualValues(t, expectedCount, recorder.BuildReport("", Options{}, 1).Failures[Mixed])
+	}
+}

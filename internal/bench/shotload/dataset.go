@@ -81,6 +81,8 @@ type shot struct {
 	editedFiles []*file
 	// isWarm tells, by mount, whether that mount has completed a load of the shot.
 	isWarm []atomic.Bool
+	// wasDrawn tells whether the traffic has had a load of the shot, on any machine.
+	wasDrawn bool
 }
 
 // dataset is a function of the seed, the sizes in Config and the number of mounts.

@@ -22,6 +22,8 @@ type view struct {
 	mountIndex int
 	// pinStart and pinEnd bound the moment that a pinned tree shows. They are zero otherwise.
 	pinStart, pinEnd int64
+	// task, if not nil, makes each load a process.
+	task *Task
 }
 
 // loader is one thread of a render task.
@@ -34,6 +36,17 @@ type loader struct {
 }
 
 var loaders = sync.Pool{New: func() any { return new(loader) }}
+
+// loadOnThreads divides references among threadCount threads.
+func loadOnThreads(ctx context.Context, run *bench.Run, v view, references []reference, threadCount int, deadline time.Time) error {
+	if threadCount == 1 {
+		return loadReferences(ctx, run, v, references, deadline)
+	}
+	return bench.RunParallel(ctx, threadCount, threadCount, func(index int) error {
+		count := len(references)
+		return loadReferences(ctx, run, v, references[index*count/threadCount:(index+1)*count/threadCount], deadline)
+	})
+}
 
 // loadReferences resolves and reads files in order, and stops at the first error or at deadline.
 func loadReferences(ctx context.Context, run *bench.Run, v view, references []reference, deadline time.Time) error {

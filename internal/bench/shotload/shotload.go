@@ -23,6 +23,11 @@ const (
 	AllLoads = "all"
 	// ColdLoads start before their mount has completed a load of that shot.
 	ColdLoads = "cold"
+	// FirstEverLoads are the first of a shot on any mount. With Config.GetTask they are not among the ColdLoads.
+	FirstEverLoads = "first-ever"
+	// NextFrames repeat a task on its mount after frameInterval. LocalFrames are the same process on a local directory.
+	NextFrames  = "next-frame"
+	LocalFrames = "local-frame"
 	// WarmLoads repeat a load on the same mount. Files saved in between are new to it.
 	WarmLoads = "warm"
 	// PublishedLoads start on every mount when the publish of a new shot is acknowledged.
@@ -80,6 +85,10 @@ type Config struct {
 	// PinMount, if not nil, returns the tree of this machine's nth mount as of the call. It adds a
 	// phase of pinned loads.
 	PinMount func(ctx context.Context, localIndex int) (bench.FileSystem, error)
+
+	// GetTask, if not nil, makes each load a new process. It returns the Task for this machine's nth mount, or for a
+	// local directory if localIndex is negative. A phase of frames then replaces that of pinned loads.
+	GetTask func(localIndex int) Task
 
 	// omitsLibrary starts the run with an empty data set.
 	omitsLibrary bool
@@ -139,7 +148,11 @@ func Run(ctx context.Context, config Config, mounts []bench.FileSystem) (*bench.
 		if err := p.run.MeasureCounters(ctx, func() { p.runTraffic(ctx, p.LoadRate) }); err != nil {
 			return err
 		}
-		if err := p.runPinnedLoads(ctx); err != nil {
+		runSecondPhase := p.runPinnedLoads
+		if p.GetTask != nil {
+			runSecondPhase = p.runFrames
+		}
+		if err := runSecondPhase(ctx); err != nil {
 			return err
 		}
 		return p.runLargeShot(ctx)
@@ -161,6 +174,9 @@ func runJob(ctx context.Context, workload string, config Config, mounts []bench.
 	j.dataset = newDataset(&j.Config, run.GetDirectory(), run.GetMountCount())
 	for mountIndex := range run.GetMountCount() {
 		j.views = append(j.views, view{FileSystem: run.GetMount(mountIndex), mountIndex: mountIndex})
+		if config.GetTask != nil && run.GetMount(mountIndex) != nil {
+			j.views[mountIndex].task = new(config.GetTask(mountIndex / run.MachineCount))
+		}
 		j.loadSlots = append(j.loadSlots, make(chan struct{}, maxLoadsPerMount))
 	}
 	for _, name := range []string{AllLoads, ColdLoads, WarmLoads, PublishedLoads} {
@@ -246,7 +262,7 @@ func (p phase) runPinnedLoads(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("pin mount %d: %w", mountIndex, err)
 		}
-		views[mountIndex] = view{pinned, mountIndex, start, bench.GetTimestamp()}
+		views[mountIndex] = view{FileSystem: pinned, mountIndex: mountIndex, pinStart: start, pinEnd: bench.GetTimestamp()}
 	}
 	p.loadAllShots(ctx, views, FirstPinnedLoads)
 	if err := p.run.WaitForMachines(ctx); err != nil {

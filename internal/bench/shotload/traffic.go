@@ -50,14 +50,19 @@ func (p phase) runTraffic(ctx context.Context, loadRate float64) {
 	sources.Go(func() { p.runPublishes(ctx) })
 	p.runOpenLoop(ctx, loadStream, loadRate, p.Duration, func(random *rand.Rand) func(time.Time) {
 		s, v := p.drawLoad(random, p.views)
+		isFirstEver := p.GetTask != nil && !s.wasDrawn
+		s.wasDrawn = true
 		if v.FileSystem == nil {
 			return nil
 		}
 		return func(intended time.Time) {
 			classes := []string{AllLoads}
-			if s.isWarm[v.mountIndex].Load() {
+			switch {
+			case s.isWarm[v.mountIndex].Load():
 				classes = append(classes, WarmLoads)
-			} else if v.mountIndex != s.mountIndex {
+			case v.mountIndex != s.mountIndex && isFirstEver:
+				classes = append(classes, FirstEverLoads)
+			case v.mountIndex != s.mountIndex:
 				classes = append(classes, ColdLoads)
 			}
 			p.loadShot(ctx, s, v, intended, 1, classes...)
@@ -80,13 +85,10 @@ func (p phase) loadShot(ctx context.Context, s *shot, v view, intended time.Time
 		references = drawReferences(rand.New(rand.NewPCG(p.Seed+p.loadCount.Add(1)<<32, uint64(p.run.MachineIndex))), references)
 	}
 	var err error
-	if threadCount == 1 {
-		err = loadReferences(ctx, p.run, v, references, deadline)
+	if v.task != nil {
+		err = runTaskProcess(ctx, p.run, v, newTaskInput(v.task, s, references, threadCount, deadline))
 	} else {
-		err = bench.RunParallel(ctx, threadCount, threadCount, func(index int) error {
-			count := len(references)
-			return loadReferences(ctx, p.run, v, references[index*count/threadCount:(index+1)*count/threadCount], deadline)
-		})
+		err = loadOnThreads(ctx, p.run, v, references, threadCount, deadline)
 	}
 	latency := time.Since(intended)
 	<-p.loadSlots[v.mountIndex]
