@@ -56,7 +56,9 @@ The model and the simulation then found two gaps:
 
 - A joining member holds new blocks, but only complete members watched. That was nine times the risk of the healthy state.
 - A writer with an outdated holder list puts a copy on a substitute, which no member watches. One of 11 simulated runs lost a
-  block that way. A substitute now encodes each block at once, and lists only its own blocks to do so.
+  block that way. A substitute now encodes each block at once, and lists only its own blocks to do so. At first it did so
+  at its next probe, up to 0.5 s later. One of about 130 runs lost a block in that time, and the model gave 1,050 years in all, so
+  the round now follows the write itself, at most four times a second.
 
 ## Idle peers
 

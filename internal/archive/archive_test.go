@@ -116,6 +116,8 @@ func TestSubstituteArchivesItsBlockAtOnce(t *testing.T) {
 		substitute := f.Peers[slices.IndexFunc(f.Peers, func(peer *testPeer) bool {
 			return !slices.ContainsFunc(peer.Service.ListHeldBuckets(), func(held replication.BucketMembers) bool { return held.Bucket == uint32(hash[0]>>2) })
 		})]
+		f.upload(f.newBlocks(100, 100), 1) // the substitute is between two probes
+		time.Sleep(1100 * time.Millisecond)
 		require.NoError(t, substitute.Store.Put(t.Context(), []blockstore.Block{{Hash: hash, Data: block, Epoch: 1}}))
 		time.Sleep(10 * time.Millisecond)
 		f.killPeers(substitute)

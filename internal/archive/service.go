@@ -41,6 +41,8 @@ const DefaultDelay = 2 * time.Minute
 type Replicas interface {
 	GetBucketBits() int
 	ListHeldBuckets() []replication.BucketMembers
+	// WaitForSubstitutions returns the buckets in which this peer has taken blocks without being a member.
+	WaitForSubstitutions(ctx context.Context) (buckets []uint32, isRunning bool)
 	// RecreateUnreachableBuckets gives new, empty members to the buckets that have no reachable holder.
 	RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error)
 	IsAlwaysOn() bool
@@ -138,7 +140,10 @@ func New(config Config) (_ *Service, err error) {
 
 // Start begins the background work.
 func (s *Service) Start() {
-	for _, run := range []func(){s.holder.runHousekeeping, s.holder.runSpaceChecks, s.encoder.runRounds, s.encoder.runWatch, s.coordinator.runCensuses} {
+	w := &watch{encoder: s.encoder}
+	for _, run := range []func(){
+		s.holder.runHousekeeping, s.holder.runSpaceChecks, s.encoder.runRounds, w.runProbes, w.runSubstituteRounds, s.coordinator.runCensuses,
+	} {
 		s.peer.background.Go(run)
 	}
 }

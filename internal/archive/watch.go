@@ -3,6 +3,7 @@ package archive
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -17,6 +18,9 @@ const (
 	// partnerListLifetime is how long the watch uses one list of the partners while no block arrives.
 	partnerListLifetime = 2 * time.Second
 
+	// substituteRoundPause collects the blocks of a busy substitute into one round.
+	substituteRoundPause = 250 * time.Millisecond
+
 	maxUrgentRoundCount = 3
 	urgentRoundDuration = 5 * time.Second
 	urgentBurstCost     = 64 << 20
@@ -27,66 +31,70 @@ const (
 // once. So does a substitute with each block that it takes, because no member watches it.
 type watch struct {
 	*encoder
+	silentPartners atomic.Pointer[map[overlay.ID]bool] // in the last probe; the map is immutable
+
+	// These belong to runProbes.
 	storeState int64
 	buckets    []replication.BucketMembers
 	partners   []overlay.Contact
 	listExpiry time.Time
-	byteCounts map[uint32]int64 // of buckets
-	wasSilent  map[overlay.ID]bool
 }
 
-func (e *encoder) runWatch() {
-	w, changeSignal := &watch{encoder: e}, e.Store.Subscribe()
-	for changeSignal.Wait(e.lifetime) {
-		for e.views.get().plan.Code.Width == 0 {
-			if !e.views.watchSignal.Wait(e.lifetime) {
+func (w *watch) getSilentPartners() map[overlay.ID]bool {
+	if isSilent := w.silentPartners.Load(); isSilent != nil {
+		return *isSilent
+	}
+	return nil
+}
+
+func (w *watch) runSubstituteRounds() {
+	for goroutine.Sleep(w.lifetime, substituteRoundPause) {
+		buckets, isRunning := w.Replicas.WaitForSubstitutions(w.lifetime)
+		if isRunning && w.views.get().plan.Code.Width != 0 {
+			w.runUrgentRounds(buckets, w.getSilentPartners())
+		}
+	}
+}
+
+func (w *watch) runProbes() {
+	for changeSignal := w.Store.Subscribe(); changeSignal.Wait(w.lifetime); {
+		for w.views.get().plan.Code.Width == 0 {
+			if !w.views.watchSignal.Wait(w.lifetime) {
 				return
 			}
 		}
-		for isNeeded := e.getStoreState() != w.storeState; isNeeded; {
+		for isNeeded := w.getStoreState() != w.storeState; isNeeded; {
 			startTime := time.Now()
 			isNeeded = w.checkPartners()
-			if !goroutine.Sleep(e.lifetime, probeInterval-time.Since(startTime)) {
+			if !goroutine.Sleep(w.lifetime, probeInterval-time.Since(startTime)) {
 				return
 			}
 		}
-		w.buckets, w.partners, w.wasSilent = nil, nil, nil
+		w.buckets, w.partners = nil, nil
+		w.silentPartners.Store(nil)
 	}
-}
-
-// refreshBuckets returns the buckets of which this peer has taken blocks as a substitute since the last call.
-func (w *watch) refreshBuckets() (substituted []uint32) {
-	w.buckets, w.listExpiry = w.Replicas.ListHeldBuckets(), time.Now().Add(partnerListLifetime)
-	w.partners = listPartners(w.buckets)
-	byteCounts := make(map[uint32]int64, len(w.buckets))
-	for _, held := range w.buckets {
-		if byteCounts[held.Bucket] = held.ByteCount; !held.IsMember && held.ByteCount > w.byteCounts[held.Bucket] {
-			substituted = append(substituted, held.Bucket)
-		}
-	}
-	w.byteCounts = byteCounts
-	return substituted
 }
 
 // checkPartners reports whether this peer or a partner still has blocks to encode.
 func (w *watch) checkPartners() bool {
 	probedBuckets, probed := w.buckets, w.partners
 	if storeState := w.getStoreState(); storeState != w.storeState || !time.Now().Before(w.listExpiry) {
-		w.storeState = storeState
-		w.runUrgentRounds(w.refreshBuckets(), w.wasSilent)
+		w.storeState, w.buckets, w.listExpiry = storeState, w.Replicas.ListHeldBuckets(), time.Now().Add(partnerListLifetime)
+		w.partners = listPartners(w.buckets)
 		// The old list is probed once more, because the new one omits a partner that has just failed.
 		probedBuckets = slices.Concat(probedBuckets, w.buckets)
 		probed = listPartners(probedBuckets)
 	}
 	isSilent, hasNewBlocks := w.partnerTable.probePartners(w.lifetime, probed, probeTimeout)
+	wasSilent := w.getSilentPartners()
+	w.silentPartners.Store(&isSilent)
 	var endangered []uint32
 	for index := 0; index < len(probedBuckets) && len(isSilent) > 0; index++ {
-		if slices.ContainsFunc(probedBuckets[index].Partners, func(partner overlay.Contact) bool { return isSilent[partner.ID] && !w.wasSilent[partner.ID] }) {
+		if slices.ContainsFunc(probedBuckets[index].Partners, func(partner overlay.Contact) bool { return isSilent[partner.ID] && !wasSilent[partner.ID] }) {
 			endangered = append(endangered, probedBuckets[index].Bucket)
 		}
 	}
 	slices.Sort(endangered)
-	w.wasSilent = isSilent
 	w.runUrgentRounds(slices.Compact(endangered), isSilent)
 	return hasNewBlocks || w.storeState != w.encodedState.Load()
 }

@@ -56,6 +56,12 @@ func (s *Service) ListHeldBuckets() []BucketMembers {
 	})
 }
 
+// WaitForSubstitutions calls [holdings.Table.WaitForSubstitutions].
+func (s *Service) WaitForSubstitutions(ctx context.Context) (buckets []uint32, isRunning bool) {
+	numbers, isRunning := s.holdings.WaitForSubstitutions(ctx)
+	return bucket.EncodeNumbers(numbers), isRunning
+}
+
 // RecreateUnreachableBuckets calls [clusterstatus.Reporter.RecreateUnreachableBuckets].
 func (s *Service) RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error) {
 	return s.reporter.RecreateUnreachableBuckets(ctx)

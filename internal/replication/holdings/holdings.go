@@ -2,7 +2,9 @@
 package holdings
 
 import (
+	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -62,13 +64,15 @@ type Config struct {
 // Table is this peer's state of all buckets. It is safe for concurrent use.
 type Table struct {
 	Config
-	IsRestarted  bool             // the peer started with buckets
-	ChangeSignal goroutine.Signal // a member changed its state
-	saveSignal   goroutine.Signal // the content of the bucket state file changed
+	IsRestarted      bool             // the peer started with buckets
+	ChangeSignal     goroutine.Signal // a member changed its state
+	substituteSignal goroutine.Signal // substituted is not empty
+	saveSignal       goroutine.Signal // the content of the bucket state file changed
 
 	mu            sync.Mutex
 	buckets       []Holding
 	stateCounts   [bucket.StateCount]int
+	substituted   map[bucket.Number]bool // see WaitForSubstitutions
 	isDraining    bool
 	isInitialized bool // see continuity.go
 }
@@ -77,6 +81,7 @@ type Table struct {
 func Open(config Config) (*Table, error) {
 	t := &Table{
 		Config: config, saveSignal: goroutine.NewSignal(), ChangeSignal: goroutine.NewSignal(),
+		substituteSignal: goroutine.NewSignal(), substituted: map[bucket.Number]bool{},
 		buckets: make([]Holding, config.Layout.Count), stateCounts: [bucket.StateCount]int{bucket.None: config.Layout.Count},
 	}
 	if err := t.loadHoldings(); err != nil {
@@ -204,6 +209,22 @@ func (t *Table) observeBlock(entry blockstore.Entry, isAdded bool) {
 	if held.State == bucket.None {
 		t.setStateLocked(b, bucket.Partial)
 	}
+	if !held.State.IsMember() {
+		t.substituted[b] = true
+		t.substituteSignal.Notify()
+	}
+}
+
+// WaitForSubstitutions returns the buckets in which this peer has stored a block without being a member since the last
+// call. It returns false once ctx has ended.
+func (t *Table) WaitForSubstitutions(ctx context.Context) ([]bucket.Number, bool) {
+	if !t.substituteSignal.Wait(ctx) {
+		return nil, false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer clear(t.substituted)
+	return slices.Sorted(maps.Keys(t.substituted)), true
 }
 
 // BeginWrite makes this peer a holder of buckets until EndWrite. It returns those that must be published before the
