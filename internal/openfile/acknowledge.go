@@ -205,10 +205,12 @@ func (h *Handle) Release(ctx context.Context) (err error) {
 			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 		case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
 			f.dropChanges(changes)
+		case h.failure != nil:
+			_ = f.failChanges(ctx, changes, h.failure, tree.Node{}) // The handle has reported its failure.
 		default:
 			// What is left came through a mapping, or is a truncation whose last close was not recognized.
 			if err = cmp.Or(f.saveChanges(ctx, changes), err); h.changes != nil {
-				f.dropChanges(changes) // The file was removed meanwhile.
+				f.dropChanges(changes) // They are superseded, or the file was removed meanwhile.
 			}
 		}
 	}

@@ -25,7 +25,7 @@ const (
 	maxTotalAppendBytes  = 128 << 20
 )
 
-// appendBuffer is the appends that one user has made to a File, under the same locks, since its last commit.
+// appendBuffer is the appends that one user, or for a scene one process, has made to a File under the same locks.
 type appendBuffer struct {
 	data      []byte
 	handles   []*Handle
@@ -84,7 +84,8 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	isTotalExceeded := t.appendBytes > maxTotalAppendBytes
 	t.mu.Unlock()
 	if pending := f.appends; pending != nil && (isTotalExceeded || len(pending.data) >= maxAppendBufferBytes ||
-		pending.author.credentials.UID != h.credentials.UID || !slices.Equal(pending.guards, guards)) {
+		pending.author.credentials.UID != h.credentials.UID || (h.rule == namespace.RuleScene && pending.author.process != writer) ||
+		!slices.Equal(pending.guards, guards)) {
 		// A failure concerns this handle only if it has appends in the buffer, or if the buffer is still there.
 		if err := f.saveAppends(ctx); f.appends != nil || h.failure != nil {
 			return err

@@ -155,9 +155,6 @@ func (h *Handle) getOpenerBase() base {
 // recordOpen updates the opener's base for a handle that shows node.
 func (o *opening) recordOpen(name Name, node tree.Node) {
 	t, opened := o.file.table, namespace.GetBase(node)
-	if !o.intent.Writes {
-		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	bases, known, isScene := &o.opener.bases, o.opener.bases.get(name), o.rule == namespace.RuleScene

@@ -84,12 +84,8 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 
 // saveChanges publishes changes, and no other unsaved write. After a failure its handles fail every write and save.
 func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
-	if changes.handle.isDiscardingWrites() {
-		return nil
-	}
-	if changes.isSuperseded {
-		f.dropChanges(changes)
-		return nil
+	if changes.handle.failure != nil || changes.isSuperseded || changes.handle.isDiscardingWrites() {
+		return changes.handle.failure // The release drops or lists them.
 	}
 	var saved, previous tree.Node
 	var source version.Content

@@ -191,8 +191,12 @@ func (c entryChange) rename(ctx context.Context, source, target *usedName, mode 
 // caller's base.
 func (c entryChange) examineName(ctx context.Context, used *usedName) (*displacedVersion, error) {
 	current, err := c.table.loadName(ctx, used.Name)
-	if err != nil || !current.node.Exists() || current.node.IsDirectory() {
+	if err != nil || !current.node.Exists() {
 		return nil, err
+	}
+	if current.node.IsDirectory() {
+		used.expected = namespace.Base{}
+		return nil, nil
 	}
 	c.table.mu.Lock()
 	used.known = c.bases.get(used.Name) // Another thread may have saved meanwhile.

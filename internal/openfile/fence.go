@@ -94,7 +94,7 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelock.Session, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if slices.ContainsFunc(guards, (*heldLock).isLost) || t.hasOrphanedLockLocked(p) {
+	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() {
 		return nil, filelock.ErrSessionLost
 	}
 	for _, lock := range p.listLocksLocked() {
@@ -126,6 +126,7 @@ func (t *Table) GetFencedCredentials(caller Caller) (*namespace.Credentials, err
 func (t *Table) waitForLostLocks(p *process) {
 	var handles []*Handle
 	t.mu.Lock()
+	t.endOrphanedLocksLocked(p)
 	for _, lock := range p.listLocksLocked() {
 		if lock.isLost() && !lock.handle.isKnownOpenLocked() {
 			handles = append(handles, lock.handle)
@@ -137,23 +138,24 @@ func (t *Table) waitForLostLocks(p *process) {
 	}
 }
 
-// hasOrphanedLockLocked reports whether p or an ancestor still has a file open that it had locked when an earlier run of
-// the peer ended. It may release Table.mu.
-func (t *Table) hasOrphanedLockLocked(p *process) bool {
+// hasOrphanedLockLocked reports whether p or an ancestor had a lock when an earlier run of the peer ended.
+func (p *process) hasOrphanedLockLocked() bool {
+	return p != nil && (len(p.orphanedLocks) > 0 || p.parent.hasOrphanedLockLocked())
+}
+
+// endOrphanedLocksLocked forgets the orphaned locks of p and its ancestors whose files they have closed. It releases
+// Table.mu to read /proc, which would deadlock in a close that is part of an execve.
+func (t *Table) endOrphanedLocksLocked(p *process) {
 	for holder := p; holder != nil; holder = holder.parent {
-		for len(holder.orphanedLocks) > 0 {
-			identity := holder.orphanedLocks[0]
+		for _, identity := range slices.Clone(holder.orphanedLocks) {
 			t.mu.Unlock()
 			isOpen := t.System.HoldsOrphanedDescriptor(holder.id, identity.InodeNumber())
-			t.mu.Lock()
-			if isOpen {
-				return true
+			if t.mu.Lock(); !isOpen {
+				holder.orphanedLocks = deleteValue(holder.orphanedLocks, identity)
+				holder.logLocksLocked(identity)
 			}
-			holder.orphanedLocks = deleteValue(holder.orphanedLocks, identity)
-			holder.logLocksLocked(identity)
 		}
 	}
-	return false
 }
 
 // logLocksLocked records, for the next run of the peer, whether p has a lock on identity.

@@ -48,7 +48,7 @@ type Handle struct {
 
 	file        *File
 	intent      Intent
-	rule        namespace.SaveRule // set only if the handle is writable
+	rule        namespace.SaveRule
 	isLog       bool
 	opener      *process
 	credentials *namespace.Credentials

@@ -89,10 +89,10 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	if o.current, err = readCurrent(); err != nil {
 		return nil, err
 	}
-	if intent.Writes {
-		if err := o.checkBase(ctx, name); err != nil {
-			return nil, err
-		}
+	if !intent.Writes {
+		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
+	} else if err := o.checkBase(ctx, name); err != nil {
+		return nil, err
 	}
 	if err = o.addHandle(ctx, name); errors.Is(err, errFileBusy) {
 		err = o.addHandleToBusyFile(ctx, caller, name)

@@ -115,6 +115,8 @@ func (r *LockRequest) rebaseView(ctx context.Context, current tree.Node) error {
 		switch {
 		case changes.isAbandoned:
 			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
+		case changes.handle.failure != nil:
+			_ = f.failChanges(ctx, changes, changes.handle.failure, current)
 		case errkind.Of(err) == errkind.Stale:
 			_ = f.failChanges(ctx, changes, err, current) // Its handles report the refusal.
 		case err != nil:

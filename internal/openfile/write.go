@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -118,6 +119,7 @@ func (h *Handle) writeAt(ctx context.Context, writer *process, data []byte, offs
 }
 
 // writeMapped reports a failure at the next acknowledgement, because the kernel would turn its own error into EIO.
+// A mapping cannot refuse writes, so those that follow a failure are kept for the list of conflicts.
 func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
 	f := h.file
 	f.group.editMu.Lock()
@@ -128,7 +130,7 @@ func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
 	} else {
 		write := newWrite(ctx, nil, data, offset)
 		write.isMapped = true
-		err = h.modify(ctx, write)
+		err = cmp.Or(h.failure, h.modify(ctx, write))
 	}
 	if err == nil {
 		return
@@ -216,7 +218,7 @@ func (h *Handle) CopyRange(ctx context.Context, caller Caller, source version.Co
 // modify makes change in the File's view and in the handle's change set. The caller holds editMu.
 func (h *Handle) modify(ctx context.Context, change edit) error {
 	f := h.file
-	if h.failure != nil {
+	if h.failure != nil && !change.isMapped {
 		return h.failure
 	}
 	writer := author{h.opener, h.credentials}
@@ -224,6 +226,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 		writer.process = change.writer
 	}
 	guards, sharedLocks := h.findGuards(writer.process, change.affected)
+	if h.failure != nil {
+		sharedLocks = nil
+	}
 	if err := h.prepareChangeSet(ctx, sharedLocks); err != nil {
 		return err
 	}
