@@ -1,18 +1,21 @@
 package openfile
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -189,4 +192,17 @@ func TestConcurrentProgramsKeepEveryWrite(t *testing.T) {
 	require.ElementsMatch(t, expectedLines, slices.Collect(strings.Lines(readCurrentContent(t, tables[0], "job.log"))))
 	require.Empty(t, tables[0].groups)
 	require.Empty(t, tables[1].groups)
+}
+
+func TestRenameOfADirectoryThatReplacedAReadFile(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		createNode(t, tables[0].Namespace, "output", newFile)
+		openFile(t, tables[0], rootCaller, "output", Intent{Reads: true})
+		require.NoError(t, tables[1].Unlink(ctx, rootCaller, newRootName("output")))
+		directory := createNode(t, tables[1].Namespace, "output", namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755})
+
+		require.NoError(t, tables[0].Rename(ctx, rootCaller, newRootName("output"), newRootName("moved"), directory.Identity, id.Identity{}, namespace.RenameReplace))
+	})
 }

@@ -78,6 +78,8 @@ type writeRecord struct {
 	mayBeAppend bool
 	guards      []*lockRecord
 
+	time time.Time
+
 	hasFailed, isSuperseded bool
 	publicationStep         int // zero until then
 }
@@ -104,6 +106,7 @@ type descriptionRecord struct {
 	openStep int
 	// unreadWrites were protected from the opener at the open.
 	unreadWrites []writeID
+	hasReadName  bool
 
 	// These describe the changes that are not published yet.
 	writers                        []*fakeProcess
@@ -208,6 +211,7 @@ func (o *oracle) checkStep(s *step) {
 		d.hasFailed, d.file.failedPeers = true, append(d.file.failedPeers, d.kernel)
 	}
 	o.updateLocks(s, d)
+	o.checkAppendDelays()
 	if s.kind == stepRelease || (s.kind == stepTruncateName && d != nil) {
 		delete(o.descriptions, d.description)
 	}
@@ -215,6 +219,10 @@ func (o *oracle) checkStep(s *step) {
 
 func (p *fakeProcess) isOrDescendsFrom(ancestor *fakeProcess) bool {
 	return p != nil && (p == ancestor || p.parent.isOrDescendsFrom(ancestor))
+}
+
+func (p *fakeProcess) hasKilledAncestor() bool {
+	return p.parent != nil && (p.parent.isKilled || p.parent.hasKilledAncestor())
 }
 
 func (p *fakeProcess) isSameUser(other *fakeProcess) bool {
@@ -272,7 +280,7 @@ func (o *oracle) getFile(identity id.Identity) *fileRecord {
 func (o *oracle) addDescription(opener *fakeProcess, opened *description, name string) *descriptionRecord {
 	d := &descriptionRecord{
 		description: opened, file: o.getFile(opened.inode.file.GetIdentity()), name: name, opener: opener, openStep: o.stepIndex,
-		unreadWrites: o.findUnreadWrites(opener, name),
+		unreadWrites: o.findUnreadWrites(opener, name), hasReadName: o.getKnowledge(opener).names[name],
 	}
 	d.resetReads()
 	for _, other := range o.descriptions {
@@ -324,10 +332,11 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index })
 	}
 	isLog := strings.HasSuffix(d.name, ".log")
-	record := &writeRecord{writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && !d.intent.Reads)}
+	record := &writeRecord{time: time.Now(), writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && !d.intent.Reads)}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
 		record.guards = slices.DeleteFunc(slices.Clone(o.locks), func(held *lockRecord) bool {
-			return held.holder != p && (!held.lock.IsFlock || !p.isOrDescendsFrom(held.holder))
+			// The parent of an orphan cannot be found.
+			return held.holder != p && (!held.lock.IsFlock || p.hasKilledAncestor() || !p.isOrDescendsFrom(held.holder))
 		})
 	}
 	if o.writes, o.getKnowledge(p).writes[write] = append(o.writes, record), true; !isMapped {
@@ -340,13 +349,13 @@ func (o *oracle) recordWriteback(write writeID, through *description) {
 	record, d := o.writes[write], o.descriptions[through]
 	o.extendTrace(" (writeback of w%d through #%d)", write, d.id)
 	record.description, record.isDirty, d.hasMappedWrites = d, false, true
-	record.hasFailed = d.hasFailed
 	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(d.opener, d.file)...)
 }
 
 // recordTruncation counts p as a writer only if isWrite, which an open with O_TRUNC is not.
 func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int, isWrite bool) {
 	o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index >= size || earlier.mayBeAppend })
+	d.file.failedPeers = nil // This is another attempt, which may leave the file empty on purpose.
 	if d.hasTruncation, d.isReplacing = true, d.isReplacing || size == 0; isWrite {
 		o.recordChange(p, d)
 	}
@@ -583,7 +592,11 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 	case stepOpen:
 		return own == d && strings.HasSuffix(d.name, ".log")
 	case stepClose:
-		isLastOfOpener := own == d && p == d.opener && len(d.writers) == 0 && !slices.Contains(p.descriptors, d.description)
+		// /proc does not tell a duplicate from another description of the file that has the same flags.
+		hasSibling := slices.ContainsFunc(p.descriptors, func(other *description) bool {
+			return other != d.description && other.intent.Writes && other.inode.file.GetIdentity() == d.inode.file.GetIdentity()
+		})
+		isLastOfOpener := own == d && p == d.opener && len(d.writers) == 0 && (hasSibling || !slices.Contains(p.descriptors, d.description))
 		return !p.isKilled && (isLastOfOpener || slices.Contains(d.writers, p) || o.sharesChanges(p, own, d))
 	case stepSync, stepLock, stepRelease, stepTruncateName:
 		return own == d || slices.Contains(d.writers, p) || o.sharesChanges(cmp.Or(p, own.opener), own, d)
@@ -681,7 +694,7 @@ func (o *oracle) mayOverwrite(d *descriptionRecord, write writeID) bool {
 	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool { return o.getKnowledge(p).writes[write] }) || record.description == d {
 		return true
 	}
-	if record.publicationStep > d.openStep {
+	if record.publicationStep > d.openStep && (d.hasReadName || !d.intent.Truncates) {
 		return !d.opener.isSomeoneElse(record.description.opener, d.name)
 	}
 	return !slices.Contains(d.unreadWrites, write)
@@ -697,6 +710,16 @@ func (o *oracle) checkAcknowledgement(p *fakeProcess, d *descriptionRecord) {
 	for write, record := range o.writes {
 		if write != 0 && record.description == d && record.writer == p && !record.isDirty && record.needsAccounting() {
 			o.reportViolation("lost write", "w%d is acknowledged and not published", write)
+		}
+	}
+}
+
+// checkAppendDelays requires that appends are live, unless their descriptor has also truncated the file.
+func (o *oracle) checkAppendDelays() {
+	for write, record := range o.writes {
+		if write != 0 && !o.hasFaults && record.description.intent.Appends && !record.description.hasTruncation && record.needsAccounting() &&
+			record.description.file.remover == nil && time.Since(record.time) > 2*time.Second {
+			o.reportViolation("delayed append", "w%d is not published", write)
 		}
 	}
 }

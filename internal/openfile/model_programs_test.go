@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -31,12 +32,20 @@ func (th *thread) runProgram() {
 		th.editUnderLock(name)
 		return
 	}
-	chooseOne(th.random,
-		th.readFile, th.readFile, th.readFile, th.readHeader, th.readHeader, th.followFile,
-		th.saveByTruncation, th.saveByTruncation, th.saveByRename, th.saveWithBackup, th.redirectOutput,
-		th.editInPlace, th.editInPlace, th.editMapping, th.appendPages, th.editUnderLock, th.changeEntry,
-		th.runUnderLockFile, func(string) { th.runChild(nil, th.runProgram) },
-	)(name)
+	chooseOne(th.random, th.programs...)(th, name)
+}
+
+// choosePrograms returns a few of the programs, so that each seed makes some interactions frequent.
+func choosePrograms(random *rand.Rand) (chosen []func(*thread, string)) {
+	for range 3 + random.IntN(7) {
+		chosen = append(chosen, chooseOne(random,
+			(*thread).readFile, (*thread).readFile, (*thread).readHeader, (*thread).followFile,
+			(*thread).saveByTruncation, (*thread).saveByTruncation, (*thread).saveByRename, (*thread).saveWithBackup, (*thread).redirectOutput,
+			(*thread).editInPlace, (*thread).editInPlace, (*thread).editMapping, (*thread).appendPages, (*thread).editUnderLock,
+			(*thread).changeEntry, (*thread).runUnderLockFile, func(th *thread, _ string) { th.runChild(nil, th.runProgram) },
+		))
+	}
+	return append(chosen, (*thread).saveByTruncation)
 }
 
 func (th *thread) readFile(name string) {
@@ -303,6 +312,10 @@ func (th *thread) openFile(name string, intent Intent) *description {
 		}
 		return err
 	})
+	// Some files stay open while other programs run to their end.
+	for range chooseOne(th.random, 0, 0, 0, 10, 30) {
+		th.yield(struct{}{})
+	}
 	return s.description
 }
 
@@ -348,7 +361,9 @@ func (th *thread) truncateFile(d *description, size int) {
 }
 
 func (th *thread) syncFile(d *description) {
-	_ = th.callOnFile(&step{kind: stepSync, description: d}, "fsync", func() error { return d.syncFile(th.getCaller()) })
+	_ = th.callOnFile(&step{kind: stepSync, description: d}, "fsync", func() error {
+		return th.runWithStorageFault(func() error { return d.syncFile(th.getCaller()) })
+	})
 }
 
 func (th *thread) setLock(d *description, lock filelock.Lock) error {
@@ -369,7 +384,9 @@ func (th *thread) closeFile(d *description) {
 
 func (m *model) closeDescriptor(closer *fakeProcess, threadID uint32, d *description) error {
 	return m.runStep(&step{kind: stepClose, kernel: d.kernel, process: closer, description: d}, "close", func() error {
-		return d.closeDescriptor(Caller{ThreadID: threadID, ProcessID: closer.id, Credentials: closer.credentials})
+		return m.runWithStorageFault(func() error {
+			return d.closeDescriptor(Caller{ThreadID: threadID, ProcessID: closer.id, Credentials: closer.credentials})
+		})
 	})
 }
 

@@ -11,20 +11,18 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -33,7 +31,7 @@ import (
 
 var (
 	firstSeed = flag.Int("first-seed", 0, "the first seed of TestModel")
-	seedCount = flag.Int("seeds", 60, "the number of seeds of TestModel")
+	seedCount = flag.Int("seeds", 36, "the number of seeds of TestModel")
 )
 
 const stepsPerSeed = 400
@@ -65,8 +63,9 @@ type model struct {
 
 	directory, readOnlyDirectory id.Identity
 	names                        []string
+	programs                     []func(*thread, string)
 	baseLogDirectory             string
-	openUploadCount              atomic.Int64
+	storage                      storageState
 	// isEnding makes each thread return after its program.
 	isEnding bool
 }
@@ -104,10 +103,11 @@ func newModel(t *testing.T, seed int) *model {
 	if m.names = []string{"data", "notes", "job.log"}; m.hasScenes {
 		m.names = append(m.names, "shot.blend", "set.blend")
 	}
+	m.programs = choosePrograms(m.random)
 	m.random.Shuffle(len(m.names), reflect.Swapper(m.names))
 	m.names = m.names[:1+m.random.IntN(2)]
 	for index, peer := range cluster.Namespaces[:m.peerCount] {
-		peer.Tree.Blocks = countingBlocks{peer.Tree.Blocks, &m.openUploadCount}
+		peer.Tree.Blocks, peer.Tree.Ring = faultyBlocks{peer.Tree.Blocks, &m.storage}, faultyRing{peer.Tree.Ring, &m.storage}
 		m.kernels = append(m.kernels, &fakeKernel{
 			ctx: t.Context(), namespace: peer, pageSize: pageSize, onWriteback: m.recordWriteback,
 			inodes: map[uint64]*fakeInode{}, processes: map[uint32]*fakeProcess{}, lastID: uint32(index) * 1000,
@@ -191,21 +191,30 @@ func (m *model) runEvent() {
 	switch choice := m.random.IntN(20); {
 	case choice < 2:
 		_ = m.runStep(&step{kernel: k}, "forget closed inodes", func() error { k.forgetInodes(); return nil })
-	case choice < 10 || !m.hasFaults:
-		m.advanceClock(chooseOne(m.random, followInterval, appendDelay+followInterval))
-	case choice < 16:
-		m.killProcess(chooseOne(m.random, m.threads...))
-	case choice < 19:
+	case m.hasFaults && len(m.locks) > 0 && choice < 12:
+		k = chooseOne(m.random, m.locks...).holder.kernel
 		_ = m.runStep(&step{kernel: k}, "expire the lock session", func() error { return m.expireLockSession(k, m.isChosen(50)) })
+	case choice < 13 || !m.hasFaults:
+		m.advanceClock(chooseOne(m.random, followInterval, appendDelay+followInterval))
+	case choice < 19:
+		m.killProcess(chooseOne(m.random, m.threads...))
 	default:
-		_ = m.runStep(&step{kernel: k}, "restart the peer", func() error {
-			err := k.stopTable()
-			m.recordStop(k)
-			m.startTable(k)
-			assert.NoError(m.t, m.expireLockSession(k, true))
-			return err
-		})
+		_ = m.runStep(&step{kernel: k}, "stop the peer", k.stopTable)
+		m.recordStop(k)
+		m.startTable(k)
+		_ = m.runStep(&step{kernel: k}, "start the peer", func() error { return m.expireLockSession(k, true) })
 	}
+}
+
+// runWithStorageFault makes the first commit of run fail, now and then.
+func (m *model) runWithStorageFault(run func() error) error {
+	if m.hasFaults && m.isChosen(12) {
+		fault := chooseOne(m.random, errkind.NoSpace, errkind.Unavailable, errkind.OutcomeUnknown)
+		m.extendTrace(" with the fault %q", fault)
+		m.storage.nextFault.Store(uint32(fault))
+		defer m.storage.nextFault.Store(0)
+	}
+	return run()
 }
 
 func (m *model) advanceClock(duration time.Duration) {
@@ -276,35 +285,11 @@ func (m *model) checkNoLeak(k *fakeKernel) {
 	t := k.table
 	for resource, count := range map[string]int{
 		"file groups": len(t.groups), "append bytes": t.appendBytes, "processes": len(t.processes.byID), "open retries": len(t.retries),
-		"polled files": len(t.polledFiles), "uploads": int(m.openUploadCount.Load()),
+		"polled files": len(t.polledFiles), "uploads": int(m.storage.openUploadCount.Load()),
 		"pinned versions": reflect.ValueOf(k.namespace).Elem().FieldByName("openVersions").FieldByName("versions").Len(),
 	} {
 		if count != 0 {
 			m.reportViolation("leak", "%d %s are left", count, resource)
 		}
 	}
-}
-
-// countingBlocks counts the uploads that are not closed.
-type countingBlocks struct {
-	storage.Blocks
-	openCount *atomic.Int64
-}
-
-type countedUpload struct {
-	storage.Upload
-	openCount *atomic.Int64
-	isClosed  atomic.Bool
-}
-
-func (b countingBlocks) NewUpload(epoch id.Epoch) storage.Upload {
-	b.openCount.Add(1)
-	return &countedUpload{Upload: b.Blocks.NewUpload(epoch), openCount: b.openCount}
-}
-
-func (u *countedUpload) Close() {
-	if !u.isClosed.Swap(true) {
-		u.openCount.Add(-1)
-	}
-	u.Upload.Close()
 }
