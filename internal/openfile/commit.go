@@ -66,7 +66,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 			if handle.base == previous && isOwn {
 				handle.base = next
 			}
-			if own := handle.ownVersion; handle.isReplacing() && (handle == s.handle || (file == f && own.Exists() && namespace.GetBase(own) == previous)) {
+			if own := handle.ownVersion; handle.isReplacing() && (handle == s.handle || (file == f && (!own.Exists() || namespace.GetBase(own) == previous))) {
 				handle.ownVersion = saved
 			}
 			if changes := handle.changes; changes != nil && changes.base == previous && isOwn {

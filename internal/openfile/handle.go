@@ -74,7 +74,7 @@ type Handle struct {
 	// These are guarded by editMu.
 	// base is the content that a save through the handle replaces.
 	base namespace.Base
-	// ownVersion is the last save of a handle that replaces the file, with the writes of those that share its pages.
+	// ownVersion is what a handle that replaces the file has created or saved, with the saves of those that share its pages.
 	ownVersion tree.Node
 	// isUnchecked reports an open for appending, which was not checked against the opener's base.
 	isUnchecked bool

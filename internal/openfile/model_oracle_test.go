@@ -314,7 +314,7 @@ func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name strin
 // supersedeWrites exempts the unpublished writes that a change by p through d has overwritten, as on a local disk.
 func (o *oracle) supersedeWrites(p *fakeProcess, d *descriptionRecord, isOverwritten func(*writeRecord) bool) {
 	for _, earlier := range o.writes[1:] {
-		if earlier.description.inode == d.inode && (earlier.isDirty || earlier.description == d || p.isSameUser(earlier.writer)) && isOverwritten(earlier) {
+		if earlier.description.inode == d.inode && (earlier.isDirty || earlier.publicationStep != 0 || earlier.description == d || p.isSameUser(earlier.writer)) && isOverwritten(earlier) {
 			earlier.isSuperseded = true
 		}
 	}
@@ -331,6 +331,7 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 	if !d.intent.Appends {
 		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index })
 	}
+	d.file.failedPeers = nil
 	isLog := strings.HasSuffix(d.name, ".log")
 	record := &writeRecord{time: time.Now(), writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && !d.intent.Reads)}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
@@ -363,7 +364,7 @@ func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int
 
 // recordDeath notes that a killed process has closed d.
 func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
-	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && (len(d.writers) == 0 || d.hasMappedWrites))
+	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && d.hasMappedWrites) || (len(d.writers) == 0 && !d.hasMappedWrites)
 	for _, other := range o.descriptions {
 		if other.inode == d.inode && other.opener != killed && other != d && other.intent.Writes && o.sharesChanges(other.opener, other, d) {
 			return

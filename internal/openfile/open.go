@@ -250,6 +250,9 @@ func (o *opening) beginWriting(ctx context.Context) error {
 			return err
 		}
 	}
+	if o.intent.IsNew && o.isReplacing() {
+		o.ownVersion = state.Node
+	}
 	if !o.intent.Truncates || o.intent.IsNew {
 		return nil
 	}
