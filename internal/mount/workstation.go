@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -50,7 +51,9 @@ func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uin
 	return process.ReadOrigin(processID)
 }
 
-func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
+func (workstation) ReadFatalSignal(threadID uint32) syscall.Signal {
+	return process.ReadFatalSignal(threadID)
+}
 
 func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {

@@ -76,14 +76,17 @@ func ReadOrigin(processID uint32) (parentID uint32, startTime uint64, err error)
 	return uint32(fields[parentIDIndex]), fields[startTimeIndex], err
 }
 
-// WasKilled reports whether the thread is exiting, or is a zombie, because of a signal. It does not block.
-func WasKilled(threadID uint32) bool {
+// ReadFatalSignal returns the signal because of which the thread is exiting or is a zombie, or zero. It does not block.
+func ReadFatalSignal(threadID uint32) unix.Signal {
 	// A thread gives up its memory before it closes its descriptors, and keeps it through an execve.
 	if status, err := readFile(threadID, "status"); err != nil || findField(status, "VmSize") != "" {
-		return false
+		return 0
 	}
 	fields, err := readStat(threadID, fmt.Sprintf("task/%d/stat", threadID))
-	return err == nil && unix.WaitStatus(fields[exitCodeIndex]).Signaled()
+	if status := unix.WaitStatus(fields[exitCodeIndex]); err == nil && status.Signaled() {
+		return status.Signal()
+	}
+	return 0
 }
 
 // Descriptor is an open file of a process.
