@@ -93,3 +93,42 @@ the thread had just looked the name up would have saved that, but cannot tell on
 | `TestSaveThatLosesToAnyChangeIsRefusedAndKept` | Its commands had all used the first peer's socket. They now use that of their mount, and on the saving workstation the file is a scene |
 | `TestStaleSavesAreRefused`, another thread | The winner saves through the other mount |
 | `TestLockOfAPausedPeerExpiresAndItsSaveIsRefused` | Expects `EIO`, also from another lock call, until the file is closed |
+
+## The model test
+
+The oracle of `TestModel` was written from the rules, by a model that had not written the package. Every page carries the
+ID of one write, so each version shows whose writes it adds and removes. The oracle sees only system calls, their results,
+and what an uninvolved peer reads. A seed has about 400 calls and costs 0.3 s of CPU, mostly in the in-memory cluster.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A save published another user's unsaved page, copied from the shared view | Model | Sets record which ranges another set changed later, and withdraw from those once it is saved |
+| A truncating descriptor merged into another truncating save of its user: at its second save, after a link, or after an edit that shared its pages | Model | It continues its own version |
+| A locked range past the end counted as changed when another peer wrote beyond it. A second lock refused the writes under the first | Model | Added zeros do not count, nor does a range before its refresh |
+| An unread version was overwritten unlisted after a rename of the open file, in a log's backup rename, and after a failed first attempt | Model | A handle finds its base by identity, and `Create` lists |
+| `O_RDWR\|O_APPEND` on a scene set no base, and two processes' appends to one shared a commit | Model | A base, and a buffer for each process |
+| Appending to or locking a file that the same user had removed gave `ESTALE` | Model | Discarded writes are not checked |
+| Mapped writes after a failed save were not listed | Model | The release lists them |
+| A rename repeated until its timeout if a directory had replaced a file that the process had read | Reading, then a test | A directory has no base |
+| A close could read `/proc` for old locks, and so deadlock in `execve`. A reader's rule was set without a lock | Reading; not reproduced | Both moved to the open |
+
+Wrong guesses:
+
+- The first fix of the first fault copied the saved bytes into the other set. That restored them after a later save had
+  replaced them.
+- With every program in every seed, 36 seeds exposed 15 of the 19 planted faults. With a random subset of programs for
+  each seed and more frequent faults, 120 seeds exposed 18. The last, a lock that advances another process's base, needed
+  descriptors that idle, and is first exposed by seed 348. The others are first exposed by seeds 0 to 43.
+- 1,200 seeds without a fault of the product were not enough: the next run found three torn saves in about 1,150 other seeds.
+
+After the last fix, seeds 0 to 1,999 passed. About 320 more passed after a later merge.
+
+The oracle allows these, where the rules conflict or the peer cannot know:
+
+| Case | Reason |
+|---|---|
+| A read or lock of a read-only descriptor fails with `ESTALE`, also for one user alone | Moving its pages would mix two versions, and P3 outranks the local disk |
+| A child whose locking parent was killed is not fenced by that lock | `/proc` no longer names the parent |
+| A restart between a backup rename and the following create lists nothing | Only bases are logged |
+| A shell's close of a duplicate publishes the empty file if the shell has another description of it with the same flags | `/proc` does not tell them apart |
+| After a process has removed a name, its next open is a first read, whatever part it reads | It has no older content of the new file |
