@@ -12,6 +12,8 @@ import (
 //	NUMBER.v1.index: entry ...
 //	entry:           the last 8 bytes of the block's hash | offset (4) | size (4)
 //
+// A slice is stored like a block, encoded by package blockslice, under the name that getSliceName returns.
+//
 // The format version is in the file names. There are no checksums, because a reader verifies the block's hash.
 const (
 	dataSuffix     = ".v1.data"
