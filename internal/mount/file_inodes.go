@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -21,6 +22,8 @@ type contentState struct {
 	pointer pointer.Pointer
 	// sourceIndex is the newest commit index at which the file was found, or zero.
 	sourceIndex id.CommitIndex
+	// readRanges are the first reads of the file in a View.
+	readRanges []profile.Range
 }
 
 func (t *inodeTable) getContent(file *inode) contentState {

@@ -57,6 +57,7 @@ func newFileSystem(config Config) *fileSystem {
 	var recorderConfig profile.RecorderConfig
 	if fs.isPinned() {
 		recorderConfig.GetIndex = func() id.CommitIndex { return root.view.getIndex() }
+		recorderConfig.OnPrefetch = fs.continuePrefetch
 		// A peer may have any number of pinned mounts, whose metrics would collide.
 		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
 	}

@@ -90,7 +90,9 @@ func (r *request) findChild(name string) (child tree.Node, parentVersion id.Vers
 	lookup, isRecorded := (*tree.Snapshot).LookupWithPrefetch, r.inode.kind == currentDirectory || r.fs.isPinned()
 	var taskID uint32
 	var path string
-	if isRecorded {
+	if r.isFill() {
+		lookup, isRecorded = (*tree.Snapshot).Lookup, false
+	} else if isRecorded {
 		if taskID, path = r.getThread().processID, r.getName(name).Path; r.fs.accesses.IsPredicted(taskID, path) {
 			lookup = (*tree.Snapshot).Lookup
 		}

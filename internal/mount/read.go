@@ -67,7 +67,7 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 			return err
 		}
 		content, offset, length := state.Node.Root.Content, int64(input.Offset), int(input.Size)
-		fs.accesses.RecordRead(r.inode.identity, offset, int64(length))
+		r.recordRead(offset, int64(length))
 		if offset == 0 {
 			fs.tree.RecordFirstRead(state.Node)
 		}

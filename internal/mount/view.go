@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
@@ -19,14 +20,22 @@ import (
 // maxObservedCount bounds the identities that a view tracks, and so the ring read that advances it.
 const maxObservedCount = 1 << 16
 
+// ViewConfig is what a View has beyond a pinned mount.
+type ViewConfig struct {
+	// Placeholders are paths that the tree lacks, and at which the view has a directory to mount on.
+	Placeholders []string
+	// Filler is nil for a view with a mount point.
+	Filler Filler
+}
+
 // View is a pinned mount whose commit index can change (view_advance.go). Its entries have no timeout, so its user
 // calls CheckPermissions regularly. Its user also retains the index. See journal/task-views.md.
 type View struct {
+	ViewConfig
 	fs *fileSystem
 	// anchor keeps the kernel's caches between tasks. It is nil for a view with a mount point.
-	anchor *os.File
-	// placeholders are paths that the tree lacks, and at which the view has a directory to mount on.
-	placeholders []string
+	anchor    *os.File
+	fillSlots *semaphore.Weighted
 
 	mu    sync.Mutex
 	index id.CommitIndex
@@ -41,10 +50,11 @@ type View struct {
 
 // NewView serves the tree as of config.PinnedIndex, which was current at currentTime unless that is zero. If
 // config.Directory is empty the view has no mount point, and lasts until Release and the end of each OpenMount.
-func NewView(config Config, currentTime time.Time, placeholders []string) (view *View, err error) {
+func NewView(config Config, viewConfig ViewConfig, currentTime time.Time) (view *View, err error) {
 	config.setDefaults()
 	fs := newFileSystem(config)
-	v := &View{fs: fs, placeholders: placeholders, index: config.PinnedIndex, currentTime: currentTime, versions: make(map[id.Identity]id.Version)}
+	v := &View{ViewConfig: viewConfig, fs: fs, fillSlots: semaphore.NewWeighted(maxFillCount), index: config.PinnedIndex,
+		currentTime: currentTime, versions: make(map[id.Identity]id.Version)}
 	fs.view, fs.inodes.get(fuse.FUSE_ROOT_ID).view = v, pastView{moving: v}
 	options := newMountOptions(config)
 	options.FsName = config.SocketPath
@@ -95,17 +105,12 @@ func (v *View) WasCurrentSince(start time.Time) bool {
 }
 
 // CanAdvance reports whether the view knows everything that it has shown, and shows nothing but the tree.
-func (v *View) CanAdvance() bool { return v.isTracking() && len(v.placeholders) == 0 }
+func (v *View) CanAdvance() bool { return v.isTracking() && len(v.Placeholders) == 0 }
 
 func (v *View) isTracking() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.isOverflowed
-}
-
-// HasPlaceholders reports whether NewView was given these placeholders.
-func (v *View) HasPlaceholders(placeholders []string) bool {
-	return slices.Equal(v.placeholders, placeholders)
 }
 
 // observe records nodes before the kernel gets them. It returns false if the view is no longer at index.
@@ -143,10 +148,10 @@ func (r *request) readPast(read func(*tree.Snapshot) ([]tree.Node, error)) error
 
 // lookupPlaceholder answers the lookup of a name that the tree lacks, if it leads to a placeholder.
 func (r *request) lookupPlaceholder(name string, out *fuse.EntryOut) (isFound bool) {
-	if r.fs.view == nil || len(r.fs.view.placeholders) == 0 {
+	if r.fs.view == nil || len(r.fs.view.Placeholders) == 0 {
 		return false
 	}
-	if isFound = leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.placeholders); isFound {
+	if isFound = leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.Placeholders); isFound {
 		r.replyWithSyntheticEntry(name, placeholderDirectory, out)
 	}
 	return isFound

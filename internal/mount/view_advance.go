@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -22,6 +23,8 @@ const (
 	maxChangedNames = 4096
 	// diffConcurrency bounds the changed directories that are loaded at once.
 	diffConcurrency = 32
+	// maxPointersPerRead is what the ring answers in one message.
+	maxPointersPerRead = 4096
 )
 
 var errTooManyChanges = errors.New("the root directory's permissions, or too many of its names, have changed")
@@ -36,42 +39,60 @@ type Comparison struct {
 	pointers   []pointer.Pointer
 }
 
-// Compare reads, in one ring request, the pointers of what the view has shown as of index. Zero means the current tree.
+// Compare reads the pointers of what the view has shown as of index. Zero means the current tree.
 func (v *View) Compare(ctx context.Context, index id.CommitIndex) (c Comparison, err error) {
 	v.mu.Lock()
 	c = Comparison{Index: index, identities: v.identities}
 	v.mu.Unlock()
 	if index == 0 {
 		c.CurrentTime = time.Now()
-		c.pointers, c.Index, err = v.fs.tree.Ring.Read(ctx, c.identities)
-	} else {
-		c.pointers, err = v.fs.tree.Ring.ReadAt(ctx, index, c.identities)
+		c.pointers, c.Index, err = v.fs.tree.Ring.Read(ctx, c.identities[:min(len(c.identities), maxPointersPerRead)])
+	}
+	if err == nil {
+		err = v.completeComparison(ctx, &c)
 	}
 	return c, err
+}
+
+// completeComparison adds what the view has shown since c was last complete.
+func (v *View) completeComparison(ctx context.Context, c *Comparison) error {
+	v.mu.Lock()
+	c.identities = v.identities
+	v.mu.Unlock()
+	added, err := v.readPointers(ctx, c.Index, c.identities[len(c.pointers):])
+	c.pointers = append(c.pointers, added...)
+	return err
+}
+
+// readPointers is Ring.ReadAt, with concurrent requests.
+func (v *View) readPointers(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
+	pointers := make([]pointer.Pointer, len(identities))
+	var group errgroup.Group
+	for start := 0; start < len(identities); start += maxPointersPerRead {
+		group.Go(func() error {
+			page, err := v.fs.tree.Ring.ReadAt(ctx, index, identities[start:min(len(identities), start+maxPointersPerRead)])
+			copy(pointers[start:], page)
+			return err
+		})
+	}
+	return pointers, group.Wait()
 }
 
 // Share advances a view that is in use, if no task can tell: nothing that it has shown may have changed. Calls of Share
 // and Advance must not overlap.
 func (v *View) Share(ctx context.Context, c Comparison) (isShared bool) {
-	checkedCount := 0
 	for range maxShareAttempts {
 		v.mu.Lock()
 		isUnchanged := !v.isOverflowed && len(v.findChangedLocked(c)) == 0
-		checkedCount += len(c.identities)
-		c.identities = v.identities[checkedCount:]
-		if isShared = isUnchanged && (len(c.identities) == 0 || c.Index == v.index); isShared {
+		if isShared = isUnchanged && (len(c.identities) == len(v.identities) || c.Index == v.index); isShared {
 			v.index, v.currentTime = c.Index, c.CurrentTime
 		}
 		v.mu.Unlock()
-		if isShared || !isUnchanged {
-			return isShared
-		}
-		var err error
-		if c.pointers, err = v.fs.tree.Ring.ReadAt(ctx, c.Index, c.identities); err != nil {
+		if isShared || !isUnchanged || v.completeComparison(ctx, &c) != nil {
 			break
 		}
 	}
-	return false
+	return isShared
 }
 
 func (v *View) findChangedLocked(c Comparison) map[id.Identity]pointer.Pointer {
@@ -94,12 +115,26 @@ type directoryChange struct {
 
 // Advance makes an idle view show the tree of c, by invalidating what differs. After an error the view is unusable.
 func (v *View) Advance(ctx context.Context, c Comparison) error {
+	resumeFills, err := v.pauseFills(ctx)
+	if err != nil {
+		return err
+	}
+	var refills []profile.Access
+	if err = v.completeComparison(ctx, &c); err == nil {
+		refills, err = v.invalidateChanges(ctx, c)
+	}
+	resumeFills()
+	v.startFill(refills)
+	return err
+}
+
+func (v *View) invalidateChanges(ctx context.Context, c Comparison) (refills []profile.Access, err error) {
 	v.mu.Lock()
-	changed, wasIdle := v.findChangedLocked(c), len(c.identities) == len(v.identities)
+	changed, isComplete := v.findChangedLocked(c), !v.isOverflowed && len(c.identities) == len(v.identities)
 	v.index, v.currentTime = c.Index, c.CurrentTime
 	v.mu.Unlock()
-	if !wasIdle {
-		return errors.New("the view was used during its advance")
+	if !isComplete {
+		return nil, errors.New("the view has shown more than was compared")
 	}
 	for identity, current := range changed {
 		v.fs.tree.RememberAt(c.Index, identity, current)
@@ -120,11 +155,11 @@ func (v *View) Advance(ctx context.Context, c Comparison) error {
 		group.Go(func() error { return v.diffDirectory(ctx, &directories[index]) })
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	for _, directory := range directories {
 		if directory.isReplaced && directory.entry.parent == nil {
-			return errTooManyChanges
+			return nil, errTooManyChanges
 		} else if directory.isReplaced {
 			staleEntries = append(staleEntries, directory.entry)
 			continue
@@ -133,17 +168,18 @@ func (v *View) Advance(ctx context.Context, c Comparison) error {
 			staleEntries = append(staleEntries, dentry{directory.inode, name})
 		}
 		if err := checkNotification(v.fs.kernel.InodeNotify(directory.nodeID, 0, 0)); err != nil { // The pages are its listing.
-			return err
+			return nil, err
 		}
 	}
+	refills = v.fs.inodes.listRefills(staleEntries)
 	for _, entry := range staleEntries {
 		v.fs.inodes.detachPast(entry)
 		if err := v.invalidateEntry(entry); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	v.resetObservations(c)
-	return nil
+	return refills, nil
 }
 
 func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error {

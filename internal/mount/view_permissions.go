@@ -68,7 +68,7 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	var pointers []pointer.Pointer
 	_, index, err := v.fs.tree.Ring.Read(ctx, nil)
 	if err == nil {
-		pointers, err = v.fs.tree.Ring.ReadAt(ctx, index, identities)
+		pointers, err = v.readPointers(ctx, index, identities)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

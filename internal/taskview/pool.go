@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/taskview/filler"
 )
 
 const (
@@ -20,12 +21,15 @@ const (
 	// maxIdleViewCount and idleTimeout bound the memory of views that have no task.
 	maxIdleViewCount = 8
 	idleTimeout      = 10 * time.Minute
+	// maxViewAge keeps the shots of earlier jobs from adding to the cost of each advance.
+	maxViewAge = time.Hour
 )
 
 // pool has the views of one peer.
 type pool struct {
 	template   mount.Config
 	getWatcher func() (mountWatcher, error)
+	filler     filler.Process
 	starts     *prometheus.CounterVec
 
 	lifetime context.Context
@@ -71,6 +75,12 @@ func (p *pool) close() {
 	defer p.mu.Unlock()
 	for _, v := range p.views {
 		v.Stop()
+	}
+}
+
+func (p *pool) startFiller() {
+	if err := p.filler.Start(); err != nil {
+		p.template.Logger.Warn("starting the process that fills views failed", "error", err)
 	}
 }
 
@@ -129,7 +139,7 @@ func (p *pool) refreshLocked() {
 		if !v.isIdle() {
 			continue
 		}
-		if idleCount++; v.isStaged || idleCount > maxIdleViewCount || time.Since(v.lastUseTime) > idleTimeout {
+		if idleCount++; v.isStaged || idleCount > maxIdleViewCount || time.Since(v.lastUseTime) > idleTimeout || time.Since(v.creationTime) > maxViewAge {
 			p.removeViewLocked(v)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -171,7 +172,7 @@ func advanceView(ctx context.Context, v *view, target mount.Comparison) (isAdvan
 // isReady reports whether v shows the target, and will for as long as the task needs that.
 func (s *start) isReady(v *view) bool {
 	if s.key.isFixed {
-		return (v.key.isFixed || v.isIdle()) && v.GetIndex() == s.target.Index && v.HasPlaceholders(s.placeholders)
+		return (v.key.isFixed || v.isIdle()) && v.GetIndex() == s.target.Index && slices.Equal(v.Placeholders, s.placeholders)
 	}
 	return v.key == s.key && v.WasCurrentSince(s.arrivalTime)
 }
@@ -204,18 +205,21 @@ func (s *start) addTaskLocked(v *view, caller *unix.Ucred, t *task) (reply launc
 }
 
 func (s *start) createViewLocked() (v *view, stagingDirectory string, err error) {
-	config := s.template
+	config, viewConfig := s.template, mount.ViewConfig{Placeholders: s.placeholders}
 	if config.PinnedIndex = s.target.Index; s.isStaging {
 		if config.Directory, err = createStagingDirectory(config.SocketPath); err != nil {
 			return nil, "", err
 		}
+	} else {
+		viewConfig.Filler = &s.filler
+		go s.startFiller()
 	}
-	created, err := mount.NewView(config, s.target.CurrentTime, s.placeholders)
+	created, err := mount.NewView(config, viewConfig, s.target.CurrentTime)
 	if err != nil {
 		_ = os.Remove(config.Directory) // It may be empty.
 		return nil, "", err
 	}
-	v, s.outcome = &view{View: created, key: s.key, isStaged: s.isStaging, fileCheckTime: s.arrivalTime}, "new"
+	v, s.outcome = &view{View: created, key: s.key, isStaged: s.isStaging, creationTime: s.arrivalTime, fileCheckTime: s.arrivalTime}, "new"
 	s.addViewLocked(v)
 	return v, config.Directory, nil
 }

@@ -22,7 +22,7 @@ type view struct {
 	// isOutdated is set once something that the running tasks have seen has changed.
 	isOutdated bool
 	// lastUseTime is when a task last started or ended.
-	lastUseTime time.Time
+	lastUseTime, creationTime time.Time
 
 	pinnedIndex id.CommitIndex
 	unpin       func()

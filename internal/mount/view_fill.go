@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"context"
+	"os"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/profile"
+)
+
+const (
+	// maxFillCount bounds the batches that fill one view at once. Further ones are dropped.
+	maxFillCount = 32
+	// These bound what is read again after an advance, in one file and in all.
+	maxRefillRangeCount = 32
+	maxRefillFileCount  = 256
+	maxRefillBytes      = 16 << 20
+)
+
+// Filler makes calls on a view from another process, so that the kernel caches their results.
+type Filler interface {
+	Fill(root *os.File, accesses []profile.Access) error
+	GetProcessID() uint32
+}
+
+// continuePrefetch takes accesses that a profile has predicted for a pinned tree.
+func (fs *fileSystem) continuePrefetch(accesses []profile.Access) {
+	if !fs.view.hasCurrentPermissions() { // Each lookup will need the current version too.
+		var identities []id.Identity
+		for _, access := range accesses {
+			if !access.Identity.IsZero() {
+				identities = append(identities, access.Identity)
+			}
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), fs.Timeout)
+		defer cancel()
+		_, _ = fs.tree.Preload(ctx, 0, identities) // The lookup reports a failure.
+	}
+	if fs.view != nil {
+		fs.view.startFill(accesses)
+	}
+}
+
+// startFill fills the kernel's caches in the background, unless the view is advancing.
+func (v *View) startFill(accesses []profile.Access) {
+	if v.Filler == nil || len(accesses) == 0 || !v.fillSlots.TryAcquire(1) {
+		return
+	}
+	go func() {
+		defer v.fillSlots.Release(1)
+		if err := v.Filler.Fill(v.anchor, accesses); err != nil {
+			v.fs.Logger.Debug("filling a view failed", "error", err)
+		}
+	}()
+}
+
+// pauseFills waits for the running fills, and drops new ones until resume is called.
+func (v *View) pauseFills(ctx context.Context) (resume func(), err error) {
+	return func() { v.fillSlots.Release(maxFillCount) }, v.fillSlots.Acquire(ctx, maxFillCount)
+}
+
+// isFill reports whether the request is a prediction, and not a task's own.
+func (r *request) isFill() bool {
+	v := r.fs.view
+	return v != nil && v.Filler != nil && r.getThread().processID == v.Filler.GetProcessID()
+}
+
+// recordRead reports a read to the task's profile, and in a view keeps it for listRefills.
+func (r *request) recordRead(offset, length int64) {
+	if !r.isFill() {
+		r.fs.accesses.RecordRead(r.inode.identity, offset, length)
+	}
+	if r.fs.view == nil {
+		return
+	}
+	r.fs.inodes.mu.Lock()
+	defer r.fs.inodes.mu.Unlock()
+	if content := &r.inode.content; len(content.readRanges) < maxRefillRangeCount {
+		content.readRanges = append(content.readRanges, profile.Range{Offset: offset, Length: length})
+	}
+}
+
+// listRefills returns what was read of the files at entries, since the next task is likely to read their new versions.
+func (t *inodeTable) listRefills(entries []dentry) (accesses []profile.Access) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var byteCount int64
+	for _, entry := range entries {
+		for _, file := range entry.parent.children[entry.name] {
+			if len(file.content.readRanges) == 0 || len(accesses) >= maxRefillFileCount || byteCount >= maxRefillBytes {
+				continue
+			}
+			accesses = append(accesses, profile.Access{Path: file.past.path, Ranges: file.content.readRanges})
+			for _, r := range file.content.readRanges {
+				byteCount += r.Length
+			}
+			file.content.readRanges = nil
+		}
+	}
+	return accesses
+}
