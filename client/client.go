@@ -19,12 +19,13 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/mounttable"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 const (
 	// DefaultSocketPath is the socket of a peer that runs as a system service.
-	DefaultSocketPath = "/run/pumalo/peer.sock"
+	DefaultSocketPath = mounttable.DefaultSocketPath
 
 	// DefaultTimeout is how long a request waits through a failover or a restart of the peer.
 	DefaultTimeout = 30 * time.Second

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/internal/bench"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func init() { registerCommand(groupOperation, newBenchCommand) }
@@ -115,7 +116,7 @@ func parseBenchMounts(directories []string) ([]bench.Mount, error) {
 }
 
 func isInPumaloMount(directory bench.Mount) bool {
-	table, _ := loadMountTable() // Without a mount table there is no Pumalo mount.
-	_, _, isFound := table.findMount(string(directory))
+	table, _ := mounttable.Load() // Without a mount table there is no Pumalo mount.
+	_, _, isFound := table.FindMount(string(directory))
 	return isFound
 }

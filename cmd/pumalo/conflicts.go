@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func init() { registerCommand(groupHistory, newConflictsCommand) }
@@ -61,7 +62,7 @@ The bytes are kept for the retention period. Those that were never saved are rea
 		}
 		result := []conflictJSON{}
 		for _, conflict := range conflicts {
-			if treePath == "/" || strings.HasPrefix(removeRedundantComponents(conflict.Path)+"/", treePath+"/") {
+			if treePath == "/" || strings.HasPrefix(mounttable.RemoveRedundantComponents(conflict.Path)+"/", treePath+"/") {
 				result = append(result, newConflictJSON(conflict))
 			}
 		}

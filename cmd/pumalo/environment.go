@@ -1,16 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"os"
 	"time"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
-
-const socketEnvironmentVariable = "PUMALO_SOCKET"
 
 // environment is what every command shares: its streams, the global flags and its connections to peers.
 type environment struct {
@@ -47,17 +44,12 @@ func (e *environment) connectToPaths(ctx context.Context, arguments []string) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	peer, err := client.Dial(ctx, e.chooseSocket(mountSocketPath), client.WithTimeout(e.timeout))
+	peer, err := client.Dial(ctx, mounttable.ChooseSocket(e.socketPath, mountSocketPath), client.WithTimeout(e.timeout))
 	if err != nil {
 		return nil, nil, err
 	}
 	e.clients = append(e.clients, peer)
 	return peer, treePaths, nil
-}
-
-// chooseSocket returns the socket of the command's peer. mountSocketPath, from translatePaths, may be empty.
-func (e *environment) chooseSocket(mountSocketPath string) string {
-	return cmp.Or(e.socketPath, os.Getenv(socketEnvironmentVariable), mountSocketPath, client.DefaultSocketPath)
 }
 
 func (e *environment) closeClients() {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mounttable"
+	"github.com/pumalo/pumalo/internal/taskview/launch"
 )
 
 // Scripts rely on these numbers.
@@ -96,14 +98,14 @@ func classifyError(ctx context.Context, command *cobra.Command, err error) (exit
 	exitCode, hint = outcome.exitCode, outcome.hint
 	_, isUsageError := errors.AsType[*usageError](err)
 	switch {
-	case isUsageError:
+	case isUsageError, errors.As(err, new(mounttable.UsageError)):
 		exitCode, hint = exitUsage, fmt.Sprintf("Run `%s --help` for details.", command.CommandPath())
 		if command.HasParent() && !command.HasSubCommands() {
 			hint = "Usage: " + command.UseLine() + "\n" + hint
 		}
 	case ctx.Err() != nil && kind != errkind.OutcomeUnknown:
 		exitCode, hint = exitInterrupted, ""
-	case errors.Is(err, client.ErrNoPeer):
+	case errors.Is(err, client.ErrNoPeer), errors.Is(err, launch.ErrNoPeer):
 		hint = "Start the peer, or name its socket with --socket or PUMALO_SOCKET. A local cluster lists its sockets in DIR/cluster.json."
 	case kind == errkind.Unavailable && isCurrentRead(command):
 		hint += " Reading with `--at last-known` needs no ring majority."

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func init() { registerCommand(groupFiles, newImportCommand) }
@@ -48,11 +49,11 @@ LOCAL_DIRECTORY, or after --base.
 
 // isInsideLocalDirectory reports whether localDirectory is in a mount, where it shows an ancestor of treePath.
 func isInsideLocalDirectory(treePath, localDirectory string) bool {
-	table, tableErr := loadMountTable()
+	table, tableErr := mounttable.Load()
 	absolutePath, err := filepath.Abs(localDirectory)
 	if tableErr != nil || err != nil {
 		return false
 	}
-	mount, rest, isInMount := table.findMount(absolutePath)
-	return isInMount && mount.socketPath != "" && strings.HasPrefix(path.Clean(treePath), strings.TrimSuffix(path.Join("/", mount.treePath, rest), "/")+"/")
+	mount, rest, isInMount := table.FindMount(absolutePath)
+	return isInMount && mount.SocketPath != "" && strings.HasPrefix(path.Clean(treePath), strings.TrimSuffix(path.Join("/", mount.TreePath, rest), "/")+"/")
 }

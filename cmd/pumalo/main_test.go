@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func runInProcess(t *testing.T, arguments ...string) (stdout, stderr string, exitCode int) {
@@ -26,7 +26,7 @@ func runInProcess(t *testing.T, arguments ...string) (stdout, stderr string, exi
 }
 
 func TestUsageErrorsNameTheirCause(t *testing.T) {
-	t.Setenv(socketEnvironmentVariable, filepath.Join(t.TempDir(), "missing.sock"))
+	t.Setenv(mounttable.SocketVariable, filepath.Join(t.TempDir(), "missing.sock"))
 	versionID := strings.Repeat("ab", 32)
 	for commandLine, expected := range map[string]string{
 		"frobnicate":                     `unknown command "frobnicate"`,
@@ -59,7 +59,7 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 
 func TestMissingPeerIsUnavailableAndFlagOverridesEnvironment(t *testing.T) {
 	directory := t.TempDir()
-	t.Setenv(socketEnvironmentVariable, directory+"/environment.sock")
+	t.Setenv(mounttable.SocketVariable, directory+"/environment.sock")
 	_, stderr, exitCode := runInProcess(t, "ls")
 	assert.Equal(t, exitUnavailable, exitCode)
 	assert.Contains(t, stderr, "environment.sock")
@@ -110,49 +110,6 @@ func TestTokenMayStartWithAByteOrderMark(t *testing.T) {
 	for _, argument := range []string{"-", "\ufeffpumalo1-AAAA"} {
 		_, err := readToken(strings.NewReader("\ufeffpumalo1-AAAA\r\n"), argument)
 		assert.ErrorContains(t, err, "truncated or altered", "the prefix is recognized")
-	}
-}
-
-func TestTranslatePaths(t *testing.T) {
-	base, err := filepath.EvalSymlinks(t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, os.Symlink("studio/shots", base+"/link"))
-	table := mountTable{
-		base + "/studio":         newMountEntry("/a.sock", "/"),
-		base + "/studio/job":     newMountEntry("/a.sock@7", "/"),
-		base + "/studio/scratch": {},
-		base + "/bound":          newMountEntry("/a.sock", "/shots/010"),
-		base + "/pinned":         newMountEntry("/b.sock@42", "/"),
-	}
-	for _, example := range []struct{ workingDirectory, argument, treePath, socketPath string }{
-		{base, "/shots//010/.", "/shots/010", ""},
-		{base, "studio/shots", "/shots", "/a.sock"},
-		{base + "/studio", "job/f", "/.pumalo/at/@7/f", "/a.sock"},
-		{"", "/shots", "/shots", ""},
-		{base, "link/010", "/shots/010", "/a.sock"},
-		{base, "bound/f", "/shots/010/f", "/a.sock"},
-		{base + "/studio/shots", "../f", "/shots/../f", "/a.sock"},
-		{base + "/studio/shots", "/library", "/library", "/a.sock"},
-		{base + "/studio", "../pinned/f", "/.pumalo/at/@42/f", "/b.sock"},
-	} {
-		treePaths, socketPath, err := table.translatePaths(example.workingDirectory, []string{example.argument})
-		require.NoError(t, err, example)
-		assert.Equal(t, []string{example.treePath}, treePaths, example)
-		assert.Equal(t, example.socketPath, socketPath, example)
-	}
-	_, _, err = table.translatePaths(base, []string{"studio/f", "pinned/f"})
-	assert.ErrorContains(t, err, "two peers")
-	for _, example := range []struct{ workingDirectory, argument, expectedCause string }{
-		{base + "/studio", "../f", "not inside a mount"},
-		{base, "studio2/f", "not inside a mount"},
-		{base, ".", "not inside a mount"},
-		{"/", "shots", "not inside a mount"},
-		{"", "shots", "was removed"},
-		{base + "/studio/scratch", "f", "another file system"},
-		{base, base + "/studio/scratch/f", "another file system"},
-	} {
-		_, _, err = table.translatePaths(example.workingDirectory, []string{example.argument})
-		assert.ErrorContains(t, err, example.expectedCause, example)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/mounttable"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/profile"
 )
@@ -32,7 +33,7 @@ const (
 )
 
 // FileSystemType is the type of a mount in the kernel's mount table.
-const FileSystemType = "fuse.pumalo"
+const FileSystemType = mounttable.FileSystemType
 
 // Config describes a mount.
 type Config struct {

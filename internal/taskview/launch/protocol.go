@@ -119,23 +119,23 @@ func WithTaskSocketAddress(socketPath string, use func(address string) error) er
 
 func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
-// Connection is a connection to a peer's task socket.
-type Connection struct{ descriptor int }
+// taskSocket is a connection to a peer's task socket.
+type taskSocket struct{ descriptor int }
 
-// Connect connects to the peer at socketPath.
-func Connect(socketPath string) (Connection, error) {
+// connect connects to the peer at socketPath.
+func connect(socketPath string) (taskSocket, error) {
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
-		return Connection{}, err
+		return taskSocket{}, err
 	}
 	if err := WithTaskSocketAddress(socketPath, func(address string) error { return unix.Connect(descriptor, &unix.SockaddrUnix{Name: address}) }); err != nil {
-		return Connection{}, errors.Join(err, unix.Close(descriptor))
+		return taskSocket{}, errors.Join(err, unix.Close(descriptor))
 	}
-	return Connection{descriptor}, nil
+	return taskSocket{descriptor}, nil
 }
 
-// RequestView sends request and waits for the reply.
-func (c Connection) RequestView(request Request) (Reply, error) {
+// requestView sends request and waits for the reply.
+func (c taskSocket) requestView(request Request) (Reply, error) {
 	message := request.Encode()
 	if len(message) > MaxMessageBytes {
 		return Reply{}, errkind.TooLarge.Errorf("WHEN and the --write paths have %d bytes, and the limit is %d", len(message), MaxMessageBytes)

@@ -35,16 +35,9 @@ var parentDeathSignal = func() (number int32) {
 	return number
 }()
 
-// This package imports little, so its initializer precedes those of nearly all others.
-func init() {
-	if len(os.Args) == 3 && (os.Args[1] == launcherStage || os.Args[1] == userNamespaceStage) {
-		exitWithError(runStage(os.Args[1], os.Args[2]), exitFailure, exitPathNotFound)
-	}
-}
-
-// Execute replaces the process by the command in arguments. It exits if the command cannot be executed. After any other
+// execute replaces the process by the command in arguments. It exits if the command cannot be executed. After any other
 // error the calling goroutine may be in the new mount namespace.
-func (c Connection) Execute(reply Reply, layout Layout, arguments []string) error {
+func (c taskSocket) execute(reply Reply, layout Layout, arguments []string) error {
 	runtime.LockOSThread()
 	defer runtime.KeepAlive(reply)
 	var stackLimit unix.Rlimit

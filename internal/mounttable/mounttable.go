@@ -1,0 +1,162 @@
+// Package mounttable finds the peer and the tree's path for a command's arguments. It imports little, because
+// `pumalo run` uses it before most packages are initialized.
+package mounttable
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+)
+
+const (
+	// FileSystemType is the type of a mount in the kernel's mount table.
+	FileSystemType = "fuse.pumalo"
+	// DefaultSocketPath is the socket of a peer that runs as a system service.
+	DefaultSocketPath = "/run/pumalo/peer.sock"
+	// SocketVariable is the environment variable that names a peer's socket.
+	SocketVariable = "PUMALO_SOCKET"
+	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
+	maxSymlinkCount = 40
+)
+
+// UsageError is an argument that cannot be used as typed.
+type UsageError struct{ error }
+
+// NewUsageError returns a UsageError.
+func NewUsageError(format string, arguments ...any) error {
+	return UsageError{fmt.Errorf(format, arguments...)}
+}
+
+// ChooseSocket returns the socket of a command's peer, given its --socket and the result of TranslatePaths.
+func ChooseSocket(flagValue, mountSocketPath string) string {
+	return cmp.Or(flagValue, os.Getenv(SocketVariable), mountSocketPath, DefaultSocketPath)
+}
+
+// Entry is a Pumalo mount of this machine. The zero value is another file system that covers a part of one.
+type Entry struct {
+	SocketPath string
+	TreePath   string // what the mount point shows, from the tree's root
+}
+
+// Table maps a mount point to its mount.
+type Table map[string]Entry
+
+// Load reads the mounts of the calling process.
+func Load() (Table, error) {
+	mounts, err := mountinfo.GetMounts(nil)
+	table := Table{}
+	for _, mount := range mounts { // in the order of mounting
+		if mount.FSType == FileSystemType {
+			table[mount.Mountpoint] = newEntry(mount.Source, mount.Root)
+		} else if _, isCovering := table.findMountPoint(mount.Mountpoint); isCovering {
+			table[mount.Mountpoint] = Entry{}
+		}
+	}
+	return table, err
+}
+
+// findMountPoint returns the deepest mount point of the table that is the clean absolute localPath or an ancestor.
+func (t Table) findMountPoint(localPath string) (mountPoint string, isFound bool) {
+	for mountPoint = localPath; ; mountPoint = filepath.Dir(mountPoint) {
+		if _, isFound = t[mountPoint]; isFound || len(mountPoint) <= 1 {
+			return mountPoint, isFound
+		}
+	}
+}
+
+// newEntry interprets the source and root fields of mountinfo. root is "/" except in a bind mount.
+func newEntry(source, root string) Entry {
+	root = strings.TrimSuffix(root, "/")
+	// The source of a pinned mount ends with @ and its commit index.
+	if prefix := strings.TrimRight(source, "0123456789"); prefix != source && len(prefix) > 1 && strings.HasSuffix(prefix, "@") {
+		return Entry{SocketPath: prefix[:len(prefix)-1], TreePath: "/.pumalo/at/" + source[len(prefix)-1:] + root}
+	}
+	return Entry{SocketPath: source, TreePath: root}
+}
+
+// FindMount resolves the absolute localPath as the kernel would, until it enters a mount, and returns that mount and
+// the rest of the path. It makes no call into a mount, which would block while the mount's peer is paused.
+func (t Table) FindMount(localPath string) (mount Entry, rest string, isFound bool) {
+	directory, rest := "/", localPath
+	for symlinkCount := 0; symlinkCount <= maxSymlinkCount; {
+		if _, isFound = t[directory]; isFound {
+			if filepath.IsLocal("./" + rest) {
+				cleanPath := filepath.Join(directory, rest)
+				if inner, _ := t.findMountPoint(cleanPath); inner != directory {
+					directory, rest = inner, strings.TrimPrefix(cleanPath[len(inner):], "/")
+				}
+				return t[directory], rest, true
+			}
+			rest = filepath.Clean("./" + rest) // begins with "..", which leaves the mount
+		}
+		if rest == "" {
+			break
+		}
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		directory = filepath.Join(directory, name)
+		if _, isMountPoint := t[directory]; isMountPoint {
+			continue
+		}
+		if target, err := os.Readlink(directory); err == nil {
+			symlinkCount++
+			directory, rest = filepath.Dir(directory), target+"/"+rest
+			if filepath.IsAbs(target) {
+				directory = "/"
+			}
+		}
+	}
+	return Entry{}, "", false
+}
+
+// TranslatePaths converts PATH arguments to paths from the tree's root. socketPath belongs to the mount that contains
+// the arguments, else to the one that contains the working directory, and is empty if there is neither.
+func (t Table) TranslatePaths(workingDirectory string, arguments []string) (treePaths []string, socketPath string, err error) {
+	workingMount, _, _ := t.FindMount(workingDirectory)
+	for _, argument := range arguments {
+		if argument == "" {
+			return nil, "", NewUsageError("PATH is empty; the tree's root is /")
+		}
+		localPath := argument
+		if !filepath.IsAbs(argument) {
+			if workingDirectory == "" {
+				return nil, "", NewUsageError("PATH %q is relative, but the working directory was removed or replaced; change to it again", argument)
+			}
+			localPath = workingDirectory + "/" + argument
+		}
+		mount, rest, isInMount := t.FindMount(localPath)
+		switch {
+		case isInMount && mount.SocketPath == "":
+			return nil, "", NewUsageError("PATH %q is on another file system, which is mounted over a part of the tree", argument)
+		case isInMount && socketPath != "" && socketPath != mount.SocketPath:
+			return nil, "", NewUsageError("the paths are in mounts of two peers, %q and %q; use one mount", socketPath, mount.SocketPath)
+		case isInMount:
+			socketPath = mount.SocketPath
+		case !filepath.IsAbs(argument):
+			return nil, "", NewUsageError("PATH %q is relative and names %q, which is not inside a mount; a path from the tree's root starts with /",
+				argument, filepath.Clean(localPath))
+		default:
+			rest = argument
+		}
+		treePaths = append(treePaths, RemoveRedundantComponents(mount.TreePath+"/"+rest))
+	}
+	if socketPath == "" {
+		socketPath = workingMount.SocketPath
+	}
+	return treePaths, socketPath, nil
+}
+
+// RemoveRedundantComponents drops empty and "." components. It keeps "..", whose meaning depends on symbolic links.
+func RemoveRedundantComponents(treePath string) string {
+	var names []string
+	for name := range strings.SplitSeq(treePath, "/") {
+		if name != "" && name != "." {
+			names = append(names, name)
+		}
+	}
+	return "/" + strings.Join(names, "/")
+}
