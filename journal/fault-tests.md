@@ -230,3 +230,60 @@ Delegated uploads need 64 peers, so those two runs set the three `minDelegat...`
 On 67a99b2, simulation seeds 1-1,000, all 8,798 tests of pjdfstest and 320,000 operations of fsx passed. On 7bf4692 the
 seeds passed again, and so did the shot load on 1,000 peers while 23 were replaced. Six planted bugs
 broke a promise within 40 seeds. Skipping the sync of the Raft log did not: it first did so on seed 120, and on 3 of 200.
+
+## Several writers on one mount
+
+A model that had not written `internal/openfile` checked it through real mounts. The fault test had one writing process on
+each mount, so it saw none of the save rules. It now has four, of three users; its README lists each promise with its rule.
+
+A mount shows other processes' unsaved writes, so its reads are no linearizable register. A lock outside the mount could
+keep readers and writers apart, but would hide their races. Instead a read through the mount counts as a base only if the
+socket returns the same version before and after it. A live log's deadline counts only polls that find the cluster
+available, because faults fill nearly the whole run.
+
+The old test failed on the new rules, with 9 violations in 30 s: each mount's second client saved through the socket as the
+same user, which no longer makes a save stale. That client now only reads those files. Saves through the same peer's socket
+come from other users, or go to scenes, where they must still be refused.
+
+The same traffic on afa10f0, for 150 s with 18 faults of workstations and full disks, gave 563 violations:
+
+| Check | Failures on afa10f0 |
+|---|---|
+| Killed writers | 185 of 309 were published whole, and others in part |
+| A failed save is not renamed over a good file | 10 files were empty |
+| One user is not refused | 211 refusals |
+| Expired locks | 14 saves under a lock shared their base with another that succeeded |
+| A base outlives a restart | 8 saves after a pause did |
+| Live logs | 26 appends were not committed, and 30 did not reach a follower |
+
+All runs shared 32 cores with other work, at load averages of 50 to 340.
+
+| Run | Product code | Calls | Violations |
+|---|---|---|---|
+| 30 s | 86b55ad | 19,101 | 6: a follower stayed behind |
+| 150 s of workstation faults and full disks | 8ebea1a | 212,741 | 1: an empty file from a killed writer. 1 of the test's own: it waited for appends whose `close` then reported `ENOSPC`. The machine's real disk also filled up, so the cluster did not recover |
+| 5 minutes, 34 faults | f71356f | 190,996 | 1: a silent overwrite |
+| 10 minutes, 71 faults | 41836d4 | 405,908 | 1: a lock expired 19.5 s after its grant, during a pause of its peer; 0 when judged again |
+
+The rule for locks assumed that each grant renews the session, as on afa10f0. A grant now renews it only if the last renewal
+is over 5 s old, so a lock can expire after 15 s. The rule was replaced: it allows an overlap from 15 s on instead of 20,
+but only if a fault included the holder's peer or a ring member. The old one allowed any overlap 20 s after a request.
+
+| Found by | Symptom | Cause |
+|---|---|---|
+| Fault test | A rename overwrote a colleague's save, unlisted | The process's first read of the name had raced with that save's rename. The open found its file deleted, and recorded no base |
+| Fault test | A killed writer left an empty file | The kernel waits killably for the inode's lock after the reply to `OPEN`, and then sends `RELEASE` without `FLUSH`. 300 kills did not reproduce it until a `chmod` loop held that lock |
+| Fault test | A reader without `fstat` never saw appends | Its second open of a log counted as a reload and bypassed the page cache, so no `GETATTR` started the checks. The first guess, a comparison that failed in an outage and was remembered as a rejection, was a second fault |
+| SQLite | In WAL mode, a killed connection kept 33 of 50 commits with `synchronous=normal` and none with `off`. Other connections then failed with "locking protocol" | Its log and index were dropped as a killed writer's. They are now published, the log before the database's lock ends. A rollback journal is still dropped with its database, which is consistent |
+| pjdfstest | `chmod/11.t` and `rename/10.t` failed: a file's new owner got `EPERM` | The kernel discards the attributes of a lookup that invalidates them, and checks ownership without a refresh. Such a lookup now fails with `ESTALE` once. A new inode would have lost the watches |
+| Shell | `sh -c 'echo 1 >/dev/stdout' >file` left it empty | The redirection's own truncation was published last |
+| vim | With `nowritebackup`, `:w!` removed a colleague's version unlisted | It was listed at the new file's first save, which vim never makes. The model test found this too |
+| SQLite, vim, Emacs | False entries in `pumalo conflicts` | A persistent journal is overwritten after a read of its header. A backup withdrew the confirmation of an earlier, separate reload |
+| `inotifywait` | A watch was deaf for good after one save with an open reader | Lookups preferred the newest closed inode. They now return to the oldest |
+
+One false entry remains: Python's `fileinput` moves a file aside before it reads it. If the process had read an older
+version, that is listed as an overwrite.
+
+Three tests of test/posix were changed with the rules, and each had lost a case that the rules still cover: another user's
+command on the same workstation, a scene saved by the user's other process, and an unlock after the peer has learned of the
+expiry from another lock. `same_workstation_test.go` has them now, and the product passed all three unchanged.

@@ -23,10 +23,12 @@ func getScriptPath(t *testing.T, name string) string {
 }
 
 // shellPrelude defines wait_until COMMAND, run_as_user UID COMMAND, and interrupt_script SCRIPT, which sends Ctrl-C to
-// SCRIPT once that has written to the FIFO "started".
+// SCRIPT once that has written to the FIFO "started". It repeats that, because a shell that is forking can miss it.
 const shellPrelude = `value=0; wait_until() { until "$@"; do sleep 0.05; done; }
 run_as_user() { setpriv --reuid $1 --regid $1 --clear-groups "${@:2}"; }
-interrupt_script() { mkfifo started; env --default-signal setsid bash -c "$1" & read <started; kill -INT -- -$!; wait $! || true; }
+interrupt_script() { mkfifo started; env --default-signal setsid bash -c "$1" & read <started
+	for ((poll = 0; ; poll++)); do ((poll % 60)) || kill -INT -- -$! || true; kill -0 $! || break; sleep 0.05; done 2>/dev/null
+}
 `
 
 // scriptCase is a script whose output is expectedOutput, and which leaves exactly expectedConflicts, in any order.

@@ -47,6 +47,10 @@ func newFault(nodes ...string) operation {
 	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes, Restarts: true})
 }
 
+func newPause(peer string) operation {
+	return withLateReturn(operation{Kind: history.Fault, Nodes: []string{peer}})
+}
+
 func newLongFault(duration time.Duration) operation {
 	return operation{Kind: history.Fault, Nodes: []string{"peer1"}, Return: duration, Restarts: true}
 }
@@ -123,6 +127,8 @@ var violationCases = []struct {
 	{"refused bytes lost", "refused saves", []operation{newFault("peer1"), {Kind: history.ReadRefused, Expected: first, RetainedUntil: time.Hour}}, 0, newFault("peer2")},
 	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
 	{"no read without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), {Kind: history.ReadVersion}}, 1, withLateReturn(operation{Kind: history.ReadVersion})},
+	{"lock that expires without a fault", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 30 * time.Second}}, 0, newPause("peer2")},
+	{"lock that expires early", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 15 * time.Second}}, 2, operation{Kind: history.Lock, Call: 14 * time.Second}},
 	{"two lock holders", "locks", []operation{{Kind: history.Lock}, {Kind: history.Lock}}, 0, withLateReturn(operation{Kind: history.Lock})},
 }
 
