@@ -113,7 +113,7 @@ func startRun(t *testing.T) *run {
 // configureNode makes the caches too small to hide a lost block.
 func configureNode(config *node.Config) {
 	if config.Peer != nil {
-		config.Peer.MemoryCache, config.Peer.DiskCache = 8<<20, 8<<20
+		config.Peer.MemoryCache, config.Peer.DiskCache, config.Peer.ArchiveDelay = 8<<20, 8<<20, node.Duration(2*time.Second)
 		config.Peer.RepairGracePeriod, config.Peer.DisableReadLeases = node.Duration(3*time.Second), *noLeasesFlag
 	}
 }

@@ -1,5 +1,6 @@
 // Package faults injects random faults into a local cluster, and records them in its history. It stays within the fault
-// model: it damages at most two peers' and two ring members' disks, and then waits for their repair.
+// model: it damages the disks of at most two ring members and two peers, or three once all data is archived,
+// and then waits for their repair.
 package faults
 
 import (

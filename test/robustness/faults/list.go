@@ -14,12 +14,13 @@ const (
 	longDuration = 21 * time.Second
 )
 
-// List returns every fault. The first three are those that every run should include, and the others are shuffled.
+// List returns every fault. The first four are those that every run should include, and the others are shuffled.
 func List(random *rand.Rand) []Fault {
 	first := []Fault{
 		{Name: "suspend workstations", resources: peerProcesses, selectNodes: selectMountedPeers, inject: suspendWorkstations, minDuration: 400 * time.Millisecond},
 		{Name: "kill ring majority", resources: memberProcesses, selectNodes: selectMajority, inject: killNodes, minDuration: majorityLossDuration, restarts: true, losesMajority: true},
 		{Name: "wipe peers", resources: peerProcesses, selectNodes: selectPeers, inject: wipeDisks, restarts: true, losesData: true},
+		{Name: "wipe all holders", resources: peerProcesses, selectNodes: selectAllPeers, inject: wipeAllHolders, restarts: true, losesData: true},
 	}
 	others := []Fault{
 		first[0],

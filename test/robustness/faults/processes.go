@@ -61,23 +61,24 @@ func checkPaused(described *localcluster.Node) error {
 	return err
 }
 
+func (i *Injector) signalClients(peers []*localcluster.Node, signal syscall.Signal) error {
+	return forEachNode(peers, func(peer *localcluster.Node) (err error) {
+		for _, pid := range i.ClientPIDs[peer.Name] {
+			err = errors.Join(err, syscall.Kill(pid, signal))
+		}
+		return err
+	})
+}
+
 // suspendWorkstations pauses peers together with their clients. The clients resume first, so that calls which start
 // after other workstations' saves reach the kernel's caches, and a peer whose read lease has expired.
 func suspendWorkstations(i *Injector, peers []*localcluster.Node) (heal func() error, err error) {
-	signalClients := func(signal syscall.Signal) error {
-		return forEachNode(peers, func(peer *localcluster.Node) (err error) {
-			for _, pid := range i.ClientPIDs[peer.Name] {
-				err = errors.Join(err, syscall.Kill(pid, signal))
-			}
-			return err
-		})
-	}
-	if err := signalClients(syscall.SIGSTOP); err != nil {
+	if err := i.signalClients(peers, syscall.SIGSTOP); err != nil {
 		return nil, err
 	}
 	resumePeers, err := pauseNodes(i, peers)
 	return func() error {
-		err := signalClients(syscall.SIGCONT)
+		err := i.signalClients(peers, syscall.SIGCONT)
 		time.Sleep(clientResumeLead)
 		return errors.Join(err, resumePeers())
 	}, err
