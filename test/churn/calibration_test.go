@@ -29,7 +29,7 @@ const calibrationBucketBits = 9
 // buckets lose all their copies. Each peer has as many buckets as in the studio.
 func TestModelPredictsRepair(t *testing.T) {
 	if *departureCount == 0 {
-		t.Skip("the test takes 20 minutes: go test ./test/churn -v -timeout 1h -run ModelPredictsRepair -departures 300")
+		t.Skip("the test takes 15 minutes: go test ./test/churn -v -timeout 1h -run ModelPredictsRepair -departures 240 -archive-delay 5s")
 	}
 	config := durability.Config{
 		PeerCount: 75, BucketCount: 1 << calibrationBucketBits, DataBytes: 512 << 20,
@@ -63,7 +63,10 @@ func TestModelPredictsRepair(t *testing.T) {
 	}
 	compareCounts("departures that left one copy", observed.SingleCopyCount, predicted.SingleCopyCount)
 	compareCounts("departures that left no copy", observed.NoCopyCount, predicted.NoCopyCount)
-	compare("bytes of copies", observed.CopyRepairBytes, predicted.CopyRepairBytes/repetitionCount, 0)
+	rebalancingFactor := observed.CopyRepairBytes / (predicted.CopyRepairBytes / repetitionCount)
+	t.Logf("bytes of copies: %.3g observed, %.2f times the prediction without rebalancing", observed.CopyRepairBytes, rebalancingFactor)
+	assert.Greater(t, rebalancingFactor, 0.9)
+	assert.Less(t, rebalancingFactor, durability.MaxRebalancingFactor)
 	compare("bytes of fragments", observed.FragmentRepairBytes, predicted.FragmentRepairBytes/repetitionCount, 0)
 	compare("share of missing fragments", observed.MissingFragmentShare, predicted.MissingFragmentShare, 0)
 	t.Logf("losses: %.3g predicted", float64(predicted.LossCount)/repetitionCount)

@@ -12,6 +12,9 @@ import (
 
 const copyCount = 3
 
+// MaxRebalancingFactor bounds what real peers copy, relative to ClusterResult.CopyRepairBytes: the model does not rebalance.
+const MaxRebalancingFactor = 1.5
+
 // Config describes a cluster in which peers leave independently and without notice. An empty peer replaces each at once.
 type Config struct {
 	PeerCount      int

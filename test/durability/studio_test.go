@@ -51,7 +51,7 @@ func addParityAcrossBlocks(blockCount, parityCount, repairThreshold int) Code {
 }
 
 func getLinkShare(config Config, result ClusterResult) float64 {
-	return (result.CopyRepairBytes + result.FragmentRepairBytes) / result.Duration / float64(config.PeerCount) / config.LinkRate
+	return (MaxRebalancingFactor*result.CopyRepairBytes + result.FragmentRepairBytes) / result.Duration / float64(config.PeerCount) / config.LinkRate
 }
 
 func formatLossRate(rate Estimate) string {
@@ -69,13 +69,20 @@ func TestStudioMeetsTargets(t *testing.T) {
 	window := Window{CopyCount: copyCount, BlockRate: studioBlockRate, ArchiveDelay: archive.DefaultDelay.Seconds(),
 		DrawReactionTime: func(random *rand.Rand) float64 { return 0.5*random.Float64() + 0.5 + 0.5*random.Float64() + 0.5 }}
 	unarchived := EstimateUnarchivedLossRate(config, window, 1e5, *seed)
+	// After a holder has left, each writer uses a substitute once for each bucket, whose third member copies the block within
+	// two surveys. During the grace period every block has a substitute, and waits for the third member.
+	holderDepartureRate := copyCount * config.DepartureRate
+	substituted := GetSubstituteLossRate(config, float64(config.PeerCount*config.BucketCount)*holderDepartureRate, 0.1, 8) +
+		GetSubstituteLossRate(config, studioBlockRate*holderDepartureRate*(config.DetectionTime+config.GracePeriod), 0.1, 40)
+	lossRate, linkShare := archived.Mean+unarchived.Mean+substituted, getLinkShare(config, result)
 	t.Logf("a bucket has no whole copy every %.0f hours; %.1f%% of the fragments are missing", result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare)
-	t.Logf("a loss of archived data every %s, and of unarchived data every %s", formatLossRate(archived), formatLossRate(unarchived))
-	t.Logf("data blocks take %.2f times their size, and repair %.1f%% of a link", config.Code.GetStorageFactor(), 100*getLinkShare(config, result))
+	t.Logf("a loss every %.0f years: of archived data every %s, of unarchived data every %s, and at a substitute every %.2g years",
+		1/lossRate/year, formatLossRate(archived), formatLossRate(unarchived), 1/substituted/year)
+	t.Logf("data blocks take %.2f times their size, and repair %.1f%% of a link", config.Code.GetStorageFactor(), 100*linkShare)
 	require.Positive(t, archived.Mean, "the splitting did not reach a loss")
-	require.Greater(t, 1/(archived.Mean+unarchived.Mean), 1000*year)
+	require.Greater(t, 1/lossRate, 1000*year)
 	require.LessOrEqual(t, config.Code.GetStorageFactor(), 5.0)
-	require.Less(t, getLinkShare(config, result), 0.1)
+	require.Less(t, linkShare, 0.1)
 }
 
 func TestCompareLayouts(t *testing.T) {
@@ -85,8 +92,9 @@ func TestCompareLayouts(t *testing.T) {
 	decoding := stripeWithinBlock(16, 32, 4)
 	decoding.RepairReadShare = 1
 	for name, code := range map[string]Code{
-		"three copies alone":  {},
-		"4 of 8, repair at 1": stripeWithinBlock(4, 8, 1), "8 of 12, repair at 2": stripeWithinBlock(8, 12, 2), "8 of 16, repair at 4": stripeWithinBlock(8, 16, 4),
+		"32 of 60, the product's policy": NewProductCode(studio, archive.DefaultDelay.Seconds()),
+		"three copies alone":             {},
+		"4 of 8, repair at 1":            stripeWithinBlock(4, 8, 1), "8 of 12, repair at 2": stripeWithinBlock(8, 12, 2), "8 of 16, repair at 4": stripeWithinBlock(8, 16, 4),
 		"16 of 32, repair at 2": stripeWithinBlock(16, 32, 2), "16 of 32, repair at 8": stripeWithinBlock(16, 32, 8), "16 of 32, repair at 12": stripeWithinBlock(16, 32, 12),
 		"16 of 32, repair at 4 from fragments": decoding, "22 of 40, repair at 4": stripeWithinBlock(22, 40, 4),
 		"16 blocks and 4 parities, repair at 1": addParityAcrossBlocks(16, 4, 1), "16 blocks and 8 parities, repair at 3": addParityAcrossBlocks(16, 8, 3),

@@ -30,3 +30,11 @@ func EstimateUnarchivedLossRate(config Config, window Window, sampleCount int, s
 		return firstDepartureRate * math.Pow(-math.Expm1(-config.DepartureRate*exposure), float64(window.CopyCount-1))
 	})
 }
+
+// GetSubstituteLossRate returns the rate of losses among blocks that a writer gives to two members and a substitute, at
+// blockRate. Nobody notices if the substitute leaves within archivingTime, before it has archived the block, and the
+// block then depends on the two members for exposure.
+func GetSubstituteLossRate(config Config, blockRate, archivingTime, exposure float64) float64 {
+	memberLossProbability := config.DepartureRate * exposure
+	return blockRate * config.DepartureRate * archivingTime * memberLossProbability * memberLossProbability
+}
