@@ -44,6 +44,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 const (
 	parentIDIndex  = 1
 	startTimeIndex = 19
+	coreIndex      = 36
 	exitCodeIndex  = 49
 )
 
@@ -61,7 +62,7 @@ func readStat(id uint32, name string) (fields [exitCodeIndex + 1]uint64, err err
 	if len(words) < len(fields) {
 		return fields, fmt.Errorf("%s has only %d fields after the command name", getPath(id, name), len(words))
 	}
-	for _, index := range []int{parentIDIndex, startTimeIndex, exitCodeIndex} {
+	for _, index := range []int{parentIDIndex, startTimeIndex, coreIndex, exitCodeIndex} {
 		if fields[index], err = strconv.ParseUint(words[index], 10, 64); err != nil {
 			return fields, fmt.Errorf("parse %s: %w", getPath(id, name), err)
 		}
@@ -76,13 +77,23 @@ func ReadOrigin(processID uint32) (parentID uint32, startTime uint64, err error)
 	return uint32(fields[parentIDIndex]), fields[startTimeIndex], err
 }
 
+// ReadCore returns the core on which the thread ran last. It can block like ReadOrigin.
+func ReadCore(threadID uint32) (int, error) {
+	fields, err := readThreadStat(threadID)
+	return int(fields[coreIndex]), err
+}
+
+func readThreadStat(threadID uint32) ([exitCodeIndex + 1]uint64, error) {
+	return readStat(threadID, fmt.Sprintf("task/%d/stat", threadID))
+}
+
 // ReadFatalSignal returns the signal because of which the thread is exiting or is a zombie, or zero. It does not block.
 func ReadFatalSignal(threadID uint32) unix.Signal {
 	// A thread gives up its memory before it closes its descriptors, and keeps it through an execve.
 	if status, err := readFile(threadID, "status"); err != nil || findField(status, "VmSize") != "" {
 		return 0
 	}
-	fields, err := readStat(threadID, fmt.Sprintf("task/%d/stat", threadID))
+	fields, err := readThreadStat(threadID)
 	if status := unix.WaitStatus(fields[exitCodeIndex]); err == nil && status.Signaled() {
 		return status.Signal()
 	}

@@ -1,8 +1,8 @@
 // Package fusechannel carries requests between the kernel and a fuse.RawFileSystem, in place of fuse.Server.
 //
 // Waking a thread on an idle core costs several times more than the rest of a FUSE round trip, and fuse.Server pays
-// that twice per request. A Channel spins briefly after each reply, so that only the caller has to be woken
-// (reader.go). journal/fuse-round-trip.md has the measurements.
+// that twice per request. A Channel has one reader (reader.go), which runs on the core of a lone caller (follower.go)
+// and otherwise spins briefly after each reply (spinner.go). journal/fuse-round-trip.md has the measurements.
 package fusechannel
 
 import (
@@ -42,6 +42,7 @@ type Channel struct {
 	readerCount int
 	// availableCount is the number of readers that are outside a handler.
 	availableCount atomic.Int32
+	follower       follower
 	spinner        spinner
 	watchdog       watchdog
 }
@@ -51,15 +52,17 @@ type Channel struct {
 func New(fileSystem fuse.RawFileSystem, options fuse.MountOptions) *Channel {
 	options.MaxWrite, options.Logger = MaxTransferBytes, cmp.Or(options.Logger, log.Default())
 	c := &Channel{options: options, device: -1, stopped: make(chan struct{})}
-	c.watchdog.wakeUp = make(chan struct{}, 1)
 	c.protocol = fuse.NewProtocolServer(adapter{fileSystem, c}, &options)
 	return c
 }
 
 // Mount mounts the file system at directory, and serves it until it is unmounted. It may be called once.
 func (c *Channel) Mount(directory string) (err error) {
-	if c.device, err = mountDevice(directory, &c.options); err != nil {
+	if err := c.watchdog.open(); err != nil {
 		return fmt.Errorf("mount %q: %w", directory, err)
+	}
+	if c.device, err = mountDevice(directory, &c.options); err != nil {
+		return errors.Join(fmt.Errorf("mount %q: %w", directory, err), c.watchdog.timer.Close())
 	}
 	err = os.NewSyscallError("fcntl", unix.SetNonblock(c.device, true))
 	c.EnsureReader()
@@ -76,7 +79,7 @@ func (c *Channel) GetCapabilities() uint64 { return c.capabilities.Load() }
 func (c *Channel) closeDevice() {
 	c.deviceMutex.Lock()
 	defer c.deviceMutex.Unlock()
-	_ = unix.Close(c.device) // The connection has already ended.
+	_ = errors.Join(unix.Close(c.device), c.watchdog.timer.Close()) // The connection has already ended.
 	c.device = -1
 	close(c.stopped)
 }

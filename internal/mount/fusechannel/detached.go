@@ -13,11 +13,14 @@ import (
 // MountDetached serves the file system without a mount point, read-only, until the returned mount and those of
 // OpenMount are gone. It needs root, and may be called once, in place of Mount.
 func (c *Channel) MountDetached() (mount *os.File, err error) {
+	if err := c.watchdog.open(); err != nil {
+		return nil, err
+	}
 	if c.device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0); err != nil {
-		return nil, &os.PathError{Op: "open", Path: "/dev/fuse", Err: err}
+		return nil, errors.Join(&os.PathError{Op: "open", Path: "/dev/fuse", Err: err}, c.watchdog.timer.Close())
 	}
 	if mount, err = c.OpenMount(); err != nil {
-		return nil, errors.Join(err, unix.Close(c.device))
+		return nil, errors.Join(err, unix.Close(c.device), c.watchdog.timer.Close())
 	}
 	c.EnsureReader()
 	go c.runWatchdog()

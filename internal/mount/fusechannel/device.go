@@ -1,31 +1,64 @@
 package fusechannel
 
 import (
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// The device is non-blocking, so its system calls bypass Go's scheduler. Its monitor thread would otherwise take the
-// processor from a reader that has run for 10 ms, and wake every 70 us to do so again.
+// briefWaitTimeout is how long a reader keeps its Go processor and its core while it waits for a request.
+const briefWaitTimeout = 5 * time.Millisecond
+
+// The device is non-blocking, so most of its system calls bypass Go's scheduler. Its monitor thread would otherwise take
+// the processor from a reader that waits or has run for 10 ms, which costs more CPU than the request itself.
 
 func readDevice(device int, buffer []byte) (int, error) {
-	return callDevice(unix.SYS_READ, device, buffer)
+	length, _, errno := syscall.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	return int(length), toError(errno)
 }
 
-func writeReply(device int, opcode uint32, reply []byte) (err error) {
-	if opcode == opcodeRelease { // It can free all pages of a file, for which a garbage collection must not wait.
-		_, err = unix.Write(device, reply)
-	} else {
-		_, err = callDevice(unix.SYS_WRITE, device, reply)
+func writeDevice(device int, parts []unix.Iovec) error {
+	_, _, errno := syscall.RawSyscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+	return toError(errno)
+}
+
+// appendVector appends the parts that are not empty.
+func appendVector(vector []unix.Iovec, parts ...[]byte) []unix.Iovec {
+	for _, part := range parts {
+		if len(part) > 0 {
+			vector = append(vector, unix.Iovec{Base: &part[0]})
+			vector[len(vector)-1].SetLen(len(part))
+		}
 	}
-	return err
+	return vector
 }
 
-func callDevice(number uintptr, device int, buffer []byte) (int, error) {
-	length, _, errno := unix.RawSyscall(number, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+// hasRawWaiter limits the process to one processor that is held by a waiting reader.
+var hasRawWaiter atomic.Bool
+
+// waitWithProcessor waits for a request for up to briefWaitTimeout, unless Go has no processor to spare.
+func waitWithProcessor(device int) (hasWaited bool) {
+	if runtime.GOMAXPROCS(0) == 1 || hasRawWaiter.Swap(true) {
+		return false
+	}
+	defer hasRawWaiter.Store(false)
+	descriptor, timeout := unix.PollFd{Fd: int32(device), Events: unix.POLLIN}, unix.NsecToTimespec(briefWaitTimeout.Nanoseconds())
+	// Go's signal for a preemption or a garbage collection ends the wait.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptor)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return true
+}
+
+func waitForDevice(device, timeoutMilliseconds int) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(device), Events: unix.POLLIN}}, timeoutMilliseconds) // The next read reports any error.
+}
+
+func toError(errno syscall.Errno) error {
 	if errno != 0 {
-		return 0, errno
+		return errno
 	}
-	return int(length), nil
+	return nil
 }

@@ -31,6 +31,7 @@ const (
 
 // Opcodes of include/uapi/linux/fuse.h, which go-fuse does not export.
 const (
+	opcodeLookup      = 1
 	opcodeForget      = 2
 	opcodeRead        = 15
 	opcodeWrite       = 16
@@ -60,6 +61,7 @@ type reader struct {
 	lastRequestTime time.Time
 	lastThreadID    uint32
 	backlogCount    int
+	pin             corePin
 }
 
 var idleReaders = sync.Pool{New: func() any { return new(reader) }}
@@ -85,6 +87,7 @@ func (c *Channel) runReader() {
 	for r.serveRequest() {
 		c.availableCount.Add(1)
 	}
+	r.pin.release()
 	r.Channel = nil
 	idleReaders.Put(r)
 
@@ -111,13 +114,16 @@ func (r *reader) serveRequest() bool {
 		return false
 	}
 	r.availableCount.Add(-1)
-	r.watchdog.recordRequest()
 	r.lastRequestTime = time.Now()
+	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
+		r.watchdog.postpone(r.lastRequestTime)
+	}
 
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
-	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && (*fuse.ReadIn)(unsafe.Pointer(header)).Size > maxInlineReadBytes {
+	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
 		r.EnsureReader()
 	}
+	r.followCaller(header)
 	switch header.Opcode {
 	case opcodeRead, opcodeReadDir, opcodeReadDirPlus, opcodeGetXAttr, opcodeListXAttr, opcodeIoctl:
 		reply := largeBuffers.Get().(*largeBuffer)
@@ -151,7 +157,13 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		if header.Opcode == opcodeInit {
 			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
 		}
-		r.logReplyError(header.Opcode, writeReply(r.device, header.Opcode, reply[:length]))
+		var err error
+		if header.Opcode == opcodeRelease { // It can free all pages of a file, for which a garbage collection must not wait.
+			_, err = unix.Write(r.device, reply[:length])
+		} else {
+			err = r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length]))
+		}
+		r.logReplyError(header.Opcode, err)
 	}
 }
 
@@ -161,9 +173,12 @@ func (r *reader) receiveRequest(buffer []byte) int {
 		length, err := readDevice(r.device, buffer)
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
-			if r.availableCount.Load() == 1 {
+			switch {
+			case r.pin.isPinned: // The caller needs this core.
+				r.pin.emptyQueueCount++
+			case r.availableCount.Load() == 1:
 				length, err = r.spinner.read(r.device, buffer)
-			} else if time.Since(r.lastRequestTime) < maxSpinTime { // A reader whose handler blocked is not worth keeping.
+			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
 				length, err = readRepeatedly(r.device, buffer, surplusSpinTime)
 			}
 		}
@@ -174,7 +189,7 @@ func (r *reader) receiveRequest(buffer []byte) int {
 			return 0
 		case errors.Is(err, unix.EAGAIN):
 			if count := r.availableCount.Load(); count == 1 {
-				_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.device), Events: unix.POLLIN}}, -1) // The next read reports any error.
+				r.waitForRequest()
 			} else if r.availableCount.CompareAndSwap(count, count-1) {
 				return 0
 			}
@@ -182,5 +197,15 @@ func (r *reader) receiveRequest(buffer []byte) int {
 			r.options.Logger.Printf("read /dev/fuse: %v", err)
 			time.Sleep(deviceRetryInterval)
 		}
+	}
+}
+
+// waitForRequest may also return without one. It keeps the pin only while requests are frequent.
+func (r *reader) waitForRequest() {
+	if time.Since(r.lastRequestTime) > briefWaitTimeout {
+		r.pin.release()
+		waitForDevice(r.device, -1)
+	} else if !waitWithProcessor(r.device) {
+		waitForDevice(r.device, int(briefWaitTimeout.Milliseconds()))
 	}
 }

@@ -22,6 +22,9 @@ func (c *Channel) writeMessage(header fuse.OutHeader, parts ...[]byte) error {
 	for _, part := range parts {
 		header.Length += uint32(len(part))
 	}
+	if header.Unique != 0 && header.Unique == c.follower.pinnedRequestID.Load() {
+		return c.writeReply(header.Unique, appendVector(nil, parts...))
+	}
 	_, err := unix.Writev(c.device, parts)
 	return err
 }

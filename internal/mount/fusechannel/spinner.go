@@ -11,8 +11,6 @@ import (
 const (
 	// maxSpinTime covers a caller's wake-up and its next system call, on a virtual machine.
 	maxSpinTime = 100 * time.Microsecond
-	// idleSpinTime replaces maxSpinTime while a core is idle. It also covers a caller that is queued behind another thread.
-	idleSpinTime = time.Millisecond
 	// surplusSpinTime keeps an additional reader through short gaps, because starting one costs a wake-up.
 	surplusSpinTime = 30 * time.Microsecond
 	// maxSpinCredit is how many spins in a row may fail before spinning stops.
@@ -35,11 +33,7 @@ func (s *spinner) read(device int, buffer []byte) (int, error) {
 	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 {
 		return 0, unix.EAGAIN
 	}
-	timeout := maxSpinTime
-	if hasIdleCore() {
-		timeout = idleSpinTime
-	}
-	length, err := readRepeatedly(device, buffer, timeout)
+	length, err := readRepeatedly(device, buffer, maxSpinTime)
 	if err == nil {
 		s.credit.Store(min(credit+1, maxSpinCredit))
 	} else {
@@ -50,15 +44,9 @@ func (s *spinner) read(device int, buffer []byte) (int, error) {
 
 // readRepeatedly reads a non-blocking device until it has data or timeout has passed.
 func readRepeatedly(device int, buffer []byte, timeout time.Duration) (int, error) {
-	// The scheduler often queues the caller on this core although others are idle. When none is, a yield would give a
-	// whole time slice to a renderer.
-	shouldYield := hasIdleCore()
 	for start := time.Now(); time.Since(start) < timeout; {
 		if length, err := readDevice(device, buffer); !errors.Is(err, unix.EAGAIN) {
 			return length, err
-		}
-		if shouldYield {
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		}
 	}
 	return 0, unix.EAGAIN

@@ -1,35 +1,58 @@
 package fusechannel
 
 import (
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const watchdogInterval = 2 * time.Millisecond
 
-// watchdog notices that every reader is blocked in a handler. It has no timer while the mount is idle.
+var processStartTime = time.Now()
+
+// watchdog notices that no reader has received a request for one to two watchdogIntervals. Its timer is the kernel's,
+// because postponing one of Go's still wakes a thread at the old deadline.
 type watchdog struct {
-	hasNewRequest atomic.Bool
-	wakeUp        chan struct{}
+	timer      *os.File
+	descriptor int
+	// armTime is when the timer was last set, since processStartTime.
+	armTime atomic.Int64
 }
 
-func (w *watchdog) recordRequest() {
-	if !w.hasNewRequest.Load() && !w.hasNewRequest.Swap(true) {
-		w.wakeUp <- struct{}{} // The channel was emptied before the flag was cleared.
+func (w *watchdog) open() (err error) {
+	if w.descriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err != nil {
+		return os.NewSyscallError("timerfd_create", err)
+	}
+	w.timer = os.NewFile(uintptr(w.descriptor), "watchdog")
+	w.armTime.Store(int64(-watchdogInterval))
+	return nil
+}
+
+// postpone makes the timer fire between one and two watchdogIntervals after now.
+func (w *watchdog) postpone(now time.Time) {
+	if elapsed := int64(now.Sub(processStartTime)); elapsed-w.armTime.Load() >= int64(watchdogInterval) {
+		w.armTime.Store(elapsed)
+		timeout := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(2 * watchdogInterval))}
+		_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.descriptor), 0, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	}
 }
 
+// runWatchdog replaces readers that are blocked in a handler, and ends the starvation of one that is in SCHED_IDLE.
 func (c *Channel) runWatchdog() {
-	for w := &c.watchdog; ; {
-		select {
-		case <-c.stopped:
-			return
-		case <-w.wakeUp:
+	for expiryCount := make([]byte, 8); ; {
+		if _, err := c.watchdog.timer.Read(expiryCount); err != nil {
+			return // closeDevice has closed the timer.
 		}
-		w.hasNewRequest.Store(false)
-		time.Sleep(watchdogInterval)
-		if !w.hasNewRequest.Load() {
-			c.EnsureReader()
+		c.deviceMutex.RLock()
+		if threadID := c.follower.idleThreadID.Load(); threadID != 0 {
+			setPolicy(threadID, unix.SCHED_NORMAL)
+			c.watchdog.postpone(time.Now()) // The thread may not have entered SCHED_IDLE yet.
 		}
+		c.deviceMutex.RUnlock()
+		c.EnsureReader()
 	}
 }
