@@ -16,6 +16,7 @@ type directoryState struct {
 	deferredErrors map[uint32]error
 	// attributeTimer drops the kernel's attributes when their lease ends.
 	attributeTimer *time.Timer
+	listing        listingState
 }
 
 // attachSynthetic returns the node ID of the synthetic directory or link that entry names.

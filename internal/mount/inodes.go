@@ -72,6 +72,7 @@ type inodeTable struct {
 	currentDirectories map[id.Identity]*inode
 	// pendingReplies is indexed by thread ID.
 	pendingReplies map[uint32]pendingReply
+	walk           walkState
 }
 
 func (t *inodeTable) initialize(root *inode) {

@@ -68,6 +68,8 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parentVersion, changeCount, r.caller.Pid, timeout) {
 			out.SetEntryTimeout(timeout)
 		}
+	} else if positions := inodes.recordWalkStep(entry); positions != nil {
+		r.fs.tree.PrefetchListedFiles(positions)
 	}
 	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
 		return err

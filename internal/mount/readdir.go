@@ -87,6 +87,9 @@ func (r *request) list(input *fuse.ReadIn, add func(listedEntry) bool) error {
 		if err := r.loadListedDirectory(handle); err != nil {
 			return err
 		}
+		if r.inode.kind == currentDirectory {
+			r.recordListing(handle.directory)
+		}
 		handle.rewind(r)
 	} else if input.Offset < handle.pageOffset {
 		handle.rewind(r)

@@ -47,7 +47,9 @@ type Tree struct {
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	seenIndexes   seenIndexTable
 
-	rootBudget, contentBudget prefetchBudget
+	rootBudget, contentBudget, directoryBudget prefetchBudget
+	// expansionTimes has the time at which the subdirectories of each directory were last prefetched.
+	expansionTimes *otter.Cache[id.Identity, time.Time]
 	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
 	subtreeTimes *otter.Cache[fixedKey, time.Time]
 }
@@ -92,12 +94,14 @@ func New(config Config) *Tree {
 		config.RecordsFileParents = func() bool { return true }
 	}
 	return &Tree{
-		Config:        config,
-		rootBudget:    prefetchBudget{capacity: rootBudgetCapacity},
-		contentBudget: prefetchBudget{capacity: contentBudgetCapacity},
-		subtreeTimes:  otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
-		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
-		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		Config:          config,
+		rootBudget:      prefetchBudget{capacity: rootBudgetCapacity},
+		contentBudget:   prefetchBudget{capacity: contentBudgetCapacity},
+		directoryBudget: prefetchBudget{capacity: directoryBudgetCapacity},
+		expansionTimes:  otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
+		subtreeTimes:    otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
+		hints:           otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		fixedPointers:   otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
 }
 
