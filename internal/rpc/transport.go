@@ -22,8 +22,7 @@ const (
 
 // Method describes one remote procedure.
 //
-// IDs are part of the wire protocol. Each package owns a range: ring 100-199, overlay 200-299, replication
-// 300-399, namespace 400-499, gc 500-599, node administration 600-699, local API 700-899, archive 900-949.
+// IDs are part of the wire protocol. Each package owns a range, which docs/formats/wire-protocol.md lists.
 type Method struct {
 	ID   uint16
 	Name string // for errors and metrics, such as "ring.Commit"
