@@ -264,6 +264,9 @@ All runs shared 32 cores with other work, at load averages of 50 to 340.
 | 150 s of workstation faults and full disks | 8ebea1a | 212,741 | 1: an empty file from a killed writer. 1 of the test's own: it waited for appends whose `close` then reported `ENOSPC`. The machine's real disk also filled up, so the cluster did not recover |
 | 5 minutes, 34 faults | f71356f | 190,996 | 1: a silent overwrite |
 | 10 minutes, 71 faults | 41836d4 | 405,908 | 1: a lock expired 19.5 s after its grant, during a pause of its peer; 0 when judged again |
+| 5 minutes, 42 faults | b0954af | 253,787 | 0 |
+
+pjdfstest (8,798 tests) and 260,000 operations of fsx passed on 41836d4.
 
 The rule for locks assumed that each grant renews the session, as on afa10f0. A grant now renews it only if the last renewal
 is over 5 s old, so a lock can expire after 15 s. The rule was replaced: it allows an overlap from 15 s on instead of 20,
