@@ -28,6 +28,8 @@ func (c *cluster) getCode() fragment.Code {
 
 // visitFragments asks every peer for its intact fragments of some blocks.
 func (c *cluster) visitFragments(hashes []id.Hash, visit func(*machine, fragment.Fragment)) error {
+	// The network starts its goroutines in the process of the caller, and those of a killed peer never run again.
+	defer scheduler.enterProcess(scheduler.enterProcess(simulatorProcess))
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(hashes, blocksPerFetch) {
