@@ -284,9 +284,9 @@ but only if a fault included the holder's peer or a ring member. The old one all
 | SQLite, vim, Emacs | False entries in `pumalo conflicts` | A persistent journal is overwritten after a read of its header. A backup withdrew the confirmation of an earlier, separate reload |
 | `inotifywait` | A watch was deaf for good after one save with an open reader | Lookups preferred the newest closed inode. They now return to the oldest |
 
-`timeout 1 command >file` emptied the file if the command had written nothing. Since ac64ce1 a killed child drops an inherited
-truncation. That has a cost, which is open: `sh -c 'sleep 100 & sleep 1; kill $!; sleep 1' 2>errors` exits with 0 and keeps the
-old `errors`.
+`timeout 1 command >file` empties the file if the command has written nothing, as on a local disk. ac64ce1 let a killed child
+drop an inherited truncation, and was reverted: `sh -c 'sleep 100 & sleep 1; kill $!; sleep 1' 2>errors` then exited with 0 and
+kept the old `errors`. The mount cannot tell the two apart, and only the second loses an acknowledged change.
 
 One false entry remains: Python's `fileinput` moves a file aside before it reads it. If the process had read an older
 version, that is listed as an overwrite.

@@ -3,7 +3,6 @@ package mount
 import (
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -51,9 +50,7 @@ func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uin
 	return process.ReadOrigin(processID)
 }
 
-func (workstation) ReadFatalSignal(threadID uint32) syscall.Signal {
-	return process.ReadFatalSignal(threadID)
-}
+func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
 
 func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -39,10 +38,7 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if lock != nil {
 		acknowledged = appendMissing(acknowledged, f.findWrittenChanges(caller.ProcessID)...)
 	}
-	isKilled := len(acknowledged) > 0 && t.System.ReadFatalSignal(caller.ThreadID) != 0 && (logErr != nil || !h.isWALFile(lock))
-	if len(acknowledged) == 0 && h.isCommandKilledBeforeWriting(caller) {
-		isKilled, acknowledged = true, []*changeSet{h.changes}
-	}
+	isKilled := len(acknowledged) > 0 && t.System.WasKilled(caller.ThreadID) && (logErr != nil || !h.isWALFile(lock))
 	if !isKilled && !hasWritten && slices.Contains(acknowledged, h.changes) && !h.changes.hasMappedWrites && h.isStillHeldByOpener() {
 		return h.releaseAtClose(ctx, lock) // A shell closes the original of a redirection before the command writes.
 	}
@@ -62,19 +58,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 		}
 	}
 	if isOpener && h.changes != nil && h.changes.isAbandoned {
-		err = cmp.Or(err, h.changes.getAbandonmentError())
+		err = cmp.Or(err, errWriterKilled)
 	}
 	return cmp.Or(h.failure, logErr, err, h.releaseAtClose(ctx, lock))
-}
-
-// isCommandKilledBeforeWriting reports that caller has inherited a truncation, as in `timeout 1 command >file`, and dies
-// of a signal before anyone has written. SIGPIPE is an ordinary end of a pipeline.
-func (h *Handle) isCommandKilledBeforeWriting(caller Caller) bool {
-	if h.changes == nil || len(h.changes.writerIDs) > 0 || !h.changes.isOnlyTruncation() {
-		return false
-	}
-	signal := h.file.table.System.ReadFatalSignal(caller.ThreadID)
-	return signal != 0 && signal != syscall.SIGPIPE
 }
 
 func (h *Handle) releaseAtClose(ctx context.Context, lock *heldLock) error {
@@ -167,17 +153,9 @@ func (f *File) saveUnlessAbandoned(ctx context.Context, changes *changeSet) erro
 	case !slices.Contains(f.changeSets, changes):
 		return nil // The save of another set has failed this one, which its handles report.
 	case changes.isAbandoned:
-		return changes.getAbandonmentError()
+		return errWriterKilled
 	}
 	return f.saveChanges(ctx, changes)
-}
-
-// getAbandonmentError is nil if no write is lost. timeout(1) would replace its exit status after an error.
-func (c *changeSet) getAbandonmentError() error {
-	if len(c.writerIDs) == 0 && c.isOnlyTruncation() {
-		return nil
-	}
-	return errWriterKilled
 }
 
 // acknowledgeAppends is saveAppends for a caller to whom ENOSPC means that the bytes will never be saved.
@@ -223,7 +201,7 @@ func (h *Handle) Release(ctx context.Context) (err error) {
 	}
 	if changes := h.changes; changes != nil && !h.transferChanges() {
 		switch {
-		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.ReadFatalSignal(h.opener.id) != 0 && !h.isWALFile(nil):
+		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id) && !h.isWALFile(nil):
 			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 		case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
 			f.dropChanges(changes)

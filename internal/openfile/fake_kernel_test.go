@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -166,13 +165,11 @@ func (k *fakeKernel) ReadProcess(processID uint32) (parentID uint32, startTime u
 // threadsPerProcess spaces the process IDs. The IDs in between are those of threads.
 const threadsPerProcess = 10
 
-func (k *fakeKernel) ReadFatalSignal(threadID uint32) syscall.Signal {
+func (k *fakeKernel) WasKilled(threadID uint32) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if found := k.processes[threadID-threadID%threadsPerProcess]; found != nil && found.isKilled {
-		return syscall.SIGKILL
-	}
-	return 0
+	found := k.processes[threadID-threadID%threadsPerProcess]
+	return found != nil && found.isKilled
 }
 
 func (k *fakeKernel) holdsDescriptor(processID uint32, inodeNumber uint64, matches func(*description) bool) bool {

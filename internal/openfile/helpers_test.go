@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,7 +47,7 @@ func (*passiveWorkstation) InvalidatePages(uint64, int64)               {}
 func (*passiveWorkstation) ResetPages(uint64, int64)                    {}
 func (*passiveWorkstation) StorePages(uint64, int64, []byte)            {}
 func (*passiveWorkstation) CanMapDirectHandles() bool                   { return true }
-func (*passiveWorkstation) ReadFatalSignal(uint32) syscall.Signal       { return 0 }
+func (*passiveWorkstation) WasKilled(uint32) bool                       { return false }
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }
 
 func (*passiveWorkstation) HoldsDescriptor(uint32, uint64, func(Intent, int64) bool) bool {

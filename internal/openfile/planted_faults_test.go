@@ -60,7 +60,7 @@ var plantedFaults = []plantedFault{
 		{"acknowledge.go", "return changes.isAbandoned || changes.author", "if $planted { return false }; $0"},
 	}},
 	{"the close of a killed writer publishes", "publication for a killed writer", 8, []patch{
-		{"acknowledge.go", "t.System.ReadFatalSignal(caller.ThreadID) != 0", "$0 && !$planted"},
+		{"acknowledge.go", "t.System.WasKilled(caller.ThreadID)", "$0 && !$planted"},
 	}},
 	{"a failed save is renamed over a good file", "failed save renamed", 20, []patch{
 		{"entries.go", "if !hasFailed ||", "$0 $planted ||"},

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -44,8 +43,8 @@ type System interface {
 	// ReadProcess returns the parent of a process, and a start time that tells it from a later one with the same ID.
 	// It fails with fs.ErrNotExist once the process is gone, and may block while the process closes files in execve.
 	ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error)
-	// ReadFatalSignal returns the signal because of which the thread is exiting, or zero.
-	ReadFatalSignal(threadID uint32) syscall.Signal
+	// WasKilled reports whether the thread is exiting because of a signal.
+	WasKilled(threadID uint32) bool
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
 	// offset match.
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool

@@ -87,17 +87,14 @@ func readThreadStat(threadID uint32) ([exitCodeIndex + 1]uint64, error) {
 	return readStat(threadID, fmt.Sprintf("task/%d/stat", threadID))
 }
 
-// ReadFatalSignal returns the signal because of which the thread is exiting or is a zombie, or zero. It does not block.
-func ReadFatalSignal(threadID uint32) unix.Signal {
+// WasKilled reports whether the thread is exiting, or is a zombie, because of a signal. It does not block.
+func WasKilled(threadID uint32) bool {
 	// A thread gives up its memory before it closes its descriptors, and keeps it through an execve.
 	if status, err := readFile(threadID, "status"); err != nil || findField(status, "VmSize") != "" {
-		return 0
+		return false
 	}
 	fields, err := readThreadStat(threadID)
-	if status := unix.WaitStatus(fields[exitCodeIndex]); err == nil && status.Signaled() {
-		return status.Signal()
-	}
-	return 0
+	return err == nil && unix.WaitStatus(fields[exitCodeIndex]).Signaled()
 }
 
 // Descriptor is an open file of a process.

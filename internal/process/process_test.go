@@ -38,7 +38,7 @@ func TestProcessLifetime(t *testing.T) {
 	_, ownStartTime, err := ReadOrigin(uint32(os.Getpid()))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, startTime, ownStartTime)
-	require.Zero(t, ReadFatalSignal(processID))
+	require.False(t, WasKilled(processID))
 
 	require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
 	_, err = syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil)
@@ -50,7 +50,7 @@ func TestProcessLifetime(t *testing.T) {
 
 	require.NoError(t, child.Process.Kill())
 	require.NoError(t, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
-	require.Equal(t, unix.SIGKILL, ReadFatalSignal(processID))
+	require.True(t, WasKilled(processID))
 	require.Error(t, child.Wait())
 	_, _, err = ReadOrigin(processID)
 	require.ErrorIs(t, err, os.ErrNotExist)
@@ -60,7 +60,7 @@ func TestFailingExitIsNoKill(t *testing.T) {
 	child := exec.Command("sh", "-c", "exit 137")
 	require.NoError(t, child.Start())
 	require.NoError(t, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
-	require.Zero(t, ReadFatalSignal(uint32(child.Process.Pid)))
+	require.False(t, WasKilled(uint32(child.Process.Pid)))
 	require.Error(t, child.Wait())
 }
 

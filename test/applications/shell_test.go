@@ -57,9 +57,10 @@ for _ in range(200):
     time.sleep(random.random() / 500); os.kill(child, 9); os.waitpid(child, 0)
 changer.kill(); print((B / "f").read_text())`, "old")
 	runScriptCases(t, map[string]scriptCase{
-		"timeout":                   {script: setUp + `timeout 3 sh -c 'echo partial; exec sleep 100' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
-		"timeout before any output": {script: setUp + `timeout 2 sleep 100 >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold"},
-		"timeout of a script":       {script: setUp + `timeout 3 sh -c 'echo partial; sleep 100; echo rest' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
+		"timeout":                    {script: setUp + `timeout 3 sh -c 'echo partial; exec sleep 100' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
+		"timeout before any output":  {script: setUp + `timeout 2 sleep 100 >$A/f || { echo $?; cat $A/f $B/f; }`, expectedOutput: "124"},
+		"script that kills a helper": {script: setUp + `sh -c 'sleep 100 & sleep 0.5; kill $!; sleep 0.5' 2>$A/f; cat $B/f`},
+		"timeout of a script":        {script: setUp + `timeout 3 sh -c 'echo partial; sleep 100; echo rest' >$A/f || cat $A/f $B/f`, expectedOutput: "old\nold", expectedConflicts: killed},
 		"Ctrl-C in a pipeline": {script: setUp + `interrupt_script '{ seq 100000; echo >started; exec sleep 100; } | cat >$A/f'; cat $A/f $B/f`,
 			expectedOutput: "old\nold", expectedConflicts: killed},
 		"Ctrl-C of tee": {script: setUp + `interrupt_script '{ seq 100000; echo >started; exec sleep 100; } | tee $A/f >/dev/null'; cat $A/f $B/f`,

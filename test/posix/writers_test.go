@@ -68,12 +68,6 @@ for command in "kill -9 $$", "printf half; kill -TERM $$":
     assert_content(B + "/f", b"whole")
 subprocess.run(["bash", "-c", "{ sh -c 'printf one; kill -9 $$'; echo two; } >$A/f"], stderr=subprocess.DEVNULL)
 assert_content(B + "/f", b"onetwo\n")`,
-		"command that is killed before its first write": `
-write_file(A + "/f", b"whole")
-assert subprocess.run(["bash", "-c", "timeout 0.2 sleep 60 >$A/f; exit $?"]).returncode == 124
-assert_content(B + "/f", b"whole")
-subprocess.run(["bash", "-c", "{ yes | head -n 0; } >$A/f 2>&1"])
-assert_content(B + "/f", b"")`,
 		"failing exit": `
 subprocess.run(["bash", "-c", "sh -c 'printf report; exit 137' >$A/f"])
 assert_content(B + "/f", b"report")`,
