@@ -20,7 +20,7 @@ const (
 )
 
 // spinner polls the device for as long as that mostly succeeds. It stops for callers that compute between their
-// calls, and on a machine so busy that the caller waits for the spinner's core.
+// calls, and on a machine without an idle core, where it would take time from them.
 type spinner struct {
 	// credit is a heuristic, so concurrent readers may lose an update.
 	credit       atomic.Int32
@@ -30,7 +30,7 @@ type spinner struct {
 // read returns EAGAIN if no request arrived in time, or if spinning is not worthwhile.
 func (s *spinner) read(device int, buffer []byte) (int, error) {
 	credit := s.credit.Load()
-	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 {
+	if credit == 0 && s.skippedCount.Add(1)%probeInterval != 0 || !hasIdleCore() {
 		return 0, unix.EAGAIN
 	}
 	length, err := readRepeatedly(device, buffer, maxSpinTime)
