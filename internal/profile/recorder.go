@@ -95,6 +95,10 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 		access.wasPredicted = true
 		predictor.recordHitLocked()
 		r.service.predictedLookups.Inc()
+	} else {
+		for _, s := range t.sessions {
+			s.recordMissLocked(path)
+		}
 	}
 	directory, _ := splitPath(path)
 	if access.IsDirectory {

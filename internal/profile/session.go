@@ -18,6 +18,7 @@ const (
 	bytesPerHit = 128 << 10
 	// refillHitCount is the number of hits after which a full window moves on.
 	refillHitCount = 32
+	frontierLength = 64
 
 	// While no task has ended, a session exchanges accesses at an interval that grows with its age.
 	minLiveInterval  = 8 * time.Millisecond
@@ -39,6 +40,8 @@ type session struct {
 	// These are guarded by Recorder.mu.
 	isEstablished bool
 	hitCount      int
+	// frontier has the first paths beyond the window.
+	frontier []string
 
 	// pending is offered, but beyond the window.
 	pending               []Access
@@ -120,8 +123,21 @@ func (s *session) admitLocked() (admitted []Access) {
 			s.fileCount++
 		}
 	}
-	s.pending = s.pending[count:]
+	s.pending, s.frontier = s.pending[count:], nil
+	if s.recorder.OnPrefetch != nil {
+		for _, access := range s.pending[:min(len(s.pending), frontierLength)] {
+			s.frontier = append(s.frontier, access.Path)
+		}
+	}
 	return admitted
+}
+
+// recordMissLocked moves the window if the task has reached its end, although the kernel's cache has hidden the hits.
+func (s *session) recordMissLocked(path string) {
+	if slices.Contains(s.frontier, path) {
+		s.hitCount, s.frontier = max(s.hitCount, s.fileCount, int(s.byteCount/bytesPerHit)), nil
+		s.progress.Notify()
+	}
 }
 
 // takeAdditions returns what the task has used since the last call that no profile had predicted, and its progress.

@@ -129,3 +129,37 @@ func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
 	cluster.Restart("ring2")
 	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
 }
+
+// isCached reports whether the kernel can walk path without a request.
+func isCached(directory *os.File, path string) bool {
+	const resolveCached = 0x20
+	descriptor, err := unix.Openat2(int(directory.Fd()), path, &unix.OpenHow{Flags: unix.O_PATH, Resolve: resolveCached})
+	return err == nil && unix.Close(descriptor) == nil
+}
+
+func TestProfileFillsTheKernelCacheAndRevealsNothing(t *testing.T) {
+	cluster, root := startCluster(t)
+	// The shot is larger than the first window of its profile.
+	const readShot = `cat $0/shot/private/secret; [ -e $0/shot/missing ]; cat $0/shot/{100..799} >/dev/null`
+	root.MustRun(`mkdir -p shot/private; chmod 700 shot/private; echo secret >shot/private/secret
+		for name in {100..799}; do echo $name >shot/$name; done; pumalo import shot /shot`)
+	root.WithSocket(cluster.GetNode("peer2").Socket).MustRun(`pumalo run -- bash -c '` + readShot + `' $B`)
+
+	task := startTask(t, root.WithUser(testshell.OrdinaryUID), ``)
+	view, err := os.OpenFile(task.getViewPath(cluster.Mounts[0]), unix.O_PATH, 0)
+	require.NoError(t, err)
+	defer view.Close()
+	waitUntilCached := func(path, script string) {
+		testcluster.WaitUntil(t, func() error {
+			if task.runLine(script); !isCached(view, path) {
+				return fmt.Errorf("%s is not cached", path)
+			}
+			return nil
+		})
+	}
+	// Each new name makes a new process ask for the profile.
+	waitUntilCached("shot/500", `stat $A/shot/new-$RANDOM`)
+	require.False(t, isCached(view, "shot/799"))
+	require.Contains(t, task.runLine(`stat $A/shot/private/secret`), "Permission denied")
+	waitUntilCached("shot/799", `cat $A/shot/{100..650}`)
+}
