@@ -33,7 +33,7 @@ type fileSystem struct {
 	threads   *otter.Cache[fuse.Caller, *thread]
 	openFiles *openfile.Table // nil on a pinned mount
 	accesses  *profile.Recorder
-	view      *View // nil unless this is a task's view
+	view      *View // only on a pinned mount
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -56,10 +56,11 @@ func newFileSystem(config Config) *fileSystem {
 	registerer := config.Metrics
 	var recorderConfig profile.RecorderConfig
 	if fs.isPinned() {
-		recorderConfig.GetIndex = func() id.CommitIndex { return root.view.getIndex() }
+		recorderConfig.GetIndex = func() id.CommitIndex { return fs.view.GetIndex() }
 		recorderConfig.OnPrefetch = fs.continuePrefetch
 		// A peer may have any number of pinned mounts, whose metrics would collide.
-		root.kind, root.view, registerer = pastDirectory, pastView{index: config.PinnedIndex}, nil
+		fs.view = newPinnedView(fs)
+		root.kind, root.view, registerer = pastDirectory, pastView{moving: fs.view}, nil
 	}
 	fs.accesses = config.Profiles.NewRecorder(recorderConfig)
 	fs.inodes.initialize(root)
@@ -93,7 +94,7 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
 	}
 	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
-		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", r.fs.inodes.get(fuse.FUSE_ROOT_ID).view.getIndex(), err)
+		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.view.GetIndex(), err)
 	}
 	r.finish()
 	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.

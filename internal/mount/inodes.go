@@ -55,8 +55,8 @@ type inode struct {
 	content contentState
 
 	readahead readahead
-	// hasUnlimitedEntry is set in a View while the kernel may keep the inode's entry without a timeout.
-	hasUnlimitedEntry atomic.Bool
+	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
+	isPolled atomic.Bool
 }
 
 // inodeTable has every inode that the kernel knows.

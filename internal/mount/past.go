@@ -20,7 +20,8 @@ import (
 // can no longer search gets a new inode, which drops the cached entries below it. See journal/past-permissions.md.
 const (
 	pastEntryTimeout = 30 * time.Second
-	// pinnedDirectoryTimeout is shorter because a pinned mount has no OPEN request at which to check the path.
+	// A pinned mount has no OPEN request at which to check the path. So it polls its directories at this interval
+	// (view_permissions.go), or gives them this timeout once they are too many.
 	pinnedDirectoryTimeout = time.Second
 
 	readAndExecute = namespace.AccessRead | namespace.AccessExecute
@@ -104,7 +105,7 @@ func (r *request) evaluatePastChildren(children ...tree.Child) ([]pastChild, err
 			child.access = namespace.PastAccess{IsReachable: true, Granted: readAndExecute, Revoked: readAndExecute}
 		}
 		// A view invalidates the entries instead, because a new inode would detach the mounts below it.
-		child.isRestricted = r.fs.view == nil && child.IsDirectory() && child.access.Revoked&namespace.AccessExecute != 0
+		child.isRestricted = !r.fs.isTaskView() && child.IsDirectory() && child.access.Revoked&namespace.AccessExecute != 0
 	}
 	return evaluated, nil
 }
@@ -113,7 +114,7 @@ func (r *request) evaluatePastChildren(children ...tree.Child) ([]pastChild, err
 // mount, so that the kernel follows it within the past tree. It returns the empty string for any other node, and in a
 // View, which is at the mount's own path.
 func (r *request) findRelativeTarget(node tree.Node) string {
-	if r.fs.view != nil || !node.Exists() || node.Root.Kind != version.KindSymlink {
+	if r.fs.isTaskView() || !node.Exists() || node.Root.Kind != version.KindSymlink {
 		return ""
 	}
 	treePath, isInTree := r.fs.Namespace.FindTreePath(namespace.GetSymlinkTarget(node.Root))
@@ -163,9 +164,9 @@ func (r *request) getPastEntryTimeout(child pastChild) time.Duration {
 	switch {
 	case isRevoked(child.access):
 		return 0
-	case !child.Exists(), r.fs.view != nil && r.fs.view.isTracking():
+	case !child.Exists(), r.fs.isTaskView() && r.fs.view.isTracking():
 		return unlimitedTimeout
-	case child.IsDirectory() && r.fs.isPinned(), r.fs.view != nil:
+	case r.fs.isTaskView(), child.IsDirectory() && r.fs.isPinned() && !r.fs.view.isTracking():
 		return pinnedDirectoryTimeout
 	}
 	return pastEntryTimeout
@@ -180,7 +181,10 @@ func (r *request) replyWithPastEntry(name string, child pastChild, view pastView
 		return
 	}
 	attached := r.fs.inodes.attachPast(dentry{r.inode, name}, child, view)
-	attached.hasUnlimitedEntry.Store(timeout == unlimitedTimeout)
+	attached.isPolled.Store(timeout >= pastEntryTimeout)
+	if r.fs.isPinned() && !r.fs.isTaskView() && child.IsDirectory() && timeout == pastEntryTimeout {
+		r.fs.view.pollUntil(time.Now().Add(timeout))
+	}
 	out.NodeId, out.Attr = attached.nodeID, newAttributes(openfile.NewState(child.Node), r.fs.getPastInodeNumber(child.Node, view))
 	attached.past.adjustAttributes(&out.Attr)
 	out.SetAttrTimeout(unlimitedTimeout)
@@ -213,7 +217,7 @@ func (t *inodeTable) attachPast(entry dentry, child pastChild, view pastView) *i
 			attached = t.addLocked(&inode{kind: pastFile, identity: child.Identity, past: child.pastName, content: contentState{pointer: child.Pointer}})
 			t.pastFiles[key] = attached
 		}
-		attached.content.sourceIndex = max(attached.content.sourceIndex, view.index)
+		attached.content.sourceIndex = max(attached.content.sourceIndex, view.getIndex())
 	}
 	t.attachLocked(entry, attached)
 	return attached

@@ -28,11 +28,13 @@ type ViewConfig struct {
 	Filler Filler
 }
 
-// View is a pinned mount whose commit index can change (view_advance.go). Its entries have no timeout, so its user
-// calls CheckPermissions regularly. Its user also retains the index. See journal/task-views.md.
+// View is the tree of a pinned mount, with a record of what it has shown. One from NewView can change its commit index
+// (view_advance.go). Its entries have no timeout, so its user calls CheckPermissions regularly. Its user also retains
+// the index. See journal/task-views.md.
 type View struct {
 	ViewConfig
-	fs *fileSystem
+	fs         *fileSystem
+	isForTasks bool
 	// anchor keeps the kernel's caches between tasks. It is nil for a view with a mount point.
 	anchor    *os.File
 	fillSlots *semaphore.Weighted
@@ -46,16 +48,23 @@ type View struct {
 	versions     map[id.Identity]id.Version
 	identities   []id.Identity
 	isOverflowed bool
+	// pollingEnd is when the last entry of a pinned mount expires, or zero while no goroutine polls for it.
+	pollingEnd time.Time
 }
+
+func newPinnedView(fs *fileSystem) *View {
+	return &View{fs: fs, fillSlots: semaphore.NewWeighted(maxFillCount), index: fs.PinnedIndex, versions: make(map[id.Identity]id.Version)}
+}
+
+func (fs *fileSystem) isTaskView() bool { return fs.view != nil && fs.view.isForTasks }
 
 // NewView serves the tree as of config.PinnedIndex, which was current at currentTime unless that is zero. If
 // config.Directory is empty the view has no mount point, and lasts until Release and the end of each OpenMount.
 func NewView(config Config, viewConfig ViewConfig, currentTime time.Time) (view *View, err error) {
 	config.setDefaults()
 	fs := newFileSystem(config)
-	v := &View{ViewConfig: viewConfig, fs: fs, fillSlots: semaphore.NewWeighted(maxFillCount), index: config.PinnedIndex,
-		currentTime: currentTime, versions: make(map[id.Identity]id.Version)}
-	fs.view, fs.inodes.get(fuse.FUSE_ROOT_ID).view = v, pastView{moving: v}
+	v := fs.view
+	v.ViewConfig, v.isForTasks, v.currentTime = viewConfig, true, currentTime
 	options := newMountOptions(config)
 	options.FsName = config.SocketPath
 	if fs.kernel = fusechannel.New(fs, options); config.Directory != "" {

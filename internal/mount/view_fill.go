@@ -70,7 +70,7 @@ func (r *request) recordRead(offset, length int64) {
 	if !r.isFill() {
 		r.fs.accesses.RecordRead(r.inode.identity, offset, length)
 	}
-	if r.fs.view == nil {
+	if !r.fs.isTaskView() {
 		return
 	}
 	r.fs.inodes.mu.Lock()

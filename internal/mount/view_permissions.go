@@ -9,7 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
-// The intervals of CheckPermissions at which a view follows a chmod as soon as a pinned mount does.
+// The intervals of CheckPermissions, for directories and for files.
 const (
 	DirectoryCheckInterval = pinnedDirectoryTimeout
 	FileCheckInterval      = pastEntryTimeout
@@ -18,6 +18,41 @@ const (
 // hasCurrentPermissions reports whether the view is so recent that its own permissions stand for today's.
 func (v *View) hasCurrentPermissions() bool {
 	return v != nil && v.WasCurrentSince(time.Now().Add(-DirectoryCheckInterval))
+}
+
+// pollUntil checks the directories of a pinned mount until end, so that one that nobody uses costs the ring nothing.
+func (v *View) pollUntil(end time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.pollingEnd.IsZero() {
+		go v.pollDirectories()
+	}
+	v.pollingEnd = end
+}
+
+func (v *View) pollDirectories() {
+	for isRunning := true; isRunning; {
+		select {
+		case <-v.Done():
+			return
+		case <-time.After(DirectoryCheckInterval):
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), pastEntryTimeout)
+		_ = v.CheckPermissions(ctx, false, func() []string { return nil }) // The entries expire anyway.
+		cancel()
+		v.mu.Lock()
+		if isRunning = time.Now().Before(v.pollingEnd); !isRunning {
+			v.pollingEnd = time.Time{}
+		}
+		v.mu.Unlock()
+	}
+}
+
+func (v *View) hasObserved(identity id.Identity) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, isObserved := v.versions[identity]
+	return isObserved
 }
 
 // CheckPermissions invalidates the cached directories, and files if includesFiles is set, to which some user has lost
@@ -42,7 +77,7 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 		if !includesFiles { // The files below it are affected too.
 			return v.CheckPermissions(ctx, true, listMountPaths)
 		}
-		if suspect.hasUnlimitedEntry.Store(false); !leadsToAny(suspect.past.path, listMountPaths()) {
+		if suspect.isPolled.Store(false); !leadsToAny(suspect.past.path, listMountPaths()) {
 			if err := v.invalidateEntry(suspect.entry); err != nil {
 				return err
 			}
@@ -57,7 +92,13 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	var listed []cachedInode
 	var identities []id.Identity
 	v.fs.inodes.walkCached(func(cached cachedInode) bool {
-		if cached.kind == pastDirectory && len(cached.children) > 0 || cached.hasUnlimitedEntry.Load() && (cached.kind == pastDirectory || includesFiles) {
+		if cached.kind == pastFile && !includesFiles {
+			return false
+		}
+		if cached.kind == pastDirectory && !v.hasObserved(cached.identity) { // The entries below it have timeouts.
+			return false
+		}
+		if len(cached.children) > 0 || cached.isPolled.Load() {
 			listed, identities = append(listed, cached), append(identities, cached.identity)
 		}
 		return true
@@ -75,7 +116,7 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	isChanged := make(map[*inode]bool)
 	for position, cached := range listed {
 		if err != nil || isChanged[cached.entry.parent] || pointers[position].Version != v.versions[cached.identity] {
-			if isChanged[cached.inode] = true; cached.hasUnlimitedEntry.Load() {
+			if isChanged[cached.inode] = true; cached.isPolled.Load() {
 				suspects = append(suspects, cached)
 			}
 		}

@@ -26,6 +26,12 @@ func TestNextTaskKeepsWhatHasNotChanged(t *testing.T) {
 	waitForMetric(t, cluster, "pumalo_task_views", 1)
 }
 
+func TestListingChangesAlthoughTheModificationTimeIsRestored(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.AssertOutput(`mkdir $A/shot; touch -d 2020-01-01 $A/shot; pumalo run -- ls $A/shot
+		touch $B/shot/added; touch -d 2020-01-01 $B/shot; pumalo run -- ls $A/shot`, "added")
+}
+
 func TestBusyViewIsSharedOnlyWhileItsTasksCannotTell(t *testing.T) {
 	cluster, sh := startCluster(t)
 	sh.MustRun(`mkdir $A/shot $A/other; echo old >$A/shot/scene; echo old >$A/other/scene`)
