@@ -66,7 +66,7 @@ func (c *cluster) startMachines() {
 		member.startProcess()
 	}
 	c.administrator = ringclient.New(ringclient.Config{Transport: c.network.NewEndpoint("administrator", rpc.RoleRing), Addresses: c.listAddresses(rpc.RoleRing)})
-	c.inspector = c.network.NewEndpoint("inspector", rpc.RolePeer)
+	c.inspector = &transport{c.network.NewEndpoint("inspector", rpc.RolePeer), c, simulatorProcess}
 	go c.trackLeader()
 	for range c.initialPeerCount {
 		c.addMachine(rpc.RolePeer).startProcess()
