@@ -63,7 +63,9 @@ type PeerConfig struct {
 	RepairGracePeriod Duration `toml:"repair_grace_period,omitempty"`
 	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
 	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second
-	HotBlocks         string   `toml:"hot_blocks,omitempty"`  // a fetch.HotBlockPolicy
+
+	// HotBlocks is ignored. Earlier releases had this setting, and their files must load.
+	HotBlocks string `toml:"hot_blocks,omitempty"`
 
 	Timeout Duration `toml:"timeout,omitempty"`
 	// DisableReadLeases makes every lookup ask the ring, which removes the assumption that this machine's clock keeps

@@ -60,6 +60,11 @@ func TestLoadConfigAcceptsWhatEditorsWrite(t *testing.T) {
 	}
 }
 
+func TestLoadConfigAcceptsTheRemovedHotBlocksKey(t *testing.T) {
+	_, _, err := loadConfigText(t, strings.Replace(peerConfigText, "[peer]", "[peer]\nhot_blocks = \"route\"", 1))
+	require.NoError(t, err)
+}
+
 func TestLoadConfigNamesEachMistake(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expectedText string }{
 		{"capacity", "capcity", `line 10: unknown key "peer.capcity"`},

@@ -24,7 +24,6 @@ import (
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/replication"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -114,8 +113,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.blocks, err = replication.New(replication.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
-		ServeBytesPerSecond: int64(settings.ServeRate), HotBlockPolicy: fetch.HotBlockPolicy(settings.HotBlocks),
-		CheckRing: p.checkRing, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		ServeBytesPerSecond: int64(settings.ServeRate),
+		CheckRing:           p.checkRing, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}

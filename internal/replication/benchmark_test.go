@@ -19,7 +19,6 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/replication"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -30,7 +29,7 @@ var benchmarkPeerCount = flag.Int("benchmark-peers", 16, "number of peers in the
 const largeBlockSize = 256 << 10
 
 // startTLSCluster starts peers in this process, with TLS on loopback and files in the temporary directory.
-func startTLSCluster(b *testing.B, policy fetch.HotBlockPolicy) *cluster {
+func startTLSCluster(b *testing.B) *cluster {
 	authority, directory := pki.NewAuthority(), b.TempDir()
 	return replicationtest.Start(b, options{PeerCount: *benchmarkPeerCount, Configure: func(_ int, config *peerConfig) {
 		name := config.Overlay.Self.Name
@@ -40,7 +39,7 @@ func startTLSCluster(b *testing.B, policy fetch.HotBlockPolicy) *cluster {
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, endpoint.Close()) })
 		config.Overlay.Self.Address, config.Overlay.Transport, config.Replication.Transport = endpoint.Address(), endpoint, endpoint
-		config.Replication.BucketBits, config.Replication.HotBlockPolicy = replication.DefaultBucketBits, policy
+		config.Replication.BucketBits = replication.DefaultBucketBits
 		config.Store = blockstore.Config{Directory: filepath.Join(directory, name+"-store")}
 		config.Cache = blockcache.Config{Directory: filepath.Join(directory, name+"-cache"), DiskBytes: 512 << 20}
 	}})
@@ -94,7 +93,7 @@ func measureRun(b *testing.B, c *cluster, run func()) {
 }
 
 func BenchmarkSmallSave(b *testing.B) {
-	c := startTLSCluster(b, "")
+	c := startTLSCluster(b)
 	measureRun(b, c, func() {
 		for range b.N {
 			uploadDistinctBlocks(b, c.Peers[0], 1, 4096)
@@ -103,7 +102,7 @@ func BenchmarkSmallSave(b *testing.B) {
 }
 
 func BenchmarkParallelSmallSaves(b *testing.B) {
-	c := startTLSCluster(b, "")
+	c := startTLSCluster(b)
 	b.SetParallelism(8)
 	measureRun(b, c, func() {
 		b.RunParallel(func(iterations *testing.PB) {
@@ -115,7 +114,7 @@ func BenchmarkParallelSmallSaves(b *testing.B) {
 }
 
 func BenchmarkSequentialWrite(b *testing.B) {
-	c := startTLSCluster(b, "")
+	c := startTLSCluster(b)
 	b.SetBytes(largeBlockSize)
 	measureRun(b, c, func() { uploadDistinctBlocks(b, c.Peers[0], b.N, largeBlockSize) })
 }
@@ -131,7 +130,7 @@ func BenchmarkColdRead(b *testing.B) {
 		{"sequential", largeBlockSize, 4, 64},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			c := startTLSCluster(b, "")
+			c := startTLSCluster(b)
 			hashes, reader := uploadDistinctBlocks(b, c.Peers[0], b.N, workload.blockSize), c.Peers[1].Service
 			b.SetBytes(int64(workload.blockSize))
 			measureRun(b, c, func() {
@@ -150,20 +149,18 @@ func BenchmarkColdRead(b *testing.B) {
 // BenchmarkCrowd shows what relaying costs when processors, not links, are the limit.
 func BenchmarkCrowd(b *testing.B) {
 	for _, workload := range crowdWorkloads[1:] {
-		for _, policy := range hotBlockPolicies {
-			b.Run(workload.name+"/"+string(policy), func(b *testing.B) {
-				c := startTLSCluster(b, policy)
-				hashes := uploadDistinctBlocks(b, c.Peers[0], b.N*workload.blockCount, workload.blockSize)
-				measureRun(b, c, func() {
-					for shot := range slices.Chunk(hashes, workload.blockCount) {
-						var readers sync.WaitGroup
-						for _, peer := range c.Peers {
-							readers.Go(func() { measureLoad(b, peer, shot, workload.batchSize) })
-						}
-						readers.Wait()
+		b.Run(workload.name, func(b *testing.B) {
+			c := startTLSCluster(b)
+			hashes := uploadDistinctBlocks(b, c.Peers[0], b.N*workload.blockCount, workload.blockSize)
+			measureRun(b, c, func() {
+				for shot := range slices.Chunk(hashes, workload.blockCount) {
+					var readers sync.WaitGroup
+					for _, peer := range c.Peers {
+						readers.Go(func() { measureLoad(b, peer, shot, workload.batchSize) })
 					}
-				})
+					readers.Wait()
+				}
 			})
-		}
+		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +13,6 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/overlay"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -57,8 +55,6 @@ type Config struct {
 
 	// ServeBytesPerSecond limits the blocks that this peer sends to others. The default of 1 GiB/s costs about one core.
 	ServeBytesPerSecond int64
-	// HotBlockPolicy applies to this peer's reads. The default is fetch.RelayByUpstreams.
-	HotBlockPolicy fetch.HotBlockPolicy
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -74,18 +70,15 @@ func (c *Config) applyDefaults() {
 	c.RepairGracePeriod = cmp.Or(c.RepairGracePeriod, DefaultRepairGracePeriod)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
 	c.ServeBytesPerSecond = cmp.Or(c.ServeBytesPerSecond, 1<<30)
-	c.HotBlockPolicy = cmp.Or(c.HotBlockPolicy, fetch.RelayByUpstreams)
 }
 
 func (c *Config) validate() error {
-	switch policies := []fetch.HotBlockPolicy{fetch.RelayByUpstreams, fetch.RelayAlongRoute, fetch.RelayByReaders, fetch.NeverRelay}; {
+	switch {
 	case c.BucketBits < 1 || c.BucketBits > MaxBucketBits:
 		return errkind.Invalid.Errorf("bucket bits is %d, expected 1 to %d", c.BucketBits, MaxBucketBits)
 	case c.RepairGracePeriod < 0 || c.RepairBytesPerSecond < 0 || c.ServeBytesPerSecond < 0:
 		return errkind.Invalid.Errorf("repair grace period %s, repair rate %d and serving rate %d must not be negative",
 			c.RepairGracePeriod, c.RepairBytesPerSecond, c.ServeBytesPerSecond)
-	case !slices.Contains(policies, c.HotBlockPolicy):
-		return errkind.Invalid.Errorf("hot block policy is %q, expected one of %q", c.HotBlockPolicy, policies)
 	}
 	return nil
 }

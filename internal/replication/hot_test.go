@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -11,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/overlay"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 )
 
 // gigabitBytesPerSecond makes the serving limit stand for a workstation's link.
 const gigabitBytesPerSecond = 112 << 20
-
-var hotBlockPolicies = []fetch.HotBlockPolicy{fetch.NeverRelay, fetch.RelayByReaders, fetch.RelayAlongRoute, fetch.RelayByUpstreams}
 
 var crowdWorkloads = []struct {
 	name                             string
@@ -44,62 +39,40 @@ func measureLoad(t testing.TB, reader *testPeer, hashes []id.Hash, batchSize int
 	return time.Since(startTime)
 }
 
-// requireSpread requires that some peer has sent over a quarter of the copies of one block exactly if relaying is off.
-// RelayAlongRoute cannot avoid one copy for each peer whose next hop a relay is, so those do not count.
-func requireSpread(t *testing.T, c *cluster, policy fetch.HotBlockPolicy, hash id.Hash, sentBytes []float64, meanBytes float64) {
-	t.Helper()
-	shares := map[string]float64{}
-	for index, peer := range c.Peers {
-		shares[peer.Name] += sentBytes[index] / meanBytes
-		if hop, isRoot := peer.Overlay.GetNextHop(overlay.ID(hash[:])); policy == fetch.RelayAlongRoute && !isRoot {
-			shares[hop.Name]--
-		}
-	}
-	busiestShare := slices.Max(slices.Collect(maps.Values(shares))) / float64(len(c.Peers))
-	require.Equal(t, policy == fetch.NeverRelay, busiestShare > 0.25, "the busiest peer sent %.2f of all bytes", busiestShare)
-	if policy != fetch.NeverRelay {
-		require.Less(t, sumMetric(t, "served_bytes_total", listHolders(c, hash)...)/meanBytes/float64(len(c.Peers)), 0.9, "the holders' share")
-	}
-}
-
-// TestCrowdOfReaders checks T5: all peers read the same new blocks at once.
+// TestCrowdOfReaders has all peers read the same new blocks at once.
 func TestCrowdOfReaders(t *testing.T) {
 	for _, workload := range crowdWorkloads[:selectScale(1, len(crowdWorkloads))] {
-		for _, policy := range hotBlockPolicies {
-			configure := func(index int, config *peerConfig) {
-				useScaledBucketBits(index, config)
-				config.Replication.HotBlockPolicy, config.Replication.ServeBytesPerSecond = policy, gigabitBytesPerSecond
-				config.Cache.MemoryBytes, config.Cache.DiskBytes = 32<<20, 1<<20
-			}
-			t.Run(workload.name+"/"+string(policy), func(t *testing.T) {
-				runCluster(t, options{PeerCount: selectScale(150, 500), Configure: configure}, func(t *testing.T, c *cluster) {
-					time.Sleep(20 * time.Second)
-					alone := measureLoad(t, c.Peers[1], uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize), workload.batchSize)
-					hashes := uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize)
-					durations, sentBytes := make([]time.Duration, len(c.Peers)), make([]float64, len(c.Peers))
-					var readers sync.WaitGroup
-					for index, peer := range c.Peers {
-						readers.Go(func() { durations[index] = measureLoad(t, peer, hashes, workload.batchSize) })
-					}
-					readers.Wait()
-					var messageCount uint64
-					for index, peer := range c.Peers {
-						sentBytes[index] = sumMetric(t, "served_bytes_total", peer)
-						messageCount += peer.Endpoint.GetTrafficByMethod()["replication.Fetch"].SentMessages
-					}
-					slices.Sort(durations)
-					meanBytes := sumMetric(t, "served_bytes_total", c.Peers...) / float64(len(c.Peers))
-					busiestShare := slices.Max(sentBytes) / meanBytes
-					t.Logf("%s: busiest peer %.1fx the mean; %.2fx the needed bytes; %d requests a reader; p99 %s, alone %s", t.Name(), busiestShare,
-						meanBytes/float64(workload.blockCount*workload.blockSize), messageCount/2/uint64(len(c.Peers)), durations[len(durations)*99/100], alone)
-					if workload.blockCount == 1 {
-						requireSpread(t, c, policy, hashes[0], sentBytes, meanBytes)
-					}
-					if policy == fetch.RelayByReaders || policy == fetch.RelayByUpstreams {
-						require.Less(t, busiestShare, workload.maxBusiestShare)
-					}
-				})
-			})
+		configure := func(index int, config *peerConfig) {
+			useScaledBucketBits(index, config)
+			config.Replication.ServeBytesPerSecond = gigabitBytesPerSecond
+			config.Cache.MemoryBytes, config.Cache.DiskBytes = 32<<20, 1<<20
 		}
+		t.Run(workload.name, func(t *testing.T) {
+			runCluster(t, options{PeerCount: selectScale(150, 500), Configure: configure}, func(t *testing.T, c *cluster) {
+				time.Sleep(20 * time.Second)
+				alone := measureLoad(t, c.Peers[1], uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize), workload.batchSize)
+				hashes := uploadBlocks(t, c.Peers[0], workload.blockCount, workload.blockSize)
+				durations, sentBytes := make([]time.Duration, len(c.Peers)), make([]float64, len(c.Peers))
+				var readers sync.WaitGroup
+				for index, peer := range c.Peers {
+					readers.Go(func() { durations[index] = measureLoad(t, peer, hashes, workload.batchSize) })
+				}
+				readers.Wait()
+				var messageCount uint64
+				for index, peer := range c.Peers {
+					sentBytes[index] = sumMetric(t, "served_bytes_total", peer)
+					messageCount += peer.Endpoint.GetTrafficByMethod()["replication.Fetch"].SentMessages
+				}
+				slices.Sort(durations)
+				meanBytes := sumMetric(t, "served_bytes_total", c.Peers...) / float64(len(c.Peers))
+				busiestShare := slices.Max(sentBytes) / meanBytes
+				t.Logf("%s: busiest peer %.1fx the mean; %.2fx the needed bytes; %d requests a reader; p99 %s, alone %s", t.Name(), busiestShare,
+					meanBytes/float64(workload.blockCount*workload.blockSize), messageCount/2/uint64(len(c.Peers)), durations[len(durations)*99/100], alone)
+				require.Less(t, busiestShare, workload.maxBusiestShare)
+				if workload.blockCount == 1 {
+					require.Less(t, sumMetric(t, "served_bytes_total", listHolders(c, hashes[0])...)/meanBytes/float64(len(c.Peers)), 0.9, "the holders' share")
+				}
+			})
+		})
 	}
 }

@@ -113,7 +113,7 @@ func New(config Config) (s *Service, err error) {
 		Store: config.Store, Cache: config.Cache, Logger: config.Logger, Metrics: metrics,
 		GetPendingBlock: pending.GetBlock, GetCompleteness: s.holdings.GetCompleteness,
 		Reconstruct:         func(ctx context.Context, hashes []id.Hash) [][]byte { return s.getArchive().Reconstruct(ctx, hashes) },
-		ServeBytesPerSecond: config.ServeBytesPerSecond, HotBlockPolicy: config.HotBlockPolicy,
+		ServeBytesPerSecond: config.ServeBytesPerSecond,
 	})
 	s.uploader = upload.New(upload.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator, Replicas: s.replicas,

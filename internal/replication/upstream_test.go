@@ -10,12 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 )
 
-var upstreamOptions = options{PeerCount: 24, Configure: func(_ int, config *peerConfig) {
-	config.Replication.HotBlockPolicy = fetch.RelayByUpstreams
-}}
+var upstreamOptions = options{PeerCount: 24}
 
 // makeUpstream has downstream read new blocks after upstream, which the holders then name.
 func makeUpstream(t *testing.T, c *cluster, upstream, downstream *testPeer) {

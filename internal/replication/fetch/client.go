@@ -40,7 +40,6 @@ type Config struct {
 	Reconstruct func(ctx context.Context, hashes []id.Hash) [][]byte
 
 	ServeBytesPerSecond int64
-	HotBlockPolicy      HotBlockPolicy
 }
 
 // Client reads blocks for this peer. It is safe for concurrent use.

@@ -6,34 +6,12 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/blockslice"
-	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 )
 
-// HotBlockPolicy selects where a reader goes when a holder reports that a block is hot. journal/hot-blocks.md has
-// the measurements.
-type HotBlockPolicy string
-
-const (
-	// RelayByUpstreams (the default) is RelayByReaders, and also asks recent readers for the following blocks before
-	// their holders.
-	RelayByUpstreams HotBlockPolicy = "upstreams"
-
-	// RelayByReaders asks a recent reader that the holder names. That reader answers from its cache, or as soon as its
-	// own request completes. A popular shot then takes three times the requests. Use it if workstations must serve
-	// from their caches only in a crowd.
-	RelayByReaders HotBlockPolicy = "readers"
-
-	// RelayAlongRoute asks the next hop toward the block's hash. Each hop caches the block and merges concurrent
-	// requests. It uses only connections to overlay neighbors, but the hops near a root send over 3x the mean. Use
-	// it if connections between arbitrary workstations are expensive.
-	RelayAlongRoute HotBlockPolicy = "route"
-
-	// NeverRelay reads every block from its holders. It saves a round trip for each hot block, but the holders'
-	// links then limit a crowd of readers. Use it if the holders' links are much faster than the readers'.
-	NeverRelay HotBlockPolicy = "off"
-)
+// A holder declines a hot block or slice, and names a recent reader as a relay. That reader answers from its cache, or
+// as soon as its own request completes. journal/hot-blocks.md has the alternatives.
 
 const (
 	// A block is hot at a holder that has sent it both hotRequestCount times and for hotBytes within hotWindow. The
@@ -47,7 +25,7 @@ const (
 
 	popularitySlotCount = 4096
 
-	// With RelayByReaders, the last maxRecentReaders readers of a block form a tree with this fanout.
+	// The last maxRecentReaders readers of a block form a tree with this fanout.
 	readerFanout     = 2
 	maxRecentReaders = 256
 
@@ -106,13 +84,8 @@ func (t *popularityTable) recordRequest(request blockslice.Request, blockSize in
 	return isHot, earlierReader
 }
 
-// divertFetch makes f try one relay next, and afterwards the holders with ModeServeHot. namedReader may be nil.
-func (c *Client) divertFetch(f *fetch, namedReader *peers.Peer) {
-	relay := namedReader
-	if c.HotBlockPolicy == RelayAlongRoute {
-		hop, _ := c.Overlay.GetNextHop(overlay.ID(f.Hash[:]))
-		relay = c.Peers.GetPeer(hop)
-	}
+// divertFetch makes f try relay next, which may be nil, and afterwards the holders with ModeServeHot.
+func (c *Client) divertFetch(f *fetch, relay *peers.Peer) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.isHot && relay != nil && relay != c.Peers.Self && !relay.ReadBackoff.IsActive(c.Peers.GetUptime()) {

@@ -16,10 +16,7 @@ import (
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
-	usesUpstreams := c.HotBlockPolicy == RelayByUpstreams
-	if usesUpstreams || c.HotBlockPolicy == RelayByReaders {
-		request.Reader = c.Peers.Self.Encoded
-	}
+	request.Reader = c.Peers.Self.Encoded
 	startTime := c.Peers.GetUptime()
 	for _, f := range fetches {
 		if !target.mode.IsForReader() {
@@ -28,9 +25,7 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		}
 	}
 	results, err := c.CallFetch(ctx, target.source, request)
-	if usesUpstreams {
-		c.updateUpstreams(target, results)
-	}
+	c.updateUpstreams(target, results)
 	for index, f := range fetches {
 		switch {
 		case err != nil:

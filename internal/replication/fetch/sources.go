@@ -129,7 +129,7 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 	now := c.Peers.GetUptime()
 	for _, f := range fetches {
 		mode := replicationpb.ModeDeclineHot
-		if f.isScan || c.HotBlockPolicy == NeverRelay {
+		if f.isScan {
 			mode = replicationpb.ModeServeHot
 		}
 		target := f.takeNextTarget(mode, func(holder locator.Location) (rank int) {

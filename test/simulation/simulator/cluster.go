@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -20,7 +19,6 @@ import (
 // shape is what the seed decides once for a run.
 type shape struct {
 	memberCount, initialPeerCount int
-	hotBlockPolicy                fetch.HotBlockPolicy
 	bucketBits                    int
 	cacheBytes                    int64
 	retention                     time.Duration
@@ -31,7 +29,6 @@ func drawShape() shape {
 	return shape{
 		memberCount:      drawElement([]int{5, 5, 7}),
 		initialPeerCount: 3 + rand.N(drawElement([]int{4, 12})),
-		hotBlockPolicy:   drawElement([]fetch.HotBlockPolicy{fetch.RelayByUpstreams, fetch.RelayByReaders, fetch.RelayAlongRoute}),
 		bucketBits:       1 + rand.N(6),
 		cacheBytes:       drawElement([]int64{16 << 10, 16 << 20}),
 		retention:        drawElement([]time.Duration{20 * time.Second, 48 * time.Hour}),

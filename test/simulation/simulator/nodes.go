@@ -77,7 +77,7 @@ func (m *machine) startPeer() error {
 	})
 	blocks, err := replication.New(replication.Config{
 		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", Logger: logger,
-		BucketBits: c.bucketBits, HotBlockPolicy: c.hotBlockPolicy, PreloadLocations: drawBoolean(0.5),
+		BucketBits: c.bucketBits, PreloadLocations: drawBoolean(0.5),
 	})
 	if err != nil {
 		return err
