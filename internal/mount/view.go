@@ -74,19 +74,8 @@ func NewView(config Config, viewConfig ViewConfig, currentTime time.Time) (view 
 	return v, err
 }
 
-// OpenMount returns a new detached mount of a view that has no mount point, after passing it to prepare. A permission
-// check on its root then does not wait for the ring. Calls must not overlap.
-func (v *View) OpenMount(prepare func(mount *os.File) error) (*os.File, error) {
-	mount, err := v.fs.kernel.OpenMount()
-	if err != nil {
-		return nil, err
-	}
-	defer v.fs.kernel.SkipRootCheck()()
-	if err := prepare(mount); err != nil {
-		return nil, errors.Join(err, mount.Close())
-	}
-	return mount, nil
-}
+// OpenMount returns a new detached mount of a view that has no mount point.
+func (v *View) OpenMount() (*os.File, error) { return v.fs.kernel.OpenMount() }
 
 // Release lets the view end with its last mount.
 func (v *View) Release() {

@@ -51,6 +51,9 @@ func (v *View) Compare(ctx context.Context, index id.CommitIndex) (c Comparison,
 	if err == nil {
 		err = v.completeComparison(ctx, &c)
 	}
+	if position := slices.Index(c.identities, id.RootIdentity); err == nil && position >= 0 {
+		v.fs.tree.RememberAt(c.Index, id.RootIdentity, c.pointers[position]) // Every task needs it first.
+	}
 	return c, err
 }
 

@@ -54,16 +54,37 @@ func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch
 		return reply, errkind.Unavailable.Errorf("the start of an earlier task is still waiting for the ring: %w", ctx.Err())
 	}
 	v, err := s.reuseView(ctx)
-	if err == nil && v == nil && s.target.Index == 0 {
-		s.target.CurrentTime = time.Now()
-		_, s.target.Index, err = p.template.Namespace.Tree.Ring.Read(ctx, nil)
-	}
-	if err != nil {
-		return reply, err
+	if err == nil {
+		err = s.loadRoot(ctx, v)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if err != nil {
+		if v != nil {
+			v.isReserved = false
+		}
+		return reply, err
+	}
 	return s.addTaskLocked(v, caller, &task{writePaths: request.WritePaths})
+}
+
+// loadRoot caches the root directory of v, or of the target if v is nil. Marking the task's mount makes the kernel ask
+// for it, and a thread of the peer must not wait long for the peer.
+func (s *start) loadRoot(ctx context.Context, v *view) error {
+	source := s.template.Namespace.Tree
+	if v != nil {
+		s.target.Index = v.GetIndex()
+	} else if s.target.Index == 0 {
+		s.target.CurrentTime = time.Now()
+		pointers, index, err := source.Ring.Read(ctx, []id.Identity{id.RootIdentity})
+		if err != nil {
+			return err
+		}
+		s.target.Index = index
+		source.RememberAt(index, id.RootIdentity, pointers[0])
+	}
+	_, err := source.At(s.target.Index).Load(ctx, id.RootIdentity)
+	return err
 }
 
 // resolveWhen sets the target, and the placeholders for the write paths that it lacks.
@@ -240,13 +261,13 @@ func (s *start) mountTaskLocked(v *view, caller *unix.Ucred, t *task) (reply lau
 		t.marks[0], err = watcher.watchFileSystem(reply.Sentinel)
 	}
 	if err == nil {
-		reply.View, err = v.OpenMount(func(mount *os.File) (err error) {
-			t.marks[1], err = watcher.watchMount(mount)
-			return err
-		})
+		reply.View, err = v.OpenMount()
+	}
+	if err == nil {
+		t.marks[1], err = watcher.watchMount(reply.View)
 	}
 	if err != nil {
-		_, _ = t.process.Close(), reply.Sentinel.Close()
+		_, _, _ = t.process.Close(), reply.Sentinel.Close(), reply.View.Close() // The mounts may be nil.
 		return launch.Reply{}, err
 	}
 	return reply, nil

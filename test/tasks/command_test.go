@@ -126,3 +126,20 @@ func TestBenchmarkLoadsShotsInTasks(t *testing.T) {
 		--max-file-size 128KiB --duration 1s --rate 10 --timeout 2m --keep`)
 	require.Regexp(t, `(?s)next-frame.*local-frame`, report)
 }
+
+func TestTaskFailsWithItsPeerAndNeverSeesTheLocalDisk(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/out; echo scene >$A/scene`)
+	task := startTask(t, sh, `--write $A/out`)
+	cluster.Kill("peer1")
+	require.Contains(t, task.runLine(`cat $A/scene`), "not connected")
+	require.Contains(t, task.runLine(`touch $A/out/frame`), "not connected")
+	sh.AssertFailure(`pumalo run -- true`, 4, "Start the peer")
+	cluster.Restart("peer1")
+	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
+}
+
+func TestTaskInANewCluster(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.AssertOutput(`pumalo run -- ls $A; pumalo run --write $A -- touch $A/first; pumalo run -- ls $A`, "first")
+}

@@ -35,7 +35,7 @@ type Channel struct {
 	stopped     chan struct{}
 
 	isStopping atomic.Bool
-	// mountingThreadID is the thread in SkipRootCheck, or zero.
+	// mountingThreadID is the thread that runs disablePollRequests, or zero.
 	mountingThreadID atomic.Uint32
 
 	readerMutex sync.Mutex // A new reader is added to both counts under it.
@@ -87,22 +87,14 @@ func (c *Channel) closeDevice() {
 // Done is closed once the file system is unmounted, its last descriptor is closed and every handler has returned.
 func (c *Channel) Done() <-chan struct{} { return c.stopped }
 
-// SkipRootCheck answers the calling goroutine's permission checks on the root directory without the file system, until
-// the result is called. Such periods must not overlap.
-func (c *Channel) SkipRootCheck() (end func()) {
-	runtime.LockOSThread()
-	c.mountingThreadID.Store(uint32(unix.Gettid()))
-	return func() {
-		c.mountingThreadID.Store(0)
-		runtime.UnlockOSThread()
-	}
-}
-
 // disablePollRequests provokes a POLL request, which go-fuse answers with ENOSYS so that the kernel sends no other.
 // Go's runtime would otherwise make the first one while it holds a processor, which can deadlock a process that
 // uses its own mount.
 func (c *Channel) disablePollRequests(directory string) error {
-	defer c.SkipRootCheck()()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	c.mountingThreadID.Store(uint32(unix.Gettid()))
+	defer c.mountingThreadID.Store(0)
 	descriptor, err := unix.Open(filepath.Join(directory, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)

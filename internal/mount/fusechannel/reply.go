@@ -42,7 +42,7 @@ type adapter struct {
 	channel *Channel
 }
 
-// GetAttr answers the permission check of SkipRootCheck, so that mounting does not wait for the file system.
+// GetAttr answers the permission check of disablePollRequests, so that mounting does not wait for the file system.
 func (r adapter) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if input.Pid == 0 || input.Pid != r.channel.mountingThreadID.Load() {
 		return r.RawFileSystem.GetAttr(interrupt, input, out)
