@@ -10,10 +10,32 @@ The serving limit of 112 MiB/s stands for a gigabit link. CPU time and TLS hands
 latencies are those of a model. Every peer reads 300 blocks of 8 KiB (a directory; 21 ms alone), or 64 blocks of
 256 KiB, 16 at a time (a texture; 143 ms alone).
 
+## Decision
+
+Only `upstreams` remains. Commit 9513892 removed the setting `hot_blocks` and the three other policies, which are in its parent.
+
+The earlier comparisons below ran the policies at different times, with two peers on a machine. The last one used 128 four-core machines
+with one peer each, slices and load profiles (ee21e00). A signal switched the policy of the running peers, so connections and caches stayed
+as they were. After a warm-up, each policy ran once in each of three rounds, in a different order and on a new shot of that round's shape.
+
+    pumalo bench hot-shot --seed ROUND --rounds 1 --readers 128 --max-file-size 32MiB --metrics ...
+
+| `hot_blocks` | p50, ms | p99, ms | Alone, ms | p99 / alone | Busiest / mean |
+|---|---|---|---|---|---|
+| `off` | 564, 544, 768 | 910, 1064, 1361 | 515, 472, 498 | 1.8, 2.3, 2.7 | 3.4, 2.5, 3.7 |
+| `route` | 562, 607, 880 | 842, 1048, 1251 | 535, 483, 524 | 1.6, 2.2, 2.4 | 2.7, 2.9, 3.4 |
+| `readers` | 792, 638, 744 | 1121, 1000, 1107 | 555, 434, 474 | 2.0, 2.3, 2.3 | 2.3, 2.3, 2.1 |
+| `upstreams` | 532, 725, 698 | 857, 1115, 1256 | 530, 449, 519 | 1.6, 2.5, 2.4 | 2.5, 2.4, 2.2 |
+
+No answer was wrong. The times differ more between rounds than between policies, so they decide nothing, and no policy keeps the p99 within
+twice one reader's. That ratio compares the slowest machines with a median one: the slowest of the five single readers already took 1.1 to
+1.5 times their median. Only `readers` and `upstreams` keep the busiest peer under three times the mean, and the others exceed it further
+with 500 peers. Between those two, the [count of requests](#upstreams) in a steady load decided. 500 machines were not run.
+
 ## Options
 
 A holder declines a block that it has recently sent six times and for 64 KiB. Cold blocks therefore cross the network
-once. The reader then tries one relay, and otherwise insists at a holder. The setting `hot_blocks` selects the relay.
+once. The reader then tries one relay, and otherwise insists at a holder. The setting `hot_blocks` selected the relay.
 Ranges are over three runs:
 
 | `hot_blocks` | Directory: busiest / mean | p99 | Texture: busiest / mean | p99 |

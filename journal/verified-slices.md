@@ -56,7 +56,21 @@ The wrong guess was that the bytes were most of the time. With a ninth of them, 
 p99 is missed by a factor of four. Of a read's 0.75 ms, the fetch call takes 0.55, and the holder's hashing is under 0.1 of that. The rest
 was not traced. A fetch wakes four threads in sequence, each of which costs 30 to 80 us here ([fuse-round-trip.md](fuse-round-trip.md)).
 
-### Upstreams and sparse readers
+## Measurements on separate machines
+
+32 four-core peers with a round trip of at least 2 ms, and one ring member. The release afa10f0, ee21e00 and MooseFS ran side by side and took
+turns, with `--files 8 --size 32MiB --reads 200`. The first run of each also opened connections.
+
+| | afa10f0 | Slices | MooseFS |
+|---|---|---|---|
+| `pread` | 8.8/32.9, 9.0/30.6, 9.1/27.1 | 3.8/13.1, 3.5/10.0, 3.9/11.4 | 3.2/12.1, 3.2/11.6, 3.1/10.3 |
+| Its bytes | 11.7, 12.2, 12.3 | 1.32, 1.38, 1.45 | |
+| `mmap`, one run | 10.5/28.9 | 6.7/17.4 | 5.3/17.9 |
+| Its bytes | 15.6 | 7.3 | |
+
+The median is one round trip, as MooseFS's is. The runs had different seeds; why the bytes rose from one to the next was not isolated.
+
+## Upstreams and sparse readers
 
 Readers of one texture share its header and its popular tiles, so holders name them as each other's upstreams, which then lack the
 next tile. A sparse read therefore asks only an upstream that has already sent something. That still left 21 to 52 misses in 2,400 reads,
