@@ -141,6 +141,70 @@ These variants ran in Pumalo, after the prefetching changes of prefetch.md, on o
 - **Following the caller** lost even on dedicated cores, against the model. Each move costs about 100 us, and every handler that blocks
   starts a reader that must move again.
 
+## On separate machines, following the caller wins
+
+Everything above ran on one large machine. On four-core virtual machines a warm load took 127 to 340 ms, of which handlers were a
+tenth. The C model (8 us of work in the server, 5 us in the caller) shows why. Round trips in us, three runs on a typical and on the
+slowest of 14 machines:
+
+| Server | Idle cores, typical | Idle cores, slowest | Four busy loops, typical |
+|---|---|---|---|
+| Blocking | 95, 87, 92 | 137, 155, 127 | 57, 108, 166 |
+| Spinning | 50, 51, 52 | 65, 65, 54 | 116, 112, 120 |
+| Spinning with `sched_yield` | 53, 54, 57 | 55, 59, 55 | |
+| Spinning, and a `SCHED_IDLE` loop keeps every core awake | 45, 45, 44 | 53, 56, 52 | |
+| Blocking, in `SCHED_FIFO` | 87, 86, 90 | 108, 128, 89 | 116, 116, 108 |
+| Blocking, at nice -20 | | | 111, 114, 110 |
+| Blocking, with a time slice of 100 us | | | 146, 56, 165 |
+| Pinned to the caller's last core | 108, 101, 114 | 136, 263, 182 | 67, 58, 65 |
+| The same, in `SCHED_IDLE` while it replies | 34, 34, 34 | 40, 39, 38 | |
+| The same, always in `SCHED_IDLE` | 29, 28, 28 | 30, 32, 34 | |
+| Both pinned to one core (the roofline) | 29, 28, 28 | 30, 30, 29 | 57, 54, 53 |
+
+**A slow machine is one whose host wakes a halted core slowly.** On one core all machines are alike. Neither Go's timers nor its scheduler
+are the cause, as the next table shows. Fresh memory is a second cause: in a profile of a peer that stored blocks, 28% of the time was the
+kernel's first touch of new pages, which is also what a cold OPEN pays for the page that it stores.
+
+A prototype with one switch for each change ran a warm load of 300 files from a C program (1,800 requests). Each figure is the median, over
+nine machines, of the median of 3 to 5 loads, in ms.
+
+| | Idle cores | The slowest machine | Four busy loops |
+|---|---|---|---|
+| Before: spin, yield if a core is idle, raw system calls | 89 | 174 | 133 |
+| No spinning | 173 | 461 | 142 |
+| Never yielding | 84 | 129 | |
+| Always yielding | | | 140 |
+| Always spinning for 1 ms | | | 159 |
+| No raw system calls | 94 | 139 | 123 |
+| No watchdog | 91 | 128 | 126 |
+| `SCHED_IDLE` while replying, without following | 86 | 119 | |
+| Following, without spinning | 207 | 515 | **89** |
+| The same, in `SCHED_IDLE` while replying | **57** | **83** | 126 |
+| That, moving but not staying pinned, with spinning | 74 | 115 | |
+
+So the reader follows, and uses `SCHED_IDLE` only where it is needed. It takes that policy when the caller has left its core, and drops it
+when a reply has taken 1 ms. That needs no count of idle cores. Yielding and the long spin were removed; commit 01014d5 has them.
+
+The earlier objection to `SCHED_IDLE` was starvation. The thread now has that policy only inside what Go takes for one system call, where it
+holds no lock and no garbage collection waits for it, and the watchdog resets the policy after 2 to 4 ms. Leaving the policy needs
+`CAP_SYS_NICE`, so an ordinary user's mount only spins. The caller's core is read only during a LOOKUP, because `/proc/PID/stat` blocks
+while that process closes descriptors in `execve`, and so would deadlock in a FLUSH.
+
+The result, on seven other machines, alternating with `afa10f0`, in ms:
+
+| | Idle cores | Four busy loops |
+|---|---|---|
+| `afa10f0` | 101, 92, 85 | 200, 185, 208 |
+| Following | 70, 65, 68 | 125, 123, 126 |
+| Without following | 106 | 201, and 210 without spinning |
+| Following, never in `SCHED_IDLE` | 328 | 126 |
+| Following, always in `SCHED_IDLE` | 65 | |
+| The caller in another scheduling group (`setsid`): `afa10f0`, following | 100, 64 | |
+| Two callers, whom the reader does not follow: spinning | 111 | 319, 265 |
+| Two callers, no spinning | 161 | 248, 215 |
+
+Spinning loses on busy cores and wins on idle ones, so it now runs only while `/proc/loadavg` shows an idle core.
+
 ## Other changes on this path
 
 - **Reusing the verification of a directory's hints** cut a failed lookup's handler from 14-17 to 10-11 us, and the warm load from
