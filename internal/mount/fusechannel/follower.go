@@ -25,11 +25,15 @@ const (
 	maxFollowScore = 24
 	// largeTransferPenalty is subtracted for a large READ or WRITE, which should run beside the caller's own copying.
 	largeTransferPenalty = 4
+	// newReaderPenalty is subtracted when a handler blocks. The next reader's move costs what following saves on that many requests.
+	newReaderPenalty = 6
 	// unreachableScore delays the next attempt to follow a caller whose core is unknown or outside the daemon's affinity.
 	unreachableScore = -256
 
-	// The reader checks the caller's core after it has found the queue empty this often. The interval doubles for as
-	// long as the caller stays.
+	// slowWaitTime is more than a caller on the reader's core takes between two requests, unless it computes.
+	slowWaitTime = 50 * time.Microsecond
+	// The reader checks the caller's core after minCheckInterval slow waits in a row, an interval that doubles for as
+	// long as they go on and the caller stays, and after maxCheckInterval waits of any length.
 	minCheckInterval = 2
 	maxCheckInterval = 32
 
@@ -45,8 +49,6 @@ type follower struct {
 	needsIdlePolicy atomic.Bool
 	// pinnedRequestID is the last request of the followed thread that a pinned reader has received.
 	pinnedRequestID atomic.Uint64
-	// isCheckDue makes the pinned reader check the caller's core soon.
-	isCheckDue atomic.Bool
 	// idleThreadID is the reader's thread while that may be in SCHED_IDLE, else zero.
 	idleThreadID atomic.Int32
 }
@@ -71,6 +73,12 @@ func (f *follower) recordRequest(header *fuse.InHeader) (shouldFollow, isSameThr
 	return score >= minFollowScore, isSameThread
 }
 
+func (f *follower) recordNewReader() {
+	if score := f.score.Load(); score > 0 {
+		f.score.Store(max(score-newReaderPenalty, 0))
+	}
+}
+
 // getTransferSize returns the size of a READ or WRITE, else zero.
 func getTransferSize(header *fuse.InHeader) uint32 {
 	switch header.Opcode {
@@ -87,8 +95,25 @@ type corePin struct {
 	isPinned     bool
 	core         int
 	allowedCores unix.CPUSet // the thread's affinity before it was pinned
-	// emptyQueueCount counts up to checkInterval.
-	emptyQueueCount, checkInterval int
+
+	// waitStartTime is when the reader found the queue empty, or zero if it has not since the caller's last request.
+	waitStartTime                           time.Time
+	waitCount, slowWaitCount, checkInterval int
+}
+
+// recordRequest notes the end of any wait, and reports whether the caller may be on another core.
+func (p *corePin) recordRequest(now time.Time) (isCheckDue bool) {
+	hasWaited := !p.waitStartTime.IsZero()
+	if hasWaited {
+		p.waitCount++
+	}
+	if hasWaited && now.Sub(p.waitStartTime) >= slowWaitTime {
+		p.slowWaitCount++
+	} else {
+		p.slowWaitCount, p.checkInterval = 0, minCheckInterval
+	}
+	p.waitStartTime = time.Time{}
+	return !p.isPinned || p.slowWaitCount >= p.checkInterval || p.waitCount >= maxCheckInterval
 }
 
 // moveTo reports whether the calling goroutine is now pinned to core.
@@ -128,11 +153,8 @@ func (r *reader) followCaller(header *fuse.InHeader) {
 	if !isSameThread {
 		return
 	}
-	if f.isCheckDue.Load() && f.isCheckDue.Swap(false) {
-		pin.emptyQueueCount, pin.checkInterval = 0, minCheckInterval
-	}
 	// During a LOOKUP the caller cannot hold the lock of execve, for which reading its core would wait.
-	if header.Opcode == opcodeLookup && (!pin.isPinned || pin.emptyQueueCount >= pin.checkInterval) {
+	if pin.recordRequest(r.lastRequestTime) && header.Opcode == opcodeLookup {
 		r.checkCallerCore(header.Pid)
 	}
 	if pin.isPinned {
@@ -142,7 +164,7 @@ func (r *reader) followCaller(header *fuse.InHeader) {
 
 func (r *reader) checkCallerCore(threadID uint32) {
 	pin := &r.pin
-	pin.emptyQueueCount = 0
+	pin.waitCount, pin.slowWaitCount = 0, 0
 	core, err := process.ReadCore(threadID)
 	if err == nil && pin.isPinned && core == pin.core {
 		pin.checkInterval = min(2*pin.checkInterval, maxCheckInterval)
@@ -172,7 +194,6 @@ func (c *Channel) writeReply(requestID uint64, parts []unix.Iovec) error {
 	f.idleThreadID.Store(0)
 	if time.Since(startTime) > maxIdleReplyTime {
 		f.needsIdlePolicy.Store(false)
-		f.isCheckDue.Store(true)
 	}
 	return err
 }

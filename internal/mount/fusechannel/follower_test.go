@@ -122,3 +122,17 @@ func TestWatchdogEndsTheIdlePolicyOfAStarvingReader(t *testing.T) {
 		return err == nil && attributes.Policy == unix.SCHED_NORMAL
 	}, testTimeout, time.Millisecond)
 }
+
+func TestCallerIsNotFollowedIfMostHandlersBlock(t *testing.T) {
+	for requestsPerReader, isExpectedToFollow := range map[int]bool{2: false, 4 * newReaderPenalty: true} {
+		var f follower
+		for index := range 100 * requestsPerReader {
+			if shouldFollow, _ := f.recordRequest(&fuse.InHeader{Opcode: opcodeLookup, Caller: fuse.Caller{Pid: 1}}); index > maxFollowScore {
+				require.Equal(t, isExpectedToFollow, shouldFollow, requestsPerReader)
+			}
+			if index%requestsPerReader == 0 {
+				f.recordNewReader()
+			}
+		}
+	}
+}

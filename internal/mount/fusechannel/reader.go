@@ -1,6 +1,7 @@
 package fusechannel
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -76,6 +77,7 @@ func (c *Channel) EnsureReader() {
 	defer c.readerMutex.Unlock()
 	if c.availableCount.CompareAndSwap(0, 1) {
 		c.readerCount++
+		c.follower.recordNewReader()
 		go c.runReader()
 	}
 }
@@ -175,7 +177,7 @@ func (r *reader) receiveRequest(buffer []byte) int {
 			r.backlogCount = 0
 			switch {
 			case r.pin.isPinned: // The caller needs this core.
-				r.pin.emptyQueueCount++
+				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
 			case r.availableCount.Load() == 1:
 				length, err = r.spinner.read(r.device, buffer)
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
