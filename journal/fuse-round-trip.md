@@ -205,6 +205,42 @@ The result, on seven other machines, alternating with `afa10f0`, in ms:
 
 Spinning loses on busy cores and wins on idle ones, so it now runs only while `/proc/loadavg` shows an idle core.
 
+In `pumalo bench shot-load` on seven machines, without and with following, p50/p99 in ms:
+
+| Run | Cold | Warm | Just published |
+|---|---|---|---|
+| 1 | 539/1210, 434/634 | 217/335, 171/239 | 396/551, 357/790 |
+| 2 | 449/972, 418/745 | 191/302, 172/216 | 317/1110, 342/752 |
+| 3, other machines, with load profiles | 341/620, 194/462 | 203/455, 140/391 | 308/458, 245/370 |
+
+A trace of the third run has 97-99% of a load's requests on a pinned reader, with 13 to 40 moves. The gaps of 40 to 500 us between requests fell
+from 30-120 ms in a load to 3-17 ms. A warm load's remainder is about 70 ms of handlers and replies, which now include the caller's own time,
+and 5 to 10 lookups that take 1 to 5 ms each.
+
+- **Checking the caller's core after two slow waits in a row**, instead of after a growing count of all waits, changed nothing on idle cores
+  (63 and 70 against 64 and 65 ms) and gave 111 against 143 ms on busy ones, in one run.
+- **A caller whose lookups nearly all start another reader** made each of them move: 3,400 moves in 7,000 requests, and twice the
+  handlers' time. A new reader now lowers the score that following needs. That fix has a test, and was not timed.
+- **The idle reply as a raw system call** gave 63 and 66 ms, too little for a garbage collection that could wait on a starving thread.
+- **Fewer requests** were not built. Attributes in LOOKUP replies would save about 60 of 2,230, and the others cannot be cached without stale answers.
+
+### CPU at 1,000 calls a second
+
+Percent of a core for `stat` calls 1 ms apart, as medians over seven machines.
+
+| | 300 paths in 44 directories | One path, other machines |
+|---|---|---|
+| `afa10f0`, whose 1 ms spin never ends | 100 | 98 |
+| Now | 16, 17 | 12, 13 |
+| Without following | 19 | 11 |
+| Waiting through Go's scheduler, not in a raw `ppoll` | 23 | |
+| Without the watchdog | 18 | |
+| The C server, with no handler | | 4.4 (2.6 to 7) |
+
+The watchdog's Go timer woke a thread 500 times a second, and a prototype without it took 17.5 against 19.3. Its `timerfd` is postponed by
+requests and costs nothing measurable. The aim of 5% is about what the C server needs to sleep and wake on these machines. Of Pumalo's
+time, a profile had 42% in context switches and wake-ups, 17% in handlers, 14% in Go's scheduler and 8% in reading the caller's core.
+
 ## Other changes on this path
 
 - **Reusing the verification of a directory's hints** cut a failed lookup's handler from 14-17 to 10-11 us, and the warm load from

@@ -71,6 +71,24 @@ Two further steps were expected to gain about 10 ms each, and gained nothing. On
 | The first OPEN also stores a cached first block in the kernel (1abb54b, reverted) | 233/294 | 251/319, 239/289 |
 | Files of up to 1 MiB are prefetched whole (both with fewer Go processors) | 217/266 | 225/271 |
 
+## Following a listing
+
+A first `ls -lR` or `find` waited twice in each directory of more than 32 entries, which no lookup prefetches whole. A listing now loads
+the directories below it, level by level. Files follow only once a program has looked up eight of them in the listing's order, so `find` and
+an interpreter's scan of a package cause no further file fetch. They are then loaded 512 ahead of a depth-first walk.
+
+Trees of 1,226 entries on seven machines with a round trip of 2 ms; the median over the machines of each run, in ms:
+
+| | Without | With |
+|---|---|---|
+| First `ls -lR`, 35 directories of 34 files | 748, 639, 719 | 251, 245, 272 |
+| First `find`, 35 directories of 28 files and 6 directories | 354, 346, 333 | 106, 101, 121 |
+| The `find` that follows it at once | 50, 44, 41 | 54, 59, 114 |
+| First `ls -lR` and `find`, 120 directories of 9 files, three levels deep | 432 and 103 | 381 and 95 |
+
+The slower second `find` was not explained. On the last tree `afa10f0` took 587 and 152, and MooseFS 1,699 and 721. Turning off the subtree
+prefetch of lookups there gave 498 and 97, so it stays. READDIRPLUS would save no request, because a file's entry has no timeout.
+
 ## Block size and inline limit
 
 Same cluster, with steps 1 and 2. The large file has 2 GiB. Each first run was on a fresh virtual machine, whose first touch of any
