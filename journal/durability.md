@@ -97,6 +97,10 @@ figure adds 0.5 s, for listing buckets of 125,000 blocks over 1 Gbit/s. That all
 The release ran without the settings that it lacks, so no peer was always on. In one trial each with silent victims, the slowest
 read took 5.4 s at 30%, 6.2 s at 60%, and 13.3 s at 50%, which fails that test's limit of 10 s.
 
+The only hour-long absence is no clean measurement. The machine's disk was full for 8 minutes of it, and the survivors' stores
+shrank by 222 MB, about the size of their fragments, which peers evict when space is short. The test passed, because it took the net
+growth. It now adds up the growth of each store separately.
+
 On 100 one-core machines, the first runs with 30% and 50% were wasted, because their output was cut off; a second reader 50 s after
 that 30% partition read everything. The repeated runs are in docs/performance.md. With half of the peers killed, the slowest
 read took 17 s, against a goal of 10. There, a read of 48 MiB takes 9 s when it succeeds, and a block without holders is retried

@@ -68,32 +68,42 @@ func TestOnlyAlwaysOnPeersRemain(t *testing.T) {
 		})
 		absent := r.listPeerNames()[:absentCount]
 		survivors := r.listOtherPeers(absent)
-		absentBytes, initialBytes := r.sumStoredBytes(absent), r.sumStoredBytes(survivors)
+		absentBytes := r.sumStoredBytes(absent)
 		newest := generateDataset(r.random, "/newest", len(r.dataset.files)/10, 1<<20)
 		newest.save(t, r.Connect("peer1"))
 		r.failPeers(absent)
-		failureTime, newestBytes := time.Now(), r.sumStoredBytes(survivors)-initialBytes
+		failureTime, initialSizes := time.Now(), r.listStoreSizes(survivors)
 
 		reader := r.Connect(survivors[0])
 		newest.requireReadable(t, reader)
 		r.dataset.requireReadable(t, reader)
 		time.Sleep(*absenceDuration - time.Since(failureTime))
-		// The growth of the stores counts every kind of copy, whichever mechanism made it.
-		copiedBytes := r.sumStoredBytes(survivors) - initialBytes - newestBytes
+		// The growth of the stores counts every kind of copy, whichever mechanism made it. One that shrinks offsets nothing.
+		var copiedBytes int64
+		for index, size := range r.listStoreSizes(survivors) {
+			copiedBytes += max(size-initialSizes[index], 0)
+		}
 		t.Logf("in %s the stores grew by %d bytes, %.1f%% of the %d absent bytes", *absenceDuration, copiedBytes, 100*float64(copiedBytes)/float64(absentBytes), absentBytes)
 		assert.Less(t, copiedBytes, absentBytes/10, "copied bytes")
 		r.requireSavesSucceed(survivors[1], survivors[2])
 	})
 }
 
-// sumStoredBytes adds up whole copies and fragments.
-func (r *trial) sumStoredBytes(peerNames []string) (sum int64) {
+// listStoreSizes returns the bytes of whole copies and those of fragments for each peer.
+func (r *trial) listStoreSizes(peerNames []string) (sizes []int64) {
 	for _, name := range peerNames {
 		storedBytes, err := r.Connect(name).GetStoredBytes(r.t.Context())
 		require.NoError(r.t, err)
-		sum += storedBytes
+		sizes = append(sizes, storedBytes, int64(r.sumMetrics([]string{name}, "pumalo_archive_stored_bytes")))
 	}
-	return sum + int64(r.sumMetrics(peerNames, "pumalo_archive_stored_bytes"))
+	return sizes
+}
+
+func (r *trial) sumStoredBytes(peerNames []string) (sum int64) {
+	for _, size := range r.listStoreSizes(peerNames) {
+		sum += size
+	}
+	return sum
 }
 
 func (r *trial) locateLargestFile(peerName string) []client.BlockLocation {
