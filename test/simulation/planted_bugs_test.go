@@ -38,6 +38,10 @@ var plantedBugs = []plantedBug{
 	{"committing under an expired lock", []patch{
 		{"internal/filelock/session.go", "change.RequireGuard(s)", "_ = change"},
 	}},
+}
+
+// corruptionBugs run with the scenario corrupt-peers, because the random faults seldom damage a block that is then read.
+var corruptionBugs = []plantedBug{
 	{"skipping the hash check", []patch{
 		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
 		{"internal/blockslice/slice.go", "id.HashBlock(s.Data) == hash", "len(s.Data) > 0"},
@@ -82,6 +86,7 @@ var archiveBugs = map[string][]plantedBug{
 // Without -bug-seeds it checks only that the patches still apply.
 func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
+	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
 	for scenarioName, bugs := range archiveBugs {
 		runPlantedBugs(t, bugs, scenarioName)
 	}
