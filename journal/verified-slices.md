@@ -73,5 +73,13 @@ The median is one round trip, as MooseFS's is. The runs had different seeds; why
 ## Upstreams and sparse readers
 
 Readers of one texture share its header and its popular tiles, so holders name them as each other's upstreams, which then lack the
-next tile. A sparse read therefore asks only an upstream that has already sent something. That still left 21 to 52 misses in 2,400 reads,
-one at each of up to four upstreams, and each is a second round trip. Now one miss makes sparse reads skip them all.
+next tile. A sparse read therefore asks only an upstream that has already sent something. That rule was not timed by itself. It left 21 to 52 misses in a run of
+2,400 reads, each of which is a second round trip.
+
+The guess was that each reader missed once at each of up to four upstreams. So 68fc0bd let one miss make sparse reads skip them all, and the runs
+on separate machines included it. It gained nothing by itself, and was reverted. Which requests miss was not traced.
+
+| One machine, alternating | Without | With |
+|---|---|---|
+| Misses | 13, 16, 17 | 19, 27, 33 |
+| `pread` | 0.75/2.09, 0.74/2.24, 0.76/2.17 | 0.82/2.35, 0.76/2.35, 0.78/2.19 |

@@ -259,16 +259,3 @@ func TestUpstreamServesAPartOfItsSlices(t *testing.T) {
 		require.EqualValues(t, 1, sumMetric(t, "upstream_misses_total", downstream.testPeer))
 	})
 }
-
-func TestSparseReaderMissesAtOnlyOneUpstream(t *testing.T) {
-	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
-		f, reader := writeFile(t, c.Peers[0], 8*version.BlockSize), addFileReader(t, c)
-		for _, upstream := range c.Peers[1:5] {
-			reader.Service.AddUpstream(upstream.Overlay.Self())
-		}
-		for blockIndex := range 8 {
-			reader.checkRange(t, f, blockIndex*version.BlockSize, tileSize)
-		}
-		require.EqualValues(t, 1, sumMetric(t, "upstream_misses_total", reader.testPeer))
-	})
-}

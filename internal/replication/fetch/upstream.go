@@ -58,14 +58,10 @@ func (u *upstreamSet) addPeer(source *peers.Peer, hasSentBlock bool, now time.Du
 	}
 }
 
-// recordMiss removes source. The others have probably read the same, so sparse reads skip them until they send again.
-func (u *upstreamSet) recordMiss(source *peers.Peer) {
+func (u *upstreamSet) removePeer(source *peers.Peer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.upstreams = slices.DeleteFunc(u.upstreams, func(known upstream) bool { return known.Peer == source })
-	for index := range u.upstreams {
-		u.upstreams[index].hasSentBlock = false
-	}
 }
 
 // assignFetches makes fetches try an upstream first, if there is one. A retry does not, because any reader may be waiting
@@ -137,7 +133,7 @@ func (c *Client) updateUpstreams(target fetchTarget, results []*replicationpb.Fe
 	case hasBlock:
 		c.AddUpstream(target.source, true)
 	default:
-		c.upstreams.recordMiss(target.source)
+		c.upstreams.removePeer(target.source)
 	}
 }
 
