@@ -220,7 +220,9 @@ and 5 to 10 lookups that take 1 to 5 ms each.
 - **Checking the caller's core after two slow waits in a row**, instead of after a growing count of all waits, changed nothing on idle cores
   (63 and 70 against 64 and 65 ms) and gave 111 against 143 ms on busy ones, in one run.
 - **A caller whose lookups nearly all start another reader** made each of them move: 3,400 moves in 7,000 requests, and twice the
-  handlers' time. A new reader now lowers the score that following needs. That fix has a test, and was not timed.
+  handlers' time. A new reader now lowers the score that following needs. Those were lookups in history, whose permission check derived
+  two contexts from the request although it rarely waits. Without those, 1,500 of 1,500 such lookups ran on a pinned reader, against 8. Neither
+  fix was timed.
 - **The idle reply as a raw system call** gave 63 and 66 ms, too little for a garbage collection that could wait on a starving thread.
 - **Fewer requests** were not built. Attributes in LOOKUP replies would save about 60 of 2,230, and the others cannot be cached without stale answers.
 

@@ -36,7 +36,7 @@ type ringOutage struct {
 func (n *Namespace) readNewestTree(ctx context.Context, read func(context.Context, newestTree) error) error {
 	for {
 		isOutage, index := n.outage.isActive.Load(), id.CommitIndex(n.outage.lastKnownIndex.Load())
-		attemptCtx, cancel := context.WithTimeout(ctx, ringProbeTimeout)
+		attemptCtx, cancel := goroutine.WithLazyTimeout(ctx, ringProbeTimeout)
 		err := n.readNewestTreeOnce(attemptCtx, isOutage, index, read)
 		isTimeout := attemptCtx.Err() != nil
 		cancel()

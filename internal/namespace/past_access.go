@@ -151,7 +151,7 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 		return nil, nil, err
 	}
 	atPath, sameIdentity = nodes[:len(entries)], nodes[len(entries):]
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group // A derived context would make each lookup on a mount start another FUSE reader.
 	group.SetLimit(historyReadConcurrency)
 	for index, entry := range entries {
 		// A save by rename deletes the old identity. The new one at the path then stands for it.
