@@ -74,3 +74,26 @@ Median of 60 runs of `pumalo run -- true`, in three alternating runs on a 32-cor
 `pumalo --version` takes 12-13 ms there, and reaching that initializer 6.3-7.4. Go orders initializers by import path, so
 anything that imports `strings` runs after about 120 packages. Avoiding it and `x/sys/unix` would save perhaps 3 ms for each
 exec, for hand-written system calls; not done.
+
+## On separate machines
+
+32 four-core peers and five ring hosts, with a round trip of 2 ms. The command was `bench shot-load --tasks --shots 8
+--large-shot-files 0 --rate 3 --save-rate 20 --duration 20s --publish-interval 7s --max-file-size 32MiB`. Each time includes
+both process starts, and the loader's own is 13 ms. No run had a wrong answer. There was time for only one or two runs each.
+
+| p50/p99, ms | Cold here | First ever | Next frame | The same process on ext4 |
+|---|---|---|---|---|
+| `afa10f0`, ordinary mount, no process start | 463/941, with the first ever | | 257 (warm) | |
+| This commit, the same way | 252/720, with the first ever | | 184 (warm) | |
+| `pumalo run` | 202/435, 154/357 | 545/688, 446/628 | 56/104, 53/94 | 27/52, 26/56 |
+| Without the filler | 173/427 | 378/552 | 65/122 | 24/41 |
+| Without keeping idle views (9 s of traffic) | 163/342 | 404/555 | 93/237 | 24/38 |
+
+Keeping views gains 38 ms for the next frame, and reading changed files again 10 more. For a cold load the filler's gain is
+within the variation between runs there. On one machine with 32 cores, the filler and the earlier start (11 ms of it) took
+the cold median from 520, 231 and 245 ms to 117, 85 and 54. So on four cores something else probably limits that load; it
+was not traced. A just-published shot gains nothing (407 and 332 against 374), since no task is ahead of the others.
+
+Warm loads of pinned mounts are back at 12-14 ms, as in `afa10f0`. Their first loads are not: 683 ms against 326, with 32
+mounts loading at once. Neither of my guesses was the cause: it took 703 without profiles, and 624 without preloading
+today's versions of a profile's files, which commit 616618a had added and which is removed again.

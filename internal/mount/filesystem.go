@@ -57,9 +57,9 @@ func newFileSystem(config Config) *fileSystem {
 	var recorderConfig profile.RecorderConfig
 	if fs.isPinned() {
 		recorderConfig.GetIndex = func() id.CommitIndex { return fs.view.GetIndex() }
-		recorderConfig.OnPrefetch = fs.continuePrefetch
 		// A peer may have any number of pinned mounts, whose metrics would collide.
 		fs.view = newPinnedView(fs)
+		recorderConfig.OnPrefetch = fs.view.startFill
 		root.kind, root.view, registerer = pastDirectory, pastView{moving: fs.view}, nil
 	}
 	fs.accesses = config.Profiles.NewRecorder(recorderConfig)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/profile"
 )
 
@@ -21,24 +20,6 @@ const (
 type Filler interface {
 	Fill(root *os.File, accesses []profile.Access) error
 	GetProcessID() uint32
-}
-
-// continuePrefetch takes accesses that a profile has predicted for a pinned tree.
-func (fs *fileSystem) continuePrefetch(accesses []profile.Access) {
-	if !fs.view.hasCurrentPermissions() { // Each lookup will need the current version too.
-		var identities []id.Identity
-		for _, access := range accesses {
-			if !access.Identity.IsZero() {
-				identities = append(identities, access.Identity)
-			}
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), fs.Timeout)
-		defer cancel()
-		_, _ = fs.tree.Preload(ctx, 0, identities) // The lookup reports a failure.
-	}
-	if fs.view != nil {
-		fs.view.startFill(accesses)
-	}
 }
 
 // startFill fills the kernel's caches in the background, unless the view is advancing.

@@ -50,11 +50,12 @@ func checkCommand(t *testing.T, sh testshell.Shell) {
 	sh.AssertOutput(`pumalo snapshot create $D >/dev/null; echo newer >$A/$D/shot/scene; mkdir -p $A/$D/job/17; cd $A/$D/job/17
 		pumalo run --at $D --write . -- cp ../../link frame; cat $B/$D/job/17/frame; cd; pumalo run --at $D -- ls $A/$D`, "new\nlink\nout\nout-link\nshot")
 	sh.AssertFailure(`cd $A/$D/job; pumalo run --at $D -- true`, 5, "working directory")
-	sh.AssertOutput(`pumalo run --write $A/$D/out -- pumalo run --at $D --write $A/$D/out -- sh -c 'cat $A/$D/link; : >$A/$D/out/nested'`, "new")
 }
 
 func TestCommandWithRootsPeer(t *testing.T) {
 	_, sh := startCluster(t)
+	sh.WithUser(testshell.OrdinaryUID).AssertOutput(`mkdir $A/out; echo old >$A/scene; pumalo snapshot create old >/dev/null; echo new >$A/scene
+		pumalo run --write $A/out -- pumalo run --at old --write $A/out -- cp $A/scene $A/out/nested; cat $B/out/nested`, "old")
 	t.Run("root", func(t *testing.T) { checkCommand(t, sh.WithTest(t)) })
 	t.Run("ordinary user", func(t *testing.T) { checkCommand(t, sh.WithTest(t).WithUser(testshell.OrdinaryUID, 61100)) })
 }
@@ -74,7 +75,9 @@ func TestCommandWithAnOrdinaryUsersPeer(t *testing.T) {
 	t.Cleanup(func() { testcluster.CheckClusterLogs(t, sh.Directory+"/c") })
 	sh.Cleanup(`pumalo cluster down --dir c`)
 	sh.MustRun(`pumalo cluster up --dir c --ring 1 --peers 3 --mounts 2`)
-	checkCommand(t, sh.WithVariable("A", sh.Directory+"/c/mnt/peer1").WithVariable("B", sh.Directory+"/c/mnt/peer2").WithSocket(sh.Directory+"/c/peer1/peer.sock"))
+	sh = sh.WithVariable("A", sh.Directory+"/c/mnt/peer1").WithVariable("B", sh.Directory+"/c/mnt/peer2").WithSocket(sh.Directory + "/c/peer1/peer.sock")
+	sh.AssertFailure(`unshare --map-current-user --mount pumalo run -- ls $A`, 1, "peer's mount namespace")
+	checkCommand(t, sh)
 }
 
 func TestOrdinaryUserKeepsTheirIdentityAndGainsNothing(t *testing.T) {

@@ -25,7 +25,7 @@ func (p *plan) enterNamespace() (err error) {
 		}
 	}
 	if p.stagingDirectory != "" {
-		p.view, err = cloneMounts(p.stagingDirectory)
+		p.view, err = cloneStagedView(p.stagingDirectory)
 	} else {
 		err = attachMount(p.sentinel, p.MountPoint)
 	}
@@ -56,6 +56,15 @@ func (p *plan) enterNamespace() (err error) {
 		return fmt.Errorf("enter the working directory %q in the pinned tree: %w", p.WorkingDirectory, err)
 	}
 	return nil
+}
+
+// cloneStagedView refuses the empty directory that a caller sees if the peer's mounts do not propagate to it.
+func cloneStagedView(directory string) (int, error) {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, directory, unix.AT_STATX_DONT_SYNC, 0, &status) != nil || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
+		return -1, fmt.Errorf("the peer's view at %q is not mounted here; start the task in the peer's mount namespace, or run the peer as root", directory)
+	}
+	return cloneMounts(directory)
 }
 
 // withDirectory calls use with a descriptor of path, which must have no symlink: the pinned tree may have one where
