@@ -265,7 +265,7 @@ All runs shared 32 cores with other work, at load averages of 50 to 340.
 | 5 minutes, 34 faults | f71356f | 190,996 | 1: a silent overwrite |
 | 10 minutes, 71 faults | 41836d4 | 405,908 | 1: a lock expired 19.5 s after its grant, during a pause of its peer; 0 when judged again |
 | 5 minutes, 42 faults | b0954af | 253,787 | 0 |
-| 30 s | 9d3e952 | Not kept | 1, unexplained: a `mkdir` that took 4.1 s got `EEXIST`, and no order of the calls explains that. Its evidence was deleted by mistake |
+| 30 s | 9d3e952 | Not kept | 1: a `mkdir` that took 4.1 s got `EEXIST`. Its evidence was deleted by mistake, but `TestKnownDirectoryIsNoAnswerDuringAnOutage` reproduced the symptom: a lookup that timed out deferred its error to a GETATTR, which `mkdir` never sends |
 
 pjdfstest (8,798 tests) and 260,000 operations of fsx passed on 41836d4.
 

@@ -95,7 +95,7 @@ func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
 
 // deferLookupError returns the node ID of the directory that the kernel knows as entry, or zero. The kernel detaches an
 // entry whose lookup fails, which breaks getcwd and unmounts everything below it. So the lookup succeeds with no
-// timeouts, and the GETATTR that follows returns err.
+// timeouts, and the GETATTR that follows returns err. The thread's call must be one that sends that GETATTR.
 func (t *inodeTable) deferLookupError(entry dentry, threadID uint32, err error) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -32,7 +33,7 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 			return r.lookupPast(name, out)
 		}
 		err := r.lookupCurrent(name, out)
-		if kind := errkind.Of(err); kind != errkind.None && kind != errkind.NotFound && !errors.Is(err, syscall.ESTALE) {
+		if kind := errkind.Of(err); kind != errkind.None && kind != errkind.NotFound && !errors.Is(err, syscall.ESTALE) && !process.MayAnswerFromEntry(r.caller.Pid) {
 			if out.NodeId = fs.inodes.deferLookupError(dentry{r.inode, name}, r.caller.Pid, err); out.NodeId != 0 {
 				out.Attr = newUnknownDirectoryAttributes(0)
 				return nil

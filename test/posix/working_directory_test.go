@@ -107,3 +107,18 @@ while not os.path.exists("scratch"): time.sleep(0.1)
 assert read_file(A + "/private/work/scratch/file") == b"text"
 subprocess.check_call(["umount", "scratch"])`)
 }
+
+func TestKnownDirectoryIsNoAnswerDuringAnOutage(t *testing.T) {
+	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.Timeout = node.Duration(2 * time.Second) }))
+	c.MustRun(`for name in mkdir symlink exclusive path readlink; do until mkdir -p $A/$name; do sleep 0.1; done; rmdir $B/$name; done`)
+	cluster.Pause("ring1", "ring2", "ring3")
+	defer cluster.Resume("ring1", "ring2", "ring3")
+	runPython(t, c, `
+import time
+time.sleep(0.5) # The leases expire.
+assert_errno(errno.EIO, os.mkdir, A + "/mkdir")
+assert_errno(errno.EIO, os.symlink, "target", A + "/symlink")
+assert_errno(errno.EIO, os.open, A + "/exclusive", os.O_CREAT | os.O_EXCL)
+assert_errno(errno.EIO, os.open, A + "/path", os.O_PATH)
+assert_errno(errno.EIO, os.readlink, A + "/readlink")`)
+}
