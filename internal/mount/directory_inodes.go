@@ -7,6 +7,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
+// renameUnlockDelay lets the caller of a RENAME run after the reply. The kernel holds its lock until then.
+const renameUnlockDelay = 250 * time.Millisecond
+
 // directoryState is what only the inode of a current directory has. inodeTable.mu guards it.
 type directoryState struct {
 	// moveAttempts has the number of replies that each thread may still need until the kernel has moved the directory
@@ -62,14 +65,17 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	known := t.currentDirectories[identity]
 	isMoving := known != nil && (known.getDentryLocked().parent != r.inode || known.moveAttempts != nil)
 	t.mu.Unlock()
-	for isMoving && !t.renameMu.TryLock() {
+	if !isMoving {
+		return
+	}
+	for !t.renameMu.TryLock() {
 		if !goroutine.Sleep(r, expiryPollInterval) {
 			return
 		}
 	}
-	if isMoving {
-		t.renameMu.Unlock()
-	}
+	unlockTime := t.lastRenameTime.Add(renameUnlockDelay)
+	t.renameMu.Unlock()
+	goroutine.Sleep(r, time.Until(unlockTime))
 }
 
 // tryMoveLocked reports whether the kernel can give the directory the name entry. A move to another parent fails with

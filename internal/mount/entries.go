@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -120,6 +121,7 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 		if source.parent != target.parent {
 			fs.inodes.renameMu.Lock()
 			defer fs.inodes.renameMu.Unlock()
+			defer func() { fs.inodes.lastRenameTime = time.Now() }()
 		}
 		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -64,6 +65,8 @@ type inodeTable struct {
 	clock runningClock
 	// renameMu is held during a RENAME between directories, as the kernel's own lock for those is.
 	renameMu sync.Mutex
+	// lastRenameTime is when the last such RENAME ended. renameMu guards it.
+	lastRenameTime time.Time
 
 	mu                 sync.Mutex
 	lastNodeID         uint64
