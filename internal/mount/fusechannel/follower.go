@@ -27,8 +27,13 @@ const (
 	largeTransferPenalty = 4
 	// newReaderPenalty is subtracted when a handler blocks. The next reader's move costs what following saves on that many requests.
 	newReaderPenalty = 6
-	// unreachableScore delays the next attempt to follow a caller whose core is unknown or outside the daemon's affinity.
-	unreachableScore = -256
+	// unreachableScore delays the next attempt to follow a caller that keeps leaving, or whose core the reader cannot use.
+	unreachableScore = -1024
+
+	// Some kernels move the caller on nearly every wake-up, and following then takes several times as long as spinning.
+	// Each departure adds departureCost to a debt, and each followed request pays one.
+	departureCost    = 32
+	maxDepartureDebt = 8 * departureCost
 
 	// slowWaitTime is more than a caller on the reader's core takes between two requests, unless it computes.
 	slowWaitTime = 50 * time.Microsecond
@@ -43,8 +48,8 @@ const (
 
 // follower is what the readers of a Channel know about its caller. It is a heuristic, so they may lose an update.
 type follower struct {
-	threadID atomic.Uint32
-	score    atomic.Int32
+	threadID             atomic.Uint32
+	score, departureDebt atomic.Int32
 	// needsIdlePolicy is set when the caller has left the reader's core, and cleared when that policy has cost time.
 	needsIdlePolicy atomic.Bool
 	// pinnedRequestID is the last request of the followed thread that a pinned reader has received.
@@ -71,6 +76,21 @@ func (f *follower) recordRequest(header *fuse.InHeader) (shouldFollow, isSameThr
 	}
 	f.score.Store(score)
 	return score >= minFollowScore, isSameThread
+}
+
+// recordDeparture notes that the caller has left the reader's core, and reports whether following still pays.
+func (f *follower) recordDeparture() (shouldFollow bool) {
+	f.needsIdlePolicy.Store(true)
+	if f.departureDebt.Add(departureCost) <= maxDepartureDebt {
+		return true
+	}
+	f.departureDebt.Store(maxDepartureDebt / 2)
+	return false
+}
+
+func (f *follower) recordFollowedRequest(requestID uint64) {
+	f.pinnedRequestID.Store(requestID)
+	f.departureDebt.Store(max(f.departureDebt.Load()-1, 0))
 }
 
 func (f *follower) recordNewReader() {
@@ -158,7 +178,7 @@ func (r *reader) followCaller(header *fuse.InHeader) {
 		r.checkCallerCore(header.Pid)
 	}
 	if pin.isPinned {
-		f.pinnedRequestID.Store(header.Unique)
+		f.recordFollowedRequest(header.Unique)
 	}
 }
 
@@ -170,10 +190,9 @@ func (r *reader) checkCallerCore(threadID uint32) {
 		pin.checkInterval = min(2*pin.checkInterval, maxCheckInterval)
 		return
 	}
-	if pin.checkInterval = minCheckInterval; pin.isPinned {
-		r.follower.needsIdlePolicy.Store(true)
-	}
-	if err != nil || !pin.moveTo(core) {
+	pin.checkInterval = minCheckInterval
+	if err != nil || pin.isPinned && !r.follower.recordDeparture() || !pin.moveTo(core) {
+		pin.release()
 		r.follower.score.Store(unreachableScore)
 	}
 }

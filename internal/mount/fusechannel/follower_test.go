@@ -136,3 +136,16 @@ func TestCallerIsNotFollowedIfMostHandlersBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestCallerIsNotFollowedIfItKeepsLeaving(t *testing.T) {
+	for requestsPerDeparture, isExpectedToFollow := range map[int]bool{3: false, 2 * departureCost: true} {
+		var f follower
+		shouldFollow := true
+		for index := 0; shouldFollow && index < 100*requestsPerDeparture; index++ {
+			if f.recordFollowedRequest(1); index%requestsPerDeparture == 0 {
+				shouldFollow = f.recordDeparture()
+			}
+		}
+		require.Equal(t, isExpectedToFollow, shouldFollow, requestsPerDeparture)
+	}
+}
