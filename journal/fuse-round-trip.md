@@ -226,6 +226,12 @@ and 5 to 10 lookups that take 1 to 5 ms each.
 - **The idle reply as a raw system call** gave 63 and 66 ms, too little for a garbage collection that could wait on a starving thread.
 - **Fewer requests** were not built. Attributes in LOOKUP replies would save about 60 of 2,230, and the others cannot be cached without stale answers.
 
+**A wrong guess: that a gain on the small machines would hold on every machine.** On the quiet 32-core machine, a warm `pumalo bench
+search-path --files 30` on 8 mounts took 869, 835 and 752 ms, against 388, 327 and 332 for `afa10f0`. Another 32-core machine gave 117 and 147
+with following and 229 without, but 903 with `SCHED_IDLE` turned off, so the likely cause is a kernel that moves the caller all the same. The reader
+now stops following for 1,024 requests when the caller leaves more than once in 32. That cut the 903 to 284 and 255, and kept 121 and 152 where
+following works. It was not timed on the quiet machine or on separate machines.
+
 ### CPU at 1,000 calls a second
 
 Percent of a core for `stat` calls 1 ms apart, as medians over seven machines.
