@@ -258,3 +258,9 @@ time, a profile had 42% in context switches and wake-ups, 17% in handlers, 14% i
 - **A kernel readahead of 2 MiB** (`read_ahead_kb`) instead of 128 KiB cut a cold 2 GiB read from 1216 to 1023 ms, in one run each. It is not
   set, because each fault in a mapping would then read 2 MiB.
 - **Not tried:** storing pages ahead of a sequential reader. That notification can wait uninterruptibly for a page that is being read.
+
+## Open: one large machine is slower
+
+With 64 peers and 8 mounts on one 32-core machine, the shot load's median was 299-325 ms at 46207b4, against 196-246 for afa10f0. Not
+following a caller that the kernel moves brought it to 262-277, against 170-272. At 41e269a, before following and before yielding
+and the long spin were removed, the two were level. Load profiles came in between too, and the cause is not isolated.
