@@ -263,4 +263,5 @@ time, a profile had 42% in context switches and wake-ups, 17% in handlers, 14% i
 
 With 64 peers and 8 mounts on one 32-core machine, the shot load's median was 299-325 ms at 46207b4, against 196-246 for afa10f0. Not
 following a caller that the kernel moves brought it to 262-277, against 170-272. At 41e269a, before following and before yielding
-and the long spin were removed, the two were level. Load profiles came in between too, and the cause is not isolated.
+and the long spin were removed, the two were level. 153e4f1, which has profiles, slices and the archive but the old reader, took 287, 233 and 237
+against 287, 266 and 287 for the present one. So the reader probably explains about half of the gap. The rest is not isolated.
