@@ -86,9 +86,10 @@ func TestSnapshotOutlivesRetention(t *testing.T) {
 	requireFailure(t, cluster.Run("peer1", "snapshot", "create", "review"), 1, "exists already")
 	requireFailure(t, cluster.Run("peer1", "snapshot", "create", "3d"), 1, "would be read as a time")
 	expiring := saveFile(t, peer, "/shot/scene", "expires")
-	saveFile(t, peer, "/shot/scene", "current")
+	current := saveFile(t, peer, "/shot/scene", "current")
+	// A version is retained until the last index at which it was current has expired.
 	testcluster.WaitUntil(t, func() error {
-		if _, err := peer.Stat(t.Context(), "/", client.At(formatIndex(expiring.CommitIndex))); !errors.Is(err, client.ErrExpired) {
+		if _, err := peer.Stat(t.Context(), "/", client.At(formatIndex(current.CommitIndex-1))); !errors.Is(err, client.ErrExpired) {
 			return errors.Join(errors.New("the commit index has not expired"), err)
 		}
 		return nil
