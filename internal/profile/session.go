@@ -129,15 +129,23 @@ func (s *session) admitLocked() (admitted []Access) {
 			s.frontier = append(s.frontier, access.Path)
 		}
 	}
+	// The task may have reached these names before its profile arrived.
+	if slices.ContainsFunc(s.frontier, func(path string) bool { return s.trace.byPath[path] != nil }) {
+		s.advanceWindowLocked()
+	}
 	return admitted
 }
 
 // recordMissLocked moves the window if the task has reached its end, although the kernel's cache has hidden the hits.
 func (s *session) recordMissLocked(path string) {
 	if slices.Contains(s.frontier, path) {
-		s.hitCount, s.frontier = max(s.hitCount, s.fileCount, int(s.byteCount/bytesPerHit)), nil
-		s.progress.Notify()
+		s.advanceWindowLocked()
 	}
+}
+
+func (s *session) advanceWindowLocked() {
+	s.hitCount, s.frontier = max(s.hitCount, s.fileCount, int(s.byteCount/bytesPerHit)), nil
+	s.progress.Notify()
 }
 
 // takeAdditions returns what the task has used since the last call that no profile had predicted, and its progress.
