@@ -1,10 +1,13 @@
 version: "2"
 linters:
   default: standard
-  enable: [copyloopvar, depguard, errorlint, gocritic, intrange, misspell, modernize, nolintlint, revive, unconvert, usestdlibvars, wastedassign]
+  enable: [copyloopvar, depguard, errorlint, forbidigo, gocritic, intrange, misspell, modernize, nolintlint, revive, unconvert, usestdlibvars, wastedassign]
   settings:
     errcheck:
       exclude-functions: [crypto/rand.Read]
+    forbidigo:
+      analyze-types: true
+      forbid: [{pattern: '^tree\.Tree\.(Try)?Update$', msg: use namespace.Namespace.Update}]
     misspell:
       locale: US
     depguard:
@@ -212,6 +215,7 @@ linters:
             - {pkg: github.com/hanwen/go-fuse, desc: FUSE belongs to internal/mount}
   exclusions:
     presets: [std-error-handling]
+    rules: [{linters: [forbidigo], path: '^internal/(namespace|tree)/|_test\.go$'}]
 formatters:
   enable: [gofmt, goimports]
   settings:

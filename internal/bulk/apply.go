@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -19,14 +20,19 @@ const parentMode = 0o755
 // the change as it was.
 type application struct {
 	*Batch
-	change *tree.Change
+	change *namespace.Change
 	result Result
 	top    tree.Node // the directory at the batch's path
 	// keptIdentities are the existing files that now hold an entry. Only their owner gives them its modification time.
 	keptIdentities map[id.Identity]bool
 	// directoryEdits set attributes after the last entry, because adding an entry changes the directory's
 	// modification time and needs write permission.
-	directoryEdits []func()
+	directoryEdits []directoryEdit
+}
+
+type directoryEdit struct {
+	directory tree.Node
+	apply     namespace.AttributeEdit
 }
 
 func (a *application) applyEntries(ctx context.Context, target destination) error {
@@ -53,7 +59,9 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 		a.top = parents[1]
 	}
 	for _, edit := range a.directoryEdits {
-		edit()
+		if err := a.change.Modify(ctx, edit.directory, edit.apply); err != nil {
+			return fmt.Errorf("%q: %w", a.getPath(0), err)
+		}
 	}
 	return nil
 }
@@ -67,114 +75,101 @@ func (a *application) createParents(ctx context.Context, target destination) (tr
 	names := target.names
 	for ; err == nil && len(names) > 1; names = names[1:] {
 		parent, err = a.applyEntry(ctx, parent, &Entry{Name: names[0], Template: &version.Root{
-			Kind: version.KindDirectory, Mode: parentMode, UID: a.Credentials.UID, GID: a.Credentials.GID, AccessTime: a.change.Time, ModifyTime: a.change.Time,
+			Kind: version.KindDirectory, Mode: parentMode, UID: a.Credentials.UID, GID: a.Credentials.GID, AccessTime: a.change.GetTime(), ModifyTime: a.change.GetTime(),
 		}})
 	}
 	return parent, strings.Join(names, ""), err
 }
 
 // applyEntry returns the directory that entry names afterwards, if it is one.
-func (a *application) applyEntry(ctx context.Context, parent tree.Node, entry *Entry) (current tree.Node, err error) {
-	if current = parent; entry.Name != "" {
-		if current, err = a.lookupName(ctx, parent, entry.Name); err != nil {
-			return current, err
+func (a *application) applyEntry(ctx context.Context, parent tree.Node, entry *Entry) (_ tree.Node, err error) {
+	target := namespace.Location{Parent: parent, Node: parent}
+	if entry.Name != "" {
+		if target, err = a.change.Lookup(ctx, parent, entry.Name); err != nil {
+			return tree.Node{}, err
 		}
 	}
 	switch {
-	case entry.Action == Enter && current.Identity != entry.Base.Identity:
-		return current, entry.Base.Check(current)
+	case entry.Action == Enter && target.Node.Identity != entry.Base.Identity:
+		return target.Node, entry.Base.Check(target.Node)
 	case entry.Action == Enter:
-		return current, nil
+		return target.Node, nil
 	case entry.Action == Remove:
-		return tree.Node{}, a.removeNode(ctx, parent, entry, current)
+		return tree.Node{}, a.removeNode(ctx, target, entry)
 	case entry.Template.Kind == version.KindDirectory:
-		return a.putDirectory(parent, entry, current)
+		return a.putDirectory(ctx, target, entry)
 	case entry.LinkPath != "":
-		return tree.Node{}, a.putLink(ctx, parent, entry, current)
+		return tree.Node{}, a.putLink(ctx, target, entry)
 	}
-	return tree.Node{}, a.putFile(ctx, parent, entry, current)
+	return tree.Node{}, a.putFile(ctx, target, entry)
 }
 
-func (a *application) lookupName(ctx context.Context, directory tree.Node, name string) (tree.Node, error) {
-	if err := namespace.CheckName(directory.Identity, name); err != nil {
-		return tree.Node{}, err
-	}
-	if err := a.Credentials.CheckDirectory(directory, namespace.AccessExecute); err != nil {
-		return tree.Node{}, err
-	}
-	return a.change.Lookup(ctx, directory, name)
-}
-
-func (a *application) removeNode(ctx context.Context, parent tree.Node, entry *Entry, current tree.Node) error {
-	if !current.Exists() {
+func (a *application) removeNode(ctx context.Context, target namespace.Location, entry *Entry) error {
+	if !target.Node.Exists() {
 		return nil
 	}
-	if err := a.Credentials.CheckRemoval(parent, current); err != nil {
-		return err
+	isDirectory := target.Node.IsDirectory()
+	if isDirectory && target.Node.Identity != entry.Base.Identity {
+		return namespace.NewStaleError(target.Node)
 	}
-	if current.IsDirectory() && current.Identity == entry.Base.Identity {
-		if isEmpty, err := a.change.IsEmptyDirectory(ctx, current); err != nil {
-			return err
-		} else if !isEmpty {
-			return errkind.Stale.Errorf("stale update refused: a file was added to the directory after it was read")
-		}
-	} else {
-		if err := entry.Base.Check(current); err != nil {
-			return err
-		}
+	err := a.change.Remove(ctx, target, isDirectory, entry.Base)
+	if errors.Is(err, errkind.NotEmpty) {
+		return errkind.Stale.Errorf("stale update refused: a file was added to the directory after it was read")
+	}
+	if err == nil && !isDirectory {
 		a.result.RemovedCount++
 	}
-	namespace.RemoveEntry(a.change, parent, entry.Name, current)
-	namespace.DropLink(a.change, current)
-	return nil
+	return err
 }
 
-func (a *application) putDirectory(parent tree.Node, entry *Entry, directory tree.Node) (tree.Node, error) {
-	isNew := !directory.Exists()
-	if isNew {
-		if err := a.checkNameWritable(parent, directory); err != nil {
-			return directory, err
-		}
-		directory = a.createNode(parent, entry, directory)
-		directory.Root.Mode |= ownerAccess
-	} else if err := checkKinds(directory, entry.Template); err != nil {
+func (a *application) putDirectory(ctx context.Context, target namespace.Location, entry *Entry) (directory tree.Node, err error) {
+	isNew := !target.Node.Exists()
+	if directory = target.Node; isNew {
+		directory, err = a.createNode(ctx, target, entry.Template)
+	} else {
+		err = checkKinds(directory, entry.Template)
+	}
+	if err != nil {
 		return directory, err
 	}
-	if edit := a.planDirectoryEdit(parent, entry, directory, isNew); edit != nil {
-		a.directoryEdits = append(a.directoryEdits, edit)
+	if edit := a.planDirectoryEdit(target.Parent, entry, directory, isNew); edit != nil {
+		a.directoryEdits = append(a.directoryEdits, directoryEdit{directory, func(_ *namespace.Credentials, root *version.Root) error {
+			edit(root)
+			return nil
+		}})
 	}
 	return directory, nil
 }
 
-func (a *application) putFile(ctx context.Context, parent tree.Node, entry *Entry, current tree.Node) error {
-	template := entry.Template
+func (a *application) putFile(ctx context.Context, target namespace.Location, entry *Entry) (err error) {
+	template, current := entry.Template, target.Node
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
 	if err := a.checkKeptContent(ctx, entry, template, current); err != nil {
 		return err
 	}
-	if a.isUnchanged(ctx, parent, template, current) {
+	if a.isUnchanged(ctx, target.Parent, template, current) {
 		a.keptIdentities[current.Identity] = true
 		a.result.UnchangedCount++
 		return nil
 	}
 	if a.canSaveInPlace(template, current) {
-		a.keptIdentities[current.Identity] = true
-		root := a.change.Modify(current)
-		root.Content = template.Content
-		a.setFileAttributes(root, parent, template)
+		err = a.change.Modify(ctx, current, func(_ *namespace.Credentials, root *version.Root) error {
+			root.Content = template.Content
+			a.setFileAttributes(root, target.Parent, template)
+			return nil
+		})
+		if err == nil {
+			a.keptIdentities[current.Identity] = true
+		}
 	} else {
-		if err := a.checkNameWritable(parent, current); err != nil {
-			return err
-		}
-		if (template.Kind == version.KindBlockDevice || template.Kind == version.KindCharacterDevice) && !a.Credentials.IsRoot() {
-			return errkind.NotPermitted.Errorf("only root may create a device")
-		}
-		a.createNode(parent, entry, current)
+		_, err = a.createNode(ctx, target, template)
 	}
-	a.result.WrittenCount++
-	return nil
+	if err == nil {
+		a.result.WrittenCount++
+	}
+	return err
 }
 
 // canSaveInPlace reports whether current may keep its identity. A file with other names keeps it only for one of its
@@ -184,14 +179,18 @@ func (a *application) canSaveInPlace(template *version.Root, current tree.Node) 
 		(current.Root.LinkCount == 1 || current.Identity == template.Identity) && a.Credentials.CheckAccess(current.Root, namespace.AccessWrite) == nil
 }
 
-func (a *application) putLink(ctx context.Context, parent tree.Node, entry *Entry, current tree.Node) (err error) {
-	source := a.top
+func (a *application) putLink(ctx context.Context, target namespace.Location, entry *Entry) error {
+	source, current := a.top, target.Node
 	for name := range strings.SplitSeq(entry.LinkPath, "/") {
 		if !source.IsDirectory() {
 			source = tree.Node{}
-		} else if source, err = a.lookupName(ctx, source, name); err != nil {
+			break
+		}
+		location, err := a.change.Lookup(ctx, source, name)
+		if err != nil {
 			return err
 		}
+		source = location.Node
 	}
 	if source.Exists() && source.Identity == current.Identity {
 		a.result.UnchangedCount++
@@ -206,11 +205,9 @@ func (a *application) putLink(ctx context.Context, parent tree.Node, entry *Entr
 	if err := a.checkKeptContent(ctx, entry, source.Root, current); err != nil {
 		return err
 	}
-	if err := a.checkNameWritable(parent, current); err != nil {
+	if err := a.change.Link(ctx, target, source); err != nil {
 		return err
 	}
-	a.change.Modify(source).LinkCount++
-	a.replaceEntry(parent, entry.Name, current, source)
 	a.result.WrittenCount++
 	return nil
 }
@@ -226,30 +223,16 @@ func checkBase(entry *Entry, current tree.Node) error {
 	return entry.Base.Check(current)
 }
 
-func (a *application) checkNameWritable(parent, current tree.Node) error {
-	if current.Exists() {
-		return a.Credentials.CheckRemoval(parent, current)
-	}
-	return a.Credentials.CheckDirectory(parent, namespace.AccessWrite)
-}
-
-// createNode drafts a new identity from the template of entry, in the place of replaced.
-func (a *application) createNode(parent tree.Node, entry *Entry, replaced tree.Node) tree.Node {
-	template := entry.Template
-	root := &version.Root{Identity: id.NewIdentity(), Kind: template.Kind, Device: template.Device, Replaced: replaced.Pointer.Version}
+// createNode drafts a new identity from template at target. Its owner can write to a directory until planDirectoryEdit's edit.
+func (a *application) createNode(ctx context.Context, target namespace.Location, template *version.Root) (tree.Node, error) {
+	root := &version.Root{Identity: id.NewIdentity(), Kind: template.Kind, Device: template.Device}
 	if template.Kind != version.KindDirectory {
 		root.Content = template.Content
 	}
-	a.Credentials.InitializeOwnership(root, parent)
-	a.setFileAttributes(root, parent, template)
-	node := a.change.Create(root)
-	a.replaceEntry(parent, entry.Name, replaced, node)
-	return node
-}
-
-func (a *application) replaceEntry(parent tree.Node, name string, replaced, node tree.Node) {
-	if replaced.Exists() {
-		namespace.DropLink(a.change, replaced)
-	}
-	namespace.AddEntry(a.change, parent, name, node)
+	return a.change.Create(ctx, target, root, func(_ *namespace.Credentials, root *version.Root) error {
+		if a.setFileAttributes(root, target.Parent, template); root.Kind == version.KindDirectory {
+			root.Mode |= ownerAccess
+		}
+		return nil
+	})
 }

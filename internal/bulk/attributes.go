@@ -25,7 +25,7 @@ func (a *application) setFileAttributes(root *version.Root, parent tree.Node, te
 		root.AccessTime, root.ModifyTime = template.AccessTime, template.ModifyTime
 		a.setPermissions(root, parent, template)
 	} else {
-		root.ModifyTime = a.change.Time
+		root.ModifyTime = a.change.GetTime()
 		root.Mode &^= syscall.S_ISUID | syscall.S_ISGID
 	}
 }
@@ -89,24 +89,23 @@ func (a *application) isUnchanged(ctx context.Context, parent tree.Node, templat
 	return hasSameContent && err == nil // a version with a missing block is replaced
 }
 
-// planDirectoryEdit returns the function that drafts the attributes of directory, or nil if they stay.
-func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, directory tree.Node, isNew bool) func() {
+// planDirectoryEdit returns the function that sets the attributes of directory, or nil if they stay.
+func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, directory tree.Node, isNew bool) func(*version.Root) {
 	template, isIncomplete := entry.Template, entry.IsIncomplete
 	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == incompleteXattrName })
 	switch {
 	case !a.Credentials.IsOwnerOrRoot(directory.Root), wasIncomplete && isIncomplete:
 	case isNew && isIncomplete:
-		return func() {
-			directory.Root.Xattrs = sortXattrs(append(directory.Root.Xattrs, version.Xattr{Name: incompleteXattrName}))
+		return func(root *version.Root) {
+			root.Xattrs = sortXattrs(append(slices.Clip(root.Xattrs), version.Xattr{Name: incompleteXattrName}))
 		}
 	case isNew || wasIncomplete:
-		return func() {
-			root := a.change.Modify(directory)
+		return func(root *version.Root) {
 			root.Xattrs = selectXattrs(root, func(name string) bool { return name != incompleteXattrName })
 			a.setFileAttributes(root, parent, template)
 		}
 	case !isIncomplete && !template.Identity.IsZero() && !a.hasPermissions(directory.Root, parent, template):
-		return func() { a.setPermissions(a.change.Modify(directory), parent, template) }
+		return func(root *version.Root) { a.setPermissions(root, parent, template) }
 	}
 	return nil
 }

@@ -139,8 +139,7 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		}
 	}
 	var attempt *application
-	_, commit, err := b.Namespace.Tree.Update(ctx, func(change *tree.Change) error {
-		change.Author = b.Namespace.GetAuthor(b.Credentials)
+	_, commit, err := b.Namespace.Update(ctx, b.Credentials, func(change *namespace.Change) error {
 		change.AllowMerges()
 		change.RequireUpload(b.Upload)
 		change.RequireSource(b.SourceIndex)

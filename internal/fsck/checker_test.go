@@ -147,7 +147,8 @@ func TestCheckOfLargeDirectoryCountsEveryProblemAndListsSome(t *testing.T) {
 		f.changeNode(f.directory, func(change *tree.Change, directory tree.Node) {
 			for serial := range uint32(fileCount) {
 				file := change.Create(&version.Root{Identity: id.NewIdentity(), Kind: version.KindFile, LinkCount: 1 + serial%2})
-				namespace.AddEntry(change, directory, fmt.Sprint(serial), file)
+				change.SetEntry(directory, version.Entry{Name: fmt.Sprint(serial), Identity: file.Identity, Kind: version.KindFile})
+				change.SetFileParent(file, directory)
 			}
 		})
 		report, _ := f.runCheck()

@@ -13,7 +13,6 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
-	"github.com/pumalo/pumalo/internal/tree"
 )
 
 const (
@@ -117,10 +116,7 @@ func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Cre
 }
 
 func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (pointer.Commit, error) {
-	_, commit, err := h.tree.Update(ctx, func(change *tree.Change) error {
-		change.Transaction.RecordWrites = []pointer.RecordWrite{write}
-		return nil
-	})
+	commit, err := h.tree.CommitRecords(ctx, write)
 	h.tree.RecordSeen(hashRecordKey(write.Key), commit.Index)
 	return commit, err
 }

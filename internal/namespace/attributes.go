@@ -24,7 +24,7 @@ type Attributes struct {
 // EditAttributes applies edit to the current version of identity. It is reapplied after a concurrent change, and
 // is never stale.
 func (n *Namespace) EditAttributes(ctx context.Context, credentials *Credentials, identity id.Identity, edit AttributeEdit) (tree.Node, error) {
-	change, _, err := n.Tree.Update(ctx, func(change *tree.Change) error {
+	change, _, err := n.Update(ctx, credentials, func(change *Change) error {
 		node, err := change.Load(ctx, identity)
 		if err != nil {
 			return err
@@ -32,15 +32,7 @@ func (n *Namespace) EditAttributes(ctx context.Context, credentials *Credentials
 		if !node.Exists() {
 			return errkind.NotFound
 		}
-		credentials.LockSession.Require(change)
-		change.Author = n.GetAuthor(credentials)
-		edited := change.Modify(node)
-		err = edit(credentials, edited)
-		if node.IsDirectory() && (edited.UID != node.Root.UID || edited.GID != node.Root.GID) {
-			// The kernel checks ownership against what the last lookup found, so its cached entry must expire first.
-			change.Transaction.UnlinkedDirectories = append(change.Transaction.UnlinkedDirectories, identity)
-		}
-		return err
+		return change.Modify(ctx, node, edit)
 	})
 	if err != nil {
 		return tree.Node{}, err

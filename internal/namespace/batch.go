@@ -201,7 +201,7 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 			return
 		}
 		change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
-			applyBatch(ctx, change, batch)
+			n.applyBatch(ctx, change, batch)
 			return nil
 		})
 		if duplicate, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
@@ -233,7 +233,7 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 	}
 }
 
-func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
+func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperation) {
 	if len(batch) > 1 {
 		// A batch that stored all its roots again after each conflict would lose to every single direct writer.
 		if !slices.ContainsFunc(batch, (*pendingOperation).preventsMerge) {
@@ -243,7 +243,7 @@ func applyBatch(ctx context.Context, change *tree.Change, batch []*pendingOperat
 	}
 	for _, pending := range batch {
 		if pending.result = (operationResult{err: filelock.ErrSessionLost}); !pending.lockSession.IsLost() {
-			pending.result.Outcome, pending.result.err = applyOperation(ctx, change, pending.operation)
+			pending.result.Outcome, pending.result.err = n.applyOperation(ctx, change, pending.operation)
 		}
 		if requestID, hasID := getRequestID(pending.operation); hasID {
 			operation := pointer.Operation{ID: requestID, Outcome: errkind.Of(pending.result.err)}

@@ -21,7 +21,9 @@ func draftDirectory(t *testing.T, change *tree.Change, name string) tree.Node {
 	existing, err := change.Lookup(t.Context(), root, name)
 	require.NoError(t, err)
 	if !existing.Exists() {
-		namespace.AddEntry(change, root, name, change.Create(&version.Root{Identity: id.NewIdentity(), Kind: version.KindDirectory}))
+		created := change.Create(&version.Root{Identity: id.NewIdentity(), Kind: version.KindDirectory})
+		change.SetEntry(root, version.Entry{Name: name, Identity: created.Identity, Kind: version.KindDirectory})
+		change.Modify(root).LinkCount++
 	}
 	return root
 }

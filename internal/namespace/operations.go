@@ -132,7 +132,7 @@ var errChecked = errors.New("the operation was only checked")
 // checkOperation drafts operation and discards the draft.
 func (n *Namespace) checkOperation(ctx context.Context, operation *namespacepb.Operation) error {
 	_, _, err := n.Tree.Update(ctx, func(change *tree.Change) error {
-		_, err := applyOperation(ctx, change, operation)
+		_, err := n.applyOperation(ctx, change, operation)
 		return cmp.Or(err, errChecked)
 	})
 	if errors.Is(err, errChecked) {

@@ -147,12 +147,7 @@ func (n *Namespace) commitPins(ctx context.Context, writes ...pointer.RecordWrit
 	}
 }
 
-// commitRecords commits record writes that name no new block.
 func (n *Namespace) commitRecords(ctx context.Context, writes ...pointer.RecordWrite) error {
-	for {
-		_, err := n.Tree.Ring.Commit(ctx, &pointer.Transaction{RecordWrites: writes, Epoch: n.Tree.Ring.GetEpoch()})
-		if !errors.Is(err, pointer.ErrEpochExpired) {
-			return err
-		}
-	}
+	_, err := n.Tree.CommitRecords(ctx, writes...)
+	return err
 }

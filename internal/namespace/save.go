@@ -16,7 +16,7 @@ import (
 type ContentUpdate struct {
 	Identity id.Identity
 	// GetContent returns the content that replaces current, which exists, or the refusal. It runs for each attempt.
-	GetContent func(change *tree.Change, current tree.Node) (version.Content, error)
+	GetContent func(change *Change, current tree.Node) (version.Content, error)
 	// Upload, which may be nil, holds new blocks of that content.
 	Upload storage.Upload
 	// SourceIndex is as in pointer.Transaction.
@@ -35,7 +35,7 @@ type ContentUpdate struct {
 // UpdateContent commits a new version of a file. The caller has checked write permission. previous is the version that
 // was replaced or, after an errkind.Stale error, the one that was current.
 func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials, update ContentUpdate) (saved, previous tree.Node, err error) {
-	change, _, err := n.Tree.Update(ctx, func(change *tree.Change) (err error) {
+	change, _, err := n.Update(ctx, credentials, func(change *Change) (err error) {
 		if previous, err = change.Load(ctx, update.Identity); err != nil {
 			return err
 		}
@@ -46,21 +46,20 @@ func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials,
 		if err != nil {
 			return err
 		}
-		credentials.LockSession.Require(change)
-		change.Author = n.GetAuthor(credentials)
 		change.RequireUpload(update.Upload)
 		change.RequireSource(update.SourceIndex)
 		if update.RequestID != (pointer.RequestID{}) {
-			change.Transaction.Operations = []pointer.Operation{{ID: update.RequestID}}
+			change.drafts.Transaction.Operations = []pointer.Operation{{ID: update.RequestID}}
 		}
-		root := change.Modify(previous)
-		// Truncating an empty file, as each user of a lock file does, makes no other save stale.
-		if content.Size > 0 || root.Content.Size > 0 {
-			root.Content, root.ContentSequence = content, root.Sequence
-		}
-		update.setTimes(root, previous)
-		credentials.RevokeSetID(root)
-		return nil
+		return change.Modify(ctx, previous, func(credentials *Credentials, root *version.Root) error {
+			// Truncating an empty file, as each user of a lock file does, makes no other save stale.
+			if content.Size > 0 || root.Content.Size > 0 {
+				root.Content, root.ContentSequence = content, root.Sequence
+			}
+			update.setTimes(root, previous)
+			credentials.RevokeSetID(root)
+			return nil
+		})
 	})
 	if err != nil {
 		return tree.Node{}, previous, err
@@ -110,7 +109,7 @@ type SaveRequest struct {
 func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request SaveRequest) (tree.Node, error) {
 	saved, current, err := n.UpdateContent(ctx, credentials, ContentUpdate{
 		Identity: request.Replaces.Identity, Upload: request.Upload, SourceIndex: request.SourceIndex,
-		GetContent: func(_ *tree.Change, current tree.Node) (version.Content, error) {
+		GetContent: func(_ *Change, current tree.Node) (version.Content, error) {
 			if request.RequireExactVersion && current.Pointer.Version != request.Replaces.Pointer.Version {
 				return version.Content{}, NewStaleError(current)
 			}

@@ -169,8 +169,8 @@ func (f *File) saveAppends(ctx context.Context) error {
 		}
 		saved, previous, err := f.commit(ctx, save{
 			handle: pending.handles[0], author: pending.author, guards: pending.guards, isAppend: true,
-			update: namespace.ContentUpdate{RequestID: pending.requestID, GetContent: func(change *tree.Change, current tree.Node) (version.Content, error) {
-				return appendContent(ctx, f.table.tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload()), pending.data[:pending.sentLength])
+			update: namespace.ContentUpdate{RequestID: pending.requestID, GetContent: func(change *namespace.Change, current tree.Node) (version.Content, error) {
+				return appendContent(ctx, change.NewFileEditor(current.Root.Content), pending.data[:pending.sentLength])
 			}},
 		})
 		if _, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {

@@ -101,7 +101,7 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 	if err == nil {
 		saved, previous, err = f.commit(ctx, save{handle: changes.handle, author: changes.author, guards: changes.guards, update: namespace.ContentUpdate{
 			Upload: f.upload, SourceIndex: changes.sourceIndex,
-			GetContent: func(change *tree.Change, current tree.Node) (version.Content, error) {
+			GetContent: func(change *namespace.Change, current tree.Node) (version.Content, error) {
 				if err := f.checkChanges(ctx, changes, current); err != nil {
 					return version.Content{}, err
 				}
@@ -113,7 +113,7 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 				if !isViewTarget && target.Root.ContentSequence != current.Root.ContentSequence {
 					change.RequireSource(target.Pointer.Index) // Only the retention period keeps its blocks.
 				}
-				return mergeChanges(ctx, changes, source, f.table.tree.Versions.NewFileEditor(target.Root.Content, change.GetUpload()))
+				return mergeChanges(ctx, changes, source, change.NewFileEditor(target.Root.Content))
 			},
 		}})
 	}

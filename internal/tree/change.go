@@ -128,12 +128,22 @@ func (c *Change) Create(root *version.Root) Node {
 func (c *Change) Modify(node Node) *version.Root {
 	drafted := c.drafts[node.Identity]
 	if drafted == nil {
-		next := *node.Root
-		next.Sequence, next.Parent, next.Replaced = node.Root.Sequence+1, node.Pointer.Version, id.Version{}
-		drafted = c.addDraft(&draft{base: node, root: &next})
+		return c.addDraft(&draft{base: node, root: new(c.PreviewNext(node))}).root
 	}
 	c.stamp(drafted.root)
 	return drafted.root
+}
+
+// PreviewNext returns a copy of what Modify would return, and drafts nothing.
+func (c *Change) PreviewNext(node Node) (next version.Root) {
+	if drafted := c.drafts[node.Identity]; drafted != nil {
+		next = *drafted.root
+	} else {
+		next = *node.Root
+		next.Sequence, next.Parent, next.Replaced = node.Root.Sequence+1, node.Pointer.Version, id.Version{}
+	}
+	c.stamp(&next)
+	return next
 }
 
 // SetFileParent drafts directory as the parent of file, which has just received a name there. A file with several names

@@ -66,6 +66,16 @@ func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Chang
 	return change, commit, err
 }
 
+// CommitRecords commits record writes that name no new block.
+func (t *Tree) CommitRecords(ctx context.Context, writes ...pointer.RecordWrite) (pointer.Commit, error) {
+	for {
+		commit, err := t.Ring.Commit(ctx, &pointer.Transaction{RecordWrites: writes, Epoch: t.Ring.GetEpoch()})
+		if !errors.Is(err, pointer.ErrEpochExpired) {
+			return commit, err
+		}
+	}
+}
+
 func (t *Tree) commitChange(ctx context.Context, change *Change) (pointer.Commit, error) {
 	for conflictCount := 0; ; conflictCount++ {
 		commit, err := t.submitTransaction(ctx, change)

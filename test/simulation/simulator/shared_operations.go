@@ -77,8 +77,8 @@ func (w *workload) appendRecord(ctx context.Context, p *peer) error {
 		return errkind.NotFound
 	}
 	return w.addElement(w.appends, func(content contentID) error {
-		_, _, err := p.UpdateContent(ctx, credentials, namespace.ContentUpdate{Identity: location.Node.Identity, GetContent: func(change *tree.Change, current tree.Node) (appended version.Content, err error) {
-			editor := p.Tree.Versions.NewFileEditor(current.Root.Content, change.GetUpload())
+		_, _, err := p.UpdateContent(ctx, credentials, namespace.ContentUpdate{Identity: location.Node.Identity, GetContent: func(change *namespace.Change, current tree.Node) (appended version.Content, err error) {
+			editor := change.NewFileEditor(current.Root.Content)
 			defer editor.Close()
 			if err = editor.WriteAt(ctx, binary.BigEndian.AppendUint64(nil, uint64(content)), editor.Size()); err == nil {
 				appended, err = editor.Flush(ctx)
