@@ -33,6 +33,8 @@ type messenger struct {
 	recipients []*remoteMember          // those whose outbox is not empty
 	isSending  bool
 
+	hasLostMajority bool // the connections of so many voters have closed that the rest are no majority
+
 	// replicatedIndex is a log index that every member has reached, according to the leader.
 	replicatedIndex uint64
 	isDownloading   bool
@@ -149,7 +151,7 @@ func (r *replica) prepareMessageLocked(message *raftpb.Message) bool {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return r.prepareVoteLocked(message)
 	case raftpb.MsgTimeoutNow:
-		return r.mayCampaignLocked()
+		return r.election.MayCampaign(r.getElectionViewLocked())
 	case raftpb.MsgAppResp:
 		if message.GetReject() && message.GetTerm() == r.status.term {
 			r.detectLostEntriesLocked(message)

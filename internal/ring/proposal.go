@@ -96,7 +96,7 @@ func (r *replica) admitProposal(pending *proposal, leases *lease.Table) error {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
 	current := r.leadership
-	if current == nil || current.leases != leases || r.election.hasLostMajority {
+	if current == nil || current.leases != leases || r.messenger.hasLostMajority {
 		return r.newNotLeaderError()
 	}
 	if current.queuedBytes >= maxQueuedBytes {

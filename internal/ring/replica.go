@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/ring/election"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
@@ -32,6 +34,7 @@ type replica struct {
 	config              Config
 	metrics             *metrics
 	clusterID, memberID uint64
+	poller              poller
 
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -52,8 +55,10 @@ type replica struct {
 	appender   appender
 	applier    applier
 	messenger  messenger
-	election   election
 	leadership *leadership // nil unless the replica is the leader and has applied an entry of its term
+
+	election      *election.Machine
+	electionTimer *time.Timer
 }
 
 // raftStatus is what the Raft library last reported.
@@ -102,6 +107,7 @@ func (r *replica) initialize() (err error) {
 	}
 	logState, applied := r.log.GetState(), r.store.GetSummary().Applied
 	r.clusterID, r.memberID, r.fence, r.isDamaged = logState.ClusterID, logState.MemberID, logState.Fence, logState.IsDamaged
+	r.poller = poller{transport: r.config.Transport, clusterID: r.clusterID, memberID: r.memberID, answerLocally: r.answerPoll}
 	r.status = raftStatus{
 		term: logState.Term, commit: max(logState.Commit, applied.Index), last: r.log.GetLast(),
 		membershipChangeIndex: r.log.GetMembershipChangeIndex(),
@@ -122,14 +128,14 @@ func (r *replica) initialize() (err error) {
 	r.role.Store(&role{})
 	r.mutex.Lock()
 	defer r.unlockAndSend()
-	r.startElectionTimerLocked()
+	r.startElectionLocked()
 	return nil
 }
 
 // close waits for the replica's tasks, after its lifetime has ended.
 func (r *replica) close() error {
 	r.mutex.Lock() // orders the end of the lifetime with beginTask
-	r.election.timer.Stop()
+	r.electionTimer.Stop()
 	r.mutex.Unlock()
 	r.tasks.Wait()
 	return r.storage.close()
@@ -196,7 +202,7 @@ func (r *replica) handleReadyLocked(ready raft.Ready) {
 func (r *replica) publishRoleLocked() {
 	next := role{
 		term: r.status.term, leaderID: r.status.leaderID, isVerified: r.isVerified, isDamaged: r.isDamaged,
-		isLeader: r.leadership != nil && !r.election.hasLostMajority,
+		isLeader: r.leadership != nil && !r.messenger.hasLostMajority,
 	}
 	previous := r.role.Load()
 	if next == *previous {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,14 +15,9 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
-const (
-	minPollTimeout, maxPollTimeout = 500 * time.Millisecond, 8 * time.Second
-	pollInterval                   = 50 * time.Millisecond
-
-	// absentVoterTimeout is how long a restarted member waits for every voter before it relies on members that have
-	// restarted too.
-	absentVoterTimeout = 3 * time.Second
-)
+var verificationLimits = recovery.Limits{
+	MinRoundTimeout: 500 * time.Millisecond, MaxRoundTimeout: 8 * time.Second, RetryDelay: 50 * time.Millisecond, AbsentVoterTimeout: 3 * time.Second,
+}
 
 // answerPoll reports this member's durable term and log position to a restarted member.
 func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (*ringpb.PollResponse, error) {
@@ -33,7 +27,7 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 	r.mutex.Lock()
 	if request.MinimumTerm > r.status.term {
 		r.raiseTermLocked(request.MinimumTerm)
-		r.scheduleFirstCampaignLocked()
+		r.election.ScheduleFirstCampaign(r.getElectionViewLocked())
 	}
 	isVerified, leaderTerm := r.isVerified, uint64(0)
 	if r.status.leaderID == r.memberID {
@@ -59,78 +53,28 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 	}, nil
 }
 
-// verifyByPolling runs recovery.Poll until the replica is verified.
+// verifyByPolling drives a recovery.Verifier until the replica is verified.
 func (r *replica) verifyByPolling() {
-	var poll recovery.Poll
-	membership, startTime := r.store.GetMembership(), time.Now()
+	membership, verifier := r.store.GetMembership(), recovery.NewVerifier(verificationLimits, time.Now())
 	for !r.role.Load().isVerified && r.lifetime.Err() == nil {
-		timeout := min(max(minPollTimeout, time.Since(startTime)/4), maxPollTimeout)
-		round, newest := r.pollVoters(membership, poll.MinimumTerm, timeout)
-		round.AcceptsUnverified = time.Since(startTime) >= absentVoterTimeout
+		minimumTerm, timeout := verifier.PlanRound(time.Now())
+		round, newest := r.poller.runRound(r.lifetime, membership, minimumTerm, timeout)
 		if newest.Version > membership.Version {
-			membership, poll = newest, recovery.Poll{}
+			membership = newest
+			verifier.HandleMembershipChange()
 			continue
 		}
 		if membership.FindByID(r.memberID) == nil {
 			r.handleRemoval(membership)
 			return
 		}
-		previous := poll
-		if fence, isDone := poll.Advance(round); isDone {
-			r.finishVerification(fence)
-		} else if poll == previous {
+		if outcome := verifier.HandleRound(round, time.Now()); outcome.IsDone {
+			r.finishVerification(outcome.Fence)
+		} else if outcome.RetryDelay > 0 {
 			r.explainIncompletePoll(membership, round)
-			goroutine.Sleep(r.lifetime, pollInterval)
+			goroutine.Sleep(r.lifetime, outcome.RetryDelay)
 		}
 	}
-}
-
-// pollVoters runs one round, and also returns the newest membership that any answer had.
-func (r *replica) pollVoters(membership *ringpb.Membership, minimumTerm uint64, timeout time.Duration) (recovery.Round, *ringpb.Membership) {
-	ctx, cancel := context.WithTimeout(r.lifetime, timeout)
-	defer cancel()
-	request := &ringpb.PollRequest{ClusterId: r.clusterID, MinimumTerm: minimumTerm}
-	responses := make([]*ringpb.PollResponse, len(membership.Members)+1)
-	var calls sync.WaitGroup
-	for i, member := range membership.Members {
-		if member.Id != r.memberID && !member.IsLearner {
-			calls.Go(func() {
-				response := &ringpb.PollResponse{}
-				if r.config.Transport.Call(ctx, member.Address, ringpb.MethodPoll, request, response) == nil && response.MemberId == member.Id {
-					responses[i] = response
-				}
-			})
-		}
-	}
-	own, err := r.answerPoll(r.lifetime, request)
-	for err != nil && goroutine.Sleep(r.lifetime, pollInterval) {
-		own, err = r.answerPoll(r.lifetime, request)
-	}
-	responses[len(membership.Members)] = own
-	calls.Wait()
-
-	round := recovery.Round{Voters: membership.ListVoters()}
-	for _, response := range responses {
-		if response == nil {
-			continue
-		}
-		logEnd := recovery.Position{Term: response.LogTerm, Index: response.LogIndex}
-		report := recovery.Report{
-			MemberID: response.MemberId, Term: response.Term,
-			LogEnd: logEnd, Last: recovery.SelectLater(logEnd, recovery.Position{Term: response.FloorTerm, Index: response.FloorIndex}),
-			IsLeader: response.IsLeader, IsVerified: response.IsVerified, IsDamaged: response.IsDamaged,
-			HasPendingMembershipChange: response.HasPendingMembershipChange,
-		}
-		if report.MemberID == r.memberID {
-			round.Own = report
-		} else {
-			round.Others = append(round.Others, report)
-		}
-		if response.Membership.GetVersion() > membership.Version {
-			membership = response.Membership
-		}
-	}
-	return round, membership
 }
 
 func (r *replica) finishVerification(fence recovery.Fence) {
@@ -142,7 +86,7 @@ func (r *replica) finishVerification(fence recovery.Fence) {
 	r.raiseTermLocked(fence.Term)
 	r.fence, r.isVerified, r.problem = r.fence.Merge(fence), true, ""
 	r.appender.wakeup.Notify()
-	r.scheduleFirstCampaignLocked()
+	r.election.ScheduleFirstCampaign(r.getElectionViewLocked())
 }
 
 // isWaitingForFloorLocked reports whether the replica has no leader and refuses its vote to logs like its own.
@@ -160,7 +104,7 @@ func (r *replica) reviseFloor() {
 		if !isWaiting {
 			continue
 		}
-		round, newest := r.pollVoters(membership, floorTerm+1, maxPollTimeout)
+		round, newest := r.poller.runRound(r.lifetime, membership, floorTerm+1, verificationLimits.MaxRoundTimeout)
 		if floor, isFound := round.FindLowerFloor(); isFound && newest == membership {
 			r.lowerFloor(floor)
 		}
