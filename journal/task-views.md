@@ -19,6 +19,10 @@ capability and `no_new_privs`. Such an exec resets the stack limit and the paren
 `LD_LIBRARY_PATH`, so the plan carries those. A Go process cannot enter a user namespace, because it has threads;
 executing `unshare` keeps the process ID, where a child would have needed signal forwarding.
 
+A model that had not written the launcher found two plans that uncovered a directory below a mount, as systemd's
+`InaccessiblePaths` makes one. `AT_FDCWD` is negative, so it passed for "no descriptor", and named a mount of the new namespace,
+which was then moved away. And a recursive copy leaves out unbindable mounts. `TestNoPlanUncoversADirectory` has both.
+
 ## When is a view idle?
 
 The peer must keep the superblock, so its end is no signal, and a pinned mount has no OPEN to count. Each task gets its

@@ -14,8 +14,9 @@ func (p *plan) enterNamespace() (err error) {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf("create a mount namespace: %w", err)
 	}
-	// Later mounts of the host, such as automounts, still appear.
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+	// Under MS_SLAVE, later mounts of the host, such as automounts, still appear. MS_SHARED first clears MS_UNBINDABLE,
+	// because cloneMounts would leave out such a mount, and so uncover what is below it.
+	if err := cmp.Or(unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""), unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")); err != nil {
 		return os.NewSyscallError("mount", err)
 	}
 	liveMounts := make([]int, len(p.WritePaths))

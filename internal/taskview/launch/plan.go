@@ -80,7 +80,8 @@ func decodePlan(encoded []byte) (p plan, err error) {
 		}
 		*list, fields = fields[1:1+length:1+length], fields[1+length:]
 	}
-	if len(p.arguments) == 0 || len(p.Aliases) != len(p.AliasPaths) {
+	// AT_FDCWD is negative, and would name a mount in the new namespace. Moving that uncovers what is below it.
+	if len(p.arguments) == 0 || len(p.Aliases) != len(p.AliasPaths) || min(p.sentinel, p.view) < -1 {
 		return p, errMalformedPlan
 	}
 	return p, nil
