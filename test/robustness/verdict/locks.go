@@ -28,9 +28,10 @@ func checkLocks(operations []*history.Operation, faults timeline) (details []str
 }
 
 // mayHaveEndedLock reports whether a restart or an expiry can have ended lock by endTime. An expiry needs a fault of the
-// holder's peer or of the ring, unless the history has no record of faults.
+// holder's peer or of the ring that began a whole session earlier, unless the history has no record of faults.
 func (t timeline) mayHaveEndedLock(lock *history.Operation, endTime time.Duration) bool {
-	peers, members := t.listImpairedNodes(lock.Since-maxRenewalAge, endTime)
+	latestFaultStart := endTime - lockSessionTimeout + maxRenewalAge
+	peers, members := t.listImpairedNodes(lock.Since-maxRenewalAge, latestFaultStart)
 	wasImpaired := len(t) == 0 || len(members) > 0 || slices.Contains(peers, lock.Peer)
-	return t.hasRestarted(lock.Peer, lock.Since, endTime) || (wasImpaired && endTime >= lock.Since-maxRenewalAge+lockSessionTimeout)
+	return t.hasRestarted(lock.Peer, lock.Since, endTime) || (wasImpaired && lock.Since <= latestFaultStart)
 }
