@@ -1,5 +1,5 @@
-// Package faulthook steps the wall clock and degrades the disk of one node process, on the request of a test. Only a
-// program that is built with the tag faultinjection contains it.
+// Package faulthook steps the wall clock, degrades the disk and alters the answers of one node process, on the request of
+// a test. Only a program that is built with the tag faultinjection contains it.
 package faulthook
 
 import (
@@ -25,6 +25,17 @@ type Settings struct {
 	ClockOffset  time.Duration
 	MaxSyncDelay time.Duration
 	IsDiskFull   bool // writes and file creation in the data directory fail with ENOSPC
+	// CorruptsBlocks alters every block and slice that the peer sends, after its own checks.
+	CorruptsBlocks bool
+	// HasUnreliableHints alters some of the answers that no read depends on: load profiles, and what the peer sends as
+	// an earlier reader of a block. It also sends some readers to an earlier one, as for a hot block.
+	HasUnreliableHints bool
+}
+
+// Hook applies the Settings of one node.
+type Hook struct {
+	dataDirectory string
+	settings      atomic.Pointer[Settings]
 }
 
 func getSettingsPath(dataDirectory string) string { return dataDirectory + "-faults.json" }
@@ -38,15 +49,15 @@ func WriteSettings(dataDirectory string, settings Settings) error {
 	return atomicfile.Write(getSettingsPath(dataDirectory), encoded, 0o600)
 }
 
-// Install replaces vfs.Default, and returns the function that reads the node's wall clock.
-func Install(dataDirectory string) (readWallClock func() time.Time) {
-	var current atomic.Pointer[Settings]
+// Install replaces vfs.Default.
+func Install(dataDirectory string) *Hook {
+	hook := &Hook{dataDirectory: dataDirectory}
 	loadSettings := func() {
 		settings := new(Settings)
 		if encoded, err := os.ReadFile(getSettingsPath(dataDirectory)); err == nil {
 			_ = json.Unmarshal(encoded, settings) // WriteSettings replaces the file atomically
 		}
-		current.Store(settings)
+		hook.settings.Store(settings)
 	}
 	loadSettings()
 	go func() {
@@ -58,9 +69,14 @@ func Install(dataDirectory string) (readWallClock func() time.Time) {
 		if !strings.HasPrefix(operation.Path, dataDirectory) {
 			return nil
 		}
-		return current.Load().applyDiskFaults(operation.Kind)
+		return hook.settings.Load().applyDiskFaults(operation.Kind)
 	}))
-	return func() time.Time { return time.Now().Round(0).Add(current.Load().ClockOffset) }
+	return hook
+}
+
+// ReadWallClock returns the node's time.
+func (h *Hook) ReadWallClock() time.Time {
+	return time.Now().Round(0).Add(h.settings.Load().ClockOffset)
 }
 
 func (s *Settings) applyDiskFaults(kind errorfs.OpKind) error {

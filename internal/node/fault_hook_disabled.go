@@ -2,7 +2,13 @@
 
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/rpc"
+)
 
 // installFaultHook has an effect only under the build tag faultinjection, which test/robustness sets.
-func installFaultHook(string) (readWallClock func() time.Time) { return time.Now }
+func (p *process) installFaultHook() {
+	p.readWallClock, p.wrapTransport = time.Now, func(transport rpc.Transport) rpc.Transport { return transport }
+}

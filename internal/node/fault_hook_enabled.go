@@ -4,4 +4,7 @@ package node
 
 import "github.com/pumalo/pumalo/internal/faulthook"
 
-var installFaultHook = faulthook.Install
+func (p *process) installFaultHook() {
+	hook := faulthook.Install(p.config.DataDirectory)
+	p.readWallClock, p.wrapTransport = hook.ReadWallClock, hook.WrapTransport
+}

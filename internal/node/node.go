@@ -42,7 +42,9 @@ type process struct {
 	routes      *http.ServeMux // of the metrics address
 	phase       atomic.Pointer[string]
 
+	// installFaultHook sets these.
 	readWallClock func() time.Time
+	wrapTransport func(rpc.Transport) rpc.Transport
 
 	endpoint  *rpc.Endpoint
 	identity  *enrollment.Identity
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	slog.SetDefault(logger)
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
-	p.readWallClock = installFaultHook(config.DataDirectory)
+	p.installFaultHook()
 	startHeapTuner()
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {

@@ -66,7 +66,7 @@ func (p *peer) start(ctx context.Context) error {
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
-	p.profiles = profile.New(profile.Config{Transport: p.endpoint, Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
+	p.profiles = profile.New(profile.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
 	p.addCleanup(p.profiles.Close)
 	apiConfig := localapi.Config{
 		Namespace:   p.namespace,
@@ -110,7 +110,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		return err
 	}
 	p.addCleanup(cache.Close)
-	p.blocks, err = replication.New(replication.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Cache: cache,
+	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate),

@@ -76,7 +76,7 @@ func TestRandomFaults(t *testing.T) {
 	operations, err := history.Load(r.evidenceDirectory)
 	require.NoError(t, err)
 	report := verdict.Check(operations, r.evidenceDirectory)
-	t.Logf("\n%s", report)
+	t.Logf("\n%s%v", report, injector.CountEvents())
 	assert.Zero(t, len(report.Violations), "violation count")
 }
 
@@ -131,7 +131,8 @@ func selectFaults(t *testing.T, random *rand.Rand) []faults.Fault {
 	return selected
 }
 
-// startTraffic starts two clients on each of the first four peers, and three more of two other users on each mount.
+// startTraffic starts two clients on each of the first four peers, and on each mount three more of two other users,
+// and one that renders.
 func (r *run) startTraffic() (pidsByPeer map[string][]int, stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	pidsByPeer = map[string][]int{}
@@ -144,13 +145,16 @@ func (r *run) startTraffic() (pidsByPeer map[string][]int, stop func()) {
 		require.NoError(r.t, command.Start())
 		commands, pidsByPeer[peer.Name] = append(commands, command), append(pidsByPeer[peer.Name], command.Process.Pid)
 	}
-	for _, peer := range r.cluster.GetPeers()[:4] {
+	for index, peer := range r.cluster.GetPeers()[:4] {
 		startClient(peer, 0, fmt.Sprint("--write-mount=", peer.Mount != ""))
 		startClient(peer, 0, fmt.Sprint("--timeout=", shortTimeout))
 		if peer.Mount != "" {
 			startClient(peer, testshell.OrdinaryUID, "--share-mount")
 			startClient(peer, testshell.OrdinaryUID, "--share-mount", "--second-process")
-			startClient(peer, testshell.OrdinaryUID+1, "--share-mount", fmt.Sprint("--second-process=", os.Geteuid() != 0))
+			startClient(peer, testshell.OrdinaryUID+1, "--share-mount", fmt.Sprint("--second-process=", os.Geteuid() != 0), fmt.Sprint("--timeout=", shortTimeout))
+		}
+		if peer.Mount != "" && os.Geteuid() == 0 { // Another user's peer keeps no views.
+			startClient(peer, uint32(min(index, 1))*testshell.OrdinaryUID, "--render-with", string(r.cluster.Program))
 		}
 	}
 	return pidsByPeer, func() {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/faulthook"
@@ -38,6 +39,39 @@ func stepClocks(i *Injector, nodes []*localcluster.Node) (heal func() error, err
 		return i.editSettings(nodes, func(settings *faulthook.Settings) { settings.ClockOffset = 0 })
 	}
 	return heal, i.editSettings(nodes, func(settings *faulthook.Settings) { settings.ClockOffset = offset })
+}
+
+// corruptAnswers makes peers alter every block and slice that they send.
+func corruptAnswers(i *Injector, peers []*localcluster.Node) (heal func() error, err error) {
+	heal = func() error {
+		defer time.Sleep(10 * faulthook.PollInterval)
+		return i.editSettings(peers, func(settings *faulthook.Settings) { settings.CorruptsBlocks = false })
+	}
+	return heal, i.editSettings(peers, func(settings *faulthook.Settings) { settings.CorruptsBlocks = true })
+}
+
+// selectByLastEvent returns a function that selects the peers that had event last.
+func selectByLastEvent(event faulthook.Event) func(*Injector) []*localcluster.Node {
+	return func(i *Injector) []*localcluster.Node {
+		peers, lastTimes := shuffleItems(i.Random, i.Cluster.GetPeers()), map[*localcluster.Node]time.Time{}
+		for _, peer := range peers {
+			_, lastTimes[peer] = faulthook.ReadEvent(peer.DataDirectory, event)
+		}
+		slices.SortStableFunc(peers, func(a, b *localcluster.Node) int { return lastTimes[b].Compare(lastTimes[a]) })
+		return peers[:i.drawCount()]
+	}
+}
+
+// CountEvents returns how often the peers' fault hooks have had each event.
+func (i *Injector) CountEvents() map[faulthook.Event]int64 {
+	counts := map[faulthook.Event]int64{}
+	for _, peer := range i.Cluster.GetPeers() {
+		for _, event := range faulthook.Events {
+			count, _ := faulthook.ReadEvent(peer.DataDirectory, event)
+			counts[event] += count
+		}
+	}
+	return counts
 }
 
 func (i *Injector) editSettings(nodes []*localcluster.Node, edit func(*faulthook.Settings)) error {

@@ -67,9 +67,13 @@ type Fault struct {
 func (f Fault) NeedsFirewall() bool { return f.resources&firewall != 0 }
 
 // Run injects faults until deadline, and returns with a healthy cluster. It uses each fault once, in the given order,
-// and then in random orders. Half of the time it combines one with another.
+// and then in random orders. Half of the time it combines one with another. Profiles and earlier readers are
+// unreliable throughout.
 func (i *Injector) Run(ctx context.Context, faults []Fault, deadline time.Time) error {
 	i.ctx, i.settings = ctx, map[string]faulthook.Settings{}
+	if err := i.editSettings(i.Cluster.GetPeers(), func(settings *faulthook.Settings) { settings.HasUnreliableHints = true }); err != nil {
+		return err
+	}
 	if err := i.waitForRecovery(false); err != nil {
 		return err
 	}

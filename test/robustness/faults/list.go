@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/faulthook"
 	"github.com/pumalo/pumalo/internal/localcluster"
 )
 
@@ -24,6 +25,7 @@ func List(random *rand.Rand) []Fault {
 	}
 	others := []Fault{
 		first[0],
+		{Name: "corrupt answers of peers", resources: peerProcesses, selectNodes: selectPeers, inject: corruptAnswers, minDuration: 2 * time.Second},
 		{Name: "pause ring majority", resources: memberProcesses, selectNodes: selectMajority, inject: pauseNodes, minDuration: majorityLossDuration, losesMajority: true},
 		{Name: "isolate ring majority", resources: firewall, selectNodes: selectMajority, inject: isolateEachNode, minDuration: majorityLossDuration, losesMajority: true},
 		{Name: "all peers on the minority side", resources: firewall, selectNodes: selectMajority, inject: partitionBothWays, minDuration: majorityLossDuration, losesMajority: true},
@@ -55,6 +57,13 @@ func List(random *rand.Rand) []Fault {
 			fault.Name, fault.resources, fault.selectNodes = fault.Name+" "+role.Name, role.resources, role.selectNodes
 			others = append(others, fault)
 		}
+	}
+	for _, role := range []Fault{
+		{Name: "profile holders", selectNodes: selectByLastEvent(faulthook.ServedProfile)}, {Name: "upstream peers", selectNodes: selectByLastEvent(faulthook.AnswerFromReader)},
+	} {
+		others = append(others,
+			Fault{Name: "kill " + role.Name, resources: peerProcesses, selectNodes: role.selectNodes, inject: killNodes, restarts: true},
+			Fault{Name: "pause " + role.Name, resources: peerProcesses, selectNodes: role.selectNodes, inject: pauseNodes, minDuration: time.Second})
 	}
 	return append(first, shuffleItems(random, others)...)
 }

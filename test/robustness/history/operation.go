@@ -53,6 +53,10 @@ const (
 	ReadPinnedMount Kind = "read-pinned-mount" // is ReadPinned, in a mount that was requested at Since
 	ReadRefused     Kind = "read-refused"      // the conflicts have Value for the save of Expected, which began at Call
 
+	StartTask Kind = "start-task" // `pumalo run` started its command
+	// ReadInTask found that Key has Value in the task that Client started at Since, with --at @CommitIndex unless that is zero.
+	ReadInTask Kind = "read-in-task"
+
 	Audit Kind = "audit" // Client has read every key that exists
 
 	Fault      Kind = "fault"       // the fault named by Method impaired Nodes, at most from Call to Return

@@ -81,8 +81,8 @@ func (w *worker) auditKey(key string) *history.Operation {
 		return w.readName(key, w.Mount != "")
 	case parentsDirectory:
 		filePath += parentValuePath
-	case publishedDirectory:
-		filePath += publishedPaths[0]
+	case publishedDirectory, shotsDirectory:
+		filePath += scenePath
 	}
 	read, _ := w.readValue(key, filePath, w.Mount != "")
 	return read

@@ -39,8 +39,12 @@ func drawValue(maxClass sizeClass) history.Value {
 	for class < maxClass && rand.N(3) == 0 {
 		class++
 	}
+	return newValue(rand.Uint64(), class)
+}
+
+func newValue(seed uint64, class sizeClass) history.Value {
 	const highBit = 1 << (valueBitCount - 1)
-	return history.Value(highBit | rand.Uint64N(highBit>>sizeClassBitCount)<<sizeClassBitCount | uint64(class))
+	return history.Value(highBit | seed%(highBit>>sizeClassBitCount)<<sizeClassBitCount | uint64(class))
 }
 
 func getSize(value history.Value) int64 {

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 const maxCatalogAge = 2 * time.Minute
 
 // publishedPaths are the files of a published directory, all of which have the same value.
-var publishedPaths = []string{"/scene", "/cache/a", "/cache/b"}
+var publishedPaths = []string{scenePath, "/cache/a", "/cache/b"}
 
 type observedVersion struct {
 	key           string
@@ -76,25 +77,35 @@ func (w *worker) readVersion(versionID client.VersionID) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-func (w *worker) stepPublish(directory string) {
-	key, value := drawKey(directory), drawValue(multiBlockSize)
+// publishFiles makes value that of key, by publishing files. It returns nil if it cannot write their local copies.
+func (w *worker) publishFiles(key string, value history.Value, files map[string]history.Value) *history.Operation {
 	localDirectory, err := os.MkdirTemp("", "pumalo-publish-")
 	if err != nil {
-		return
+		return nil
 	}
 	defer os.RemoveAll(localDirectory)
-	for _, relativePath := range publishedPaths {
-		localPath := localDirectory + relativePath
-		if os.MkdirAll(filepath.Dir(localPath), directoryMode) != nil || os.WriteFile(localPath, encodeContent(value), fileMode) != nil {
-			return
+	for relativePath, fileValue := range files {
+		// A file whose value is unchanged has the same time, and so keeps its version.
+		localPath, modificationTime := localDirectory+relativePath, time.Unix(0, int64(fileValue))
+		if cmp.Or(os.MkdirAll(filepath.Dir(localPath), directoryMode), os.WriteFile(localPath, encodeContent(fileValue), fileMode),
+			os.Chtimes(localPath, modificationTime, modificationTime), os.Chmod(localDirectory, directoryMode)) != nil {
+			return nil
 		}
 	}
-	publish := w.recordChange(history.Write, "client publish", key, 0, value, func(operation *history.Operation) error {
+	return w.recordChange(history.Write, "client publish", key, 0, value, func(operation *history.Operation) error {
 		result, err := w.client.Publish(w.ctx, localDirectory, "/"+key, client.PublishOptions{})
 		operation.CommitIndex = uint64(result.CommitIndex)
 		return err
 	})
-	if publish.Outcome != history.Succeeded {
+}
+
+func (w *worker) stepPublish(directory string) {
+	key, value, files := drawKey(directory), drawValue(multiBlockSize), map[string]history.Value{}
+	for _, relativePath := range publishedPaths {
+		files[relativePath] = value
+	}
+	publish := w.publishFiles(key, value, files)
+	if publish == nil || publish.Outcome != history.Succeeded {
 		return
 	}
 	w.publishes.addItem(observedPublish{key, value, publish.CommitIndex, publish.Call}, publish.Call+min(w.Retention, maxCatalogAge))

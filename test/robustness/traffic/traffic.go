@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,14 +25,16 @@ import (
 )
 
 const (
-	generationLength    = 10 * time.Second
-	errorBackoff        = 100 * time.Millisecond
-	temporaryPrefix     = "tmp-"
-	keysPerDirectory    = 4
-	fileMode            = 0o644
-	directoryMode       = 0o755
-	sharedFileMode      = 0o666
-	sharedDirectoryMode = 0o777
+	generationLength = 10 * time.Second
+	// Shots last longer, because a load profile belongs to a path.
+	shotGenerationLength = 4 * generationLength
+	errorBackoff         = 100 * time.Millisecond
+	temporaryPrefix      = "tmp-"
+	keysPerDirectory     = 4
+	fileMode             = 0o644
+	directoryMode        = 0o755
+	sharedFileMode       = 0o666
+	sharedDirectoryMode  = 0o777
 )
 
 // Config describes one client process.
@@ -45,10 +48,12 @@ type Config struct {
 	// SharesMount replaces all other workloads by those that any number of processes may run on one mount. Of those that
 	// have the same user, all but one must set IsSecondProcess.
 	SharesMount, IsSecondProcess bool
-	Root                         string        // the name of the directory at the tree's root that holds all keys
-	Retention                    time.Duration // at most the cluster's
-	Timeout                      time.Duration // of the client's calls on the current tree
-	Interval                     time.Duration // the mean pause between the steps of the fastest workloads
+	// Program, if set, is the path of pumalo, and replaces all other workloads by shot loads and tasks.
+	Program   string
+	Root      string        // the name of the directory at the tree's root that holds all keys
+	Retention time.Duration // at most the cluster's
+	Timeout   time.Duration // of the client's calls on the current tree
+	Interval  time.Duration // the mean pause between the steps of the fastest workloads
 }
 
 type worker struct {
@@ -62,6 +67,7 @@ type worker struct {
 	snapshots    catalog[observedSnapshot]
 	openFiles    catalog[openFile]
 	pinnedMounts catalog[pinnedMount]
+	tasks        catalog[task]
 }
 
 // workload is a loop of steps on the keys in one directory.
@@ -83,12 +89,15 @@ const (
 	logsDirectory      = "logs"
 	publishedDirectory = "published"
 	// Every user may write in these.
+	shotsDirectory    = "shots"
 	sharedDirectory   = "shared"
 	liveLogsDirectory = "live-logs"
 )
 
+var sharedDirectories = []string{shotsDirectory, sharedDirectory, liveLogsDirectory}
+
 func isShared(filePath string) bool {
-	return strings.Contains(filePath, "/"+sharedDirectory+"/") || strings.Contains(filePath, "/"+liveLogsDirectory+"/")
+	return slices.ContainsFunc(sharedDirectories, func(name string) bool { return strings.Contains(filePath, "/"+name+"/") })
 }
 
 func getDirectoryMode(directory string) fs.FileMode {
@@ -120,6 +129,9 @@ func (w *worker) listWorkloads() []workload {
 	if w.SharesMount {
 		return w.listSharedWorkloads()
 	}
+	if w.Program != "" { // A profile is reported after its process has paused for 1.5 s.
+		return []workload{{shotsDirectory, 30, w.stepShotLoad}, {shotsDirectory, 12, w.stepTaskStart}, {"", 4, w.stepTaskRead}}
+	}
 	workloads := []workload{
 		{renamedDirectory, 1, w.stepRenamedFile}, {inPlaceDirectory, 1, w.stepInPlaceFile}, {parentsDirectory, 1, w.stepParent},
 		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
@@ -131,7 +143,7 @@ func (w *worker) listWorkloads() []workload {
 			workload{publishedDirectory, 200, w.stepPinnedMount}, workload{"", 10, w.stepPinnedMountRead})
 	}
 	if w.WritesMount {
-		return append(workloads, workload{lockedDirectory, 3, w.stepLockedFile})
+		return append(workloads, workload{lockedDirectory, 3, w.stepLockedFile}, workload{shotsDirectory, 60, w.stepShotPublish})
 	}
 	// The mount checks a save against its process's last read, so only other processes may read one key concurrently.
 	workloads = append(workloads, workload{renamedDirectory, 1, func(directory string) { w.observeFile(drawKey(directory), w.Mount != "") }})
@@ -148,7 +160,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer w.closeClients()
-	if !w.SharesMount {
+	if !w.SharesMount && w.Program == "" {
 		w.createSharedDirectories(ctx)
 	}
 	var group sync.WaitGroup
@@ -156,12 +168,13 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() { w.runWorkload(ctx, load) })
 	}
 	group.Wait()
+	w.finishTasks()
 	return w.removePinnedMounts()
 }
 
 // createSharedDirectories is for the users who may not write in Root.
 func (w *worker) createSharedDirectories(ctx context.Context) {
-	for _, name := range []string{sharedDirectory, liveLogsDirectory} {
+	for _, name := range sharedDirectories {
 		for w.client.MkdirAll(w.ctx, "/"+w.Root+"/"+name, sharedDirectoryMode) != nil && goroutine.Sleep(ctx, errorBackoff) {
 			continue
 		}
@@ -204,7 +217,11 @@ func (w *worker) runWorkload(ctx context.Context, load workload) {
 
 // formatDirectory returns the directory of the generation that a workload uses at useTime.
 func (w *worker) formatDirectory(workloadDirectory string, useTime time.Duration) string {
-	return fmt.Sprintf("%s/%s/%d", w.Root, workloadDirectory, useTime/generationLength)
+	length := generationLength
+	if workloadDirectory == shotsDirectory {
+		length = shotGenerationLength
+	}
+	return fmt.Sprintf("%s/%s/%d", w.Root, workloadDirectory, useTime/length)
 }
 
 // getTime returns a lower bound of the present time.

@@ -13,7 +13,7 @@ import (
 const toleratedFailureCount = 2
 
 // pastReadKinds need no ring majority.
-var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadPinnedMount, history.ReadLastKnown}
+var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadPinnedMount, history.ReadLastKnown, history.ReadInTask}
 
 // timeline is the faults of a history.
 type timeline []*history.Operation
@@ -57,7 +57,7 @@ func checkRetainedReads(operations []*history.Operation, faults timeline) (detai
 		switch {
 		case slices.Contains(peers, read.Peer), len(peers) > toleratedFailureCount:
 		case needsMember && len(members) > toleratedFailureCount: // the others may not have applied the commit index
-		case read.Kind == history.ReadPinnedMount && faults.mayHaveLostPin(read):
+		case read.Retention != 0 && faults.mayHaveLostPin(read):
 		case endsAtRestart && faults.hasRestarted(read.Peer, read.Since, read.Return):
 		default:
 			details = append(details, fmt.Sprintf("with only %v impaired: %s", slices.Concat(peers, members), read))

@@ -43,6 +43,8 @@ func Check(operations []*history.Operation, evidenceDirectory string) Report {
 		{"P3: valid content and documented errors", checkErrors(operations)},
 		{"P3: descriptors keep their version", checkDescriptors(operations)},
 		{"P3: pinned reads", checkPinnedReads(operations)},
+		{"P1, P3: a task sees one tree, which is not older than its start", checkTaskViews(operations)},
+		{"tasks start", checkTaskStarts(operations, faults)},
 		{"P3: last-known is monotonic", checkLastKnownReads(operations, faults)},
 		{"P4: retained versions are readable", checkRetainedReads(operations, faults)},
 		{"P5: without a majority", checkMajorityLoss(operations)},

@@ -43,6 +43,21 @@ func withLateReturn(o operation) operation {
 	return o
 }
 
+func withCall(o operation, call time.Duration) operation {
+	o.Call = call
+	return o
+}
+
+func withKey(o operation, key string) operation {
+	o.Key = key
+	return o
+}
+
+// newTaskRead reads in a task that started at startMilliseconds. The operation at index i of a sequence starts at 2i ms, and takes 1 ms.
+func newTaskRead(key string, value history.Value, startMilliseconds int) operation {
+	return operation{Kind: history.ReadInTask, Key: key, Value: value, Since: time.Duration(startMilliseconds) * time.Millisecond}
+}
+
 func newFault(nodes ...string) operation {
 	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes, Restarts: true})
 }
@@ -111,6 +126,17 @@ var violationCases = []struct {
 	{"pinned read that is too old", "pinned", []operation{publishFirst, publishSecond, readPinned}, 2, operation{Kind: history.ReadPinned, Value: first, CommitIndex: 20}},
 	{"pinned read that is too new", "pinned", []operation{publishFirst, publishSecond, readPinned}, 2, operation{Kind: history.ReadPinned, Value: second, CommitIndex: 19}},
 	{"pinned read that changes", "pinned", []operation{publishFirst, withOutcome(publishSecond, history.Unknown), readPinned, readPinned}, 3, operation{Kind: history.ReadPinned, Value: second, CommitIndex: 19}},
+	{"task that starts in an old tree", "a task sees", []operation{create, withLateReturn(replace), newTaskRead("", first, 4)}, 1, replace},
+	{"task that lacks a saved file", "a task sees", []operation{create, newTaskRead("", history.Absent, 1)}, 1, newTaskRead("", history.Absent, 2)},
+	{"task that is older than another read", "a task sees", []operation{create, withOutcome(replace, history.Unknown), readFirst, newTaskRead("", first, 6)}, 2, readSecond},
+	{"task that is older than a publish", "a task sees", []operation{publishFirst, withLateReturn(publishSecond), newTaskRead("", first, 4)}, 1, publishSecond},
+	{"task that sees a failed save", "a task sees", []operation{create, withOutcome(replace, history.Unknown), newTaskRead("", second, 1)}, 1, withOutcome(replace, history.Failed)},
+	{"task that sees a later save but not an earlier one", "a task sees", []operation{create, replace, withKey(create, "b"), newTaskRead("b", first, 2), newTaskRead("", second, 2)}, 4, newTaskRead("", first, 2)},
+	{"task that misses a save and then sees a later one", "a task sees", []operation{create, replace, withKey(create, "b"), newTaskRead("", first, 2), newTaskRead("b", history.Absent, 2)}, 4, newTaskRead("b", first, 2)},
+	{"task whose file changes", "a task sees", []operation{create, withLateReturn(replace), newTaskRead("", first, 4), newTaskRead("", first, 4)}, 3, newTaskRead("", second, 4)},
+	{"task at another index", "pinned reads", []operation{publishFirst, publishSecond, {Kind: history.ReadInTask, Value: first, CommitIndex: 19}}, 2, operation{Kind: history.ReadInTask, Value: second, CommitIndex: 19}},
+	{"task that cannot read", "P4", []operation{newFault("peer1"), {Kind: history.ReadInTask, Outcome: history.Failed, ErrorCode: "EIO", RetainedUntil: history.Infinity}}, 0, newFault("peer2")},
+	{"task that does not start", "tasks start", []operation{newFault("peer1"), {Kind: history.StartTask, Outcome: history.Failed, ErrorCode: "not started"}}, 0, newFault("peer2")},
 	{"last-known older than seen", "last-known", []operation{newFault("peer1"), {Kind: history.ReadLastKnown, SeenIndex: 2, CommitIndex: 1}}, 0, newFault("peer2")},
 
 	{"unreadable with two failed peers", "P4", []operation{newFault("peer2", "peer3", "peer4"), failedVersionRead}, 0, newFault("peer2", "peer3", "ring1", "ring2", "ring3")},
@@ -129,6 +155,8 @@ var violationCases = []struct {
 	{"no read without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), {Kind: history.ReadVersion}}, 1, withLateReturn(operation{Kind: history.ReadVersion})},
 	{"lock that expires without a fault", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 30 * time.Second}}, 0, newPause("peer2")},
 	{"lock that expires early", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 15 * time.Second}}, 2, operation{Kind: history.Lock, Call: 14 * time.Second}},
+	{"lock that expires soon after a fault", "locks", []operation{withLateReturn(operation{Kind: history.Lock}), withCall(newPause("peer1"), 15*time.Second), {Kind: history.Lock, Call: 30 * time.Second}},
+		1, withCall(newPause("peer1"), 16*time.Second)},
 	{"two lock holders", "locks", []operation{{Kind: history.Lock}, {Kind: history.Lock}}, 0, withLateReturn(operation{Kind: history.Lock})},
 }
 

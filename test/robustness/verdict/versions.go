@@ -52,10 +52,10 @@ func checkDescriptors(operations []*history.Operation) (details []string) {
 // checkPinnedReads requires that a read at a commit index returns the last publish up to that index, every time.
 func checkPinnedReads(operations []*history.Operation) (details []string) {
 	publishesByKey := groupByKey(operations, history.Write)
-	for key, reads := range groupByKey(operations, history.ReadPinned, history.ReadPinnedMount) {
+	for key, reads := range groupByKey(operations, history.ReadPinned, history.ReadPinnedMount, history.ReadInTask) {
 		firstByIndex := map[uint64]*history.Operation{}
 		for _, read := range reads {
-			if read.Outcome != history.Succeeded && !isAbsentAtIndex(read) {
+			if read.Outcome != history.Succeeded && !isAbsentAtIndex(read) || read.Kind == history.ReadInTask && read.CommitIndex == 0 {
 				continue
 			}
 			first := cmp.Or(firstByIndex[read.CommitIndex], read)

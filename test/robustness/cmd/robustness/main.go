@@ -55,6 +55,7 @@ func newRecordingCommand(name, description string, run func(context.Context, tra
 	flags.BoolVar(&config.WritesMount, "write-mount", false, "also write through the mount; for at most one process of each mount")
 	flags.BoolVar(&config.SharesMount, "share-mount", false, "run only the workloads for several users and processes of one mount")
 	flags.BoolVar(&config.IsSecondProcess, "second-process", false, "with --share-mount: another process on this mount has the same user")
+	flags.StringVar(&config.Program, "render-with", "", "path of pumalo; run only shot loads, on the mount and in tasks")
 	flags.StringVar(&config.Root, "root", "robustness", "name of the directory at the tree's root; use a new one for each history")
 	flags.DurationVar(&config.Retention, "retention", 24*time.Hour, "how long a replaced version must stay readable")
 	flags.DurationVar(&config.Timeout, "timeout", client.DefaultTimeout, "timeout of calls on the socket")
@@ -63,7 +64,7 @@ func newRecordingCommand(name, description string, run func(context.Context, tra
 		if config.Interval <= 0 {
 			return fmt.Errorf("--interval is %s, expected a positive duration", config.Interval)
 		}
-		if (config.WritesMount || config.SharesMount || config.Mount != "") && !filepath.IsAbs(config.Mount) {
+		if (config.WritesMount || config.SharesMount || config.Program != "" || config.Mount != "") && !filepath.IsAbs(config.Mount) {
 			return fmt.Errorf("--mount is %q, expected an absolute path", config.Mount)
 		}
 		if config.Peer == "" {
