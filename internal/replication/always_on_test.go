@@ -104,15 +104,21 @@ func TestExistingBucketsMoveToAlwaysOnPeersAndStay(t *testing.T) {
 
 func TestSavesContinueWithoutUsableAlwaysOnPeers(t *testing.T) {
 	const alwaysOnCount = 6
-	t.Run("switched off", func(t *testing.T) {
-		runCluster(t, declareAlwaysOn(20, alwaysOnCount), func(t *testing.T, c *cluster) {
-			time.Sleep(time.Minute)
-			require.NoError(t, c.Peers[19].Service.LoadLocations(t.Context()))
-			switchOff(c, c.Peers[:alwaysOnCount])
-			require.Less(t, slices.Max(measureSaves(t, c.Peers[19:], 20, 100)), 3*time.Second)
-			require.Less(t, slices.Max(measureSaves(t, c.Peers[19:], 20, 100)), 100*time.Millisecond)
+	for name, knowsLocations := range map[string]bool{"switched off": true, "switched off, with no cached location": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, declareAlwaysOn(20, alwaysOnCount), func(t *testing.T, c *cluster) {
+				time.Sleep(time.Minute)
+				maxFirstDuration := 15 * time.Second // as in TestSavesRightAfterAMassFailure
+				if knowsLocations {
+					require.NoError(t, c.Peers[19].Service.LoadLocations(t.Context()))
+					maxFirstDuration = 3 * time.Second
+				}
+				switchOff(c, c.Peers[:alwaysOnCount])
+				require.Less(t, slices.Max(measureSaves(t, c.Peers[19:], 20, 100)), maxFirstDuration)
+				require.Less(t, slices.Max(measureSaves(t, c.Peers[19:], 20, 100)), 100*time.Millisecond)
+			})
 		})
-	})
+	}
 	t.Run("full", func(t *testing.T) {
 		runCluster(t, options{PeerCount: 12, Configure: func(index int, config *peerConfig) {
 			if config.Replication.AlwaysOn = new(index < 2); index < 2 {

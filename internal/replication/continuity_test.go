@@ -89,6 +89,28 @@ func TestRecreatedBucketIsReportedUntilItsFormerHoldersReturn(t *testing.T) {
 	})
 }
 
+// A holder that returns alone cannot prove that it missed no save, so only a check of every block ends the report.
+func TestFormerHoldersThatReturnOneAtATimeRestoreTheirBlocks(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		hash, formerHolders := loseBlock(t, c)
+		recreateBuckets(t, c)
+		for _, holder := range formerHolders {
+			holder.Start()
+			require.NoError(t, holder.Service.Drain(t.Context()))
+			holder.Kill()
+			require.Positive(t, countUnprovenBuckets(t, c))
+			requireReadable(t, c.ListRunning()[0], []id.Hash{hash})
+		}
+		for _, peer := range c.ListRunning() {
+			peer.Service.StartVerification(func(ctx context.Context) error {
+				_, err := peer.Service.Get(ctx, hash)
+				return err
+			})
+		}
+		waitUntil(t, time.Hour, "every bucket is continuous", func() bool { time.Sleep(time.Minute); return countUnprovenBuckets(t, c) == 0 })
+	})
+}
+
 func TestBucketWhoseLastSourceFailsDuringRepairIsRecreated(t *testing.T) {
 	runCluster(t, options{PeerCount: 8, Configure: func(index int, config *peerConfig) {
 		useOneBucketBit(index, config)

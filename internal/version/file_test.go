@@ -256,6 +256,24 @@ func TestEditorMemoryIsBounded(t *testing.T) {
 	}
 }
 
+func TestEditorBuffersABoundedNumberOfBytes(t *testing.T) {
+	store, blocks := newTestStore()
+	editor := store.NewFileEditor(Content{}, blocks)
+	defer editor.Close()
+	const maxBufferedBytes = 33 << 20
+	data := generateBytes(1, BlockSize-2) // A whole block would be uploaded at once.
+	for index := range int64(2 * maxBufferedBytes / BlockSize) {
+		require.NoError(t, editor.WriteAt(t.Context(), data, index*BlockSize+1))
+		bufferedBytes := 0
+		for _, block := range editor.dirty {
+			for _, written := range block.extents {
+				bufferedBytes += cap(written.data)
+			}
+		}
+		require.LessOrEqual(t, bufferedBytes, maxBufferedBytes)
+	}
+}
+
 func TestSeekFindsDataAndHoles(t *testing.T) {
 	store, blocks := newTestStore()
 	content := writeFile(t, store, blocks, Content{}, modelExtent{BlockSize, generateBytes(1, 2*BlockSize)},
