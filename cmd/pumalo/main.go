@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -22,6 +21,7 @@ import (
 const (
 	groupFiles     = "files"
 	groupHistory   = "history"
+	groupControl   = "control"
 	groupCluster   = "cluster"
 	groupOperation = "operation"
 )
@@ -83,6 +83,7 @@ or starts at the tree's root. WHEN is an RFC 3339 or local time, a duration ago 
 	root.AddGroup(
 		&cobra.Group{ID: groupFiles, Title: "Files:"},
 		&cobra.Group{ID: groupHistory, Title: "History:"},
+		&cobra.Group{ID: groupControl, Title: "Checkouts, quotas and purge:"},
 		&cobra.Group{ID: groupCluster, Title: "Clusters and nodes:"},
 		&cobra.Group{ID: groupOperation, Title: "Operation:"},
 	)
@@ -120,17 +121,4 @@ func prepareCommand(env *environment, command *cobra.Command) {
 		env.hasStarted = true
 		return run(command, arguments)
 	}
-}
-
-// packageVersion is set by the linker, in packaging/build-deb.
-var packageVersion string
-
-func getBuildVersion() string {
-	if packageVersion != "" {
-		return packageVersion
-	}
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -134,4 +134,4 @@ func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.S
 
 // Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
 // it calls Flush at least every MaxQueuedBytes.
-func (c *Cache) Flush(ctx context.Context) error { return c.disk.flush(ctx) }
+func (c *Cache) Flush(ctx context.Context) error { return c.disk.runOnWriter(ctx, func() {}) }

@@ -38,11 +38,11 @@ type diskTier struct {
 		isClosed    bool
 	}
 
-	queueSignal   chan struct{}
-	flushRequests chan chan struct{}
-	stop          context.CancelFunc
-	stopped       chan struct{}
-	writer        segmentWriter
+	queueSignal chan struct{}
+	requests    chan func()
+	stop        context.CancelFunc
+	stopped     chan struct{}
+	writer      segmentWriter
 }
 
 type diskSegment struct {
@@ -58,11 +58,11 @@ type queuedBlock struct {
 
 func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, error) {
 	d := &diskTier{
-		config:        config,
-		skippedBytes:  skippedBytes,
-		queueSignal:   make(chan struct{}, 1),
-		flushRequests: make(chan chan struct{}),
-		stopped:       make(chan struct{}),
+		config:       config,
+		skippedBytes: skippedBytes,
+		queueSignal:  make(chan struct{}, 1),
+		requests:     make(chan func()),
+		stopped:      make(chan struct{}),
 	}
 	d.mu.locations = map[key]location{}
 	d.mu.queuedData = map[id.Hash][]byte{}
@@ -230,11 +230,12 @@ func (d *diskTier) enqueueLocked(hash id.Hash, data []byte) {
 	}
 }
 
-func (d *diskTier) flush(ctx context.Context) error {
+// runOnWriter has the writer goroutine write its queue and then call run.
+func (d *diskTier) runOnWriter(ctx context.Context, run func()) error {
 	done := make(chan struct{})
-	for requests := d.flushRequests; ; requests = nil {
+	for requests := d.requests; ; requests = nil {
 		select {
-		case requests <- done:
+		case requests <- func() { run(); close(done) }:
 		case <-done:
 			return nil
 		case <-d.stopped:

@@ -42,9 +42,9 @@ func (d *diskTier) runWriter(ctx context.Context) {
 		case <-delay:
 			delay = nil
 			d.writeQueue()
-		case done := <-d.flushRequests:
+		case run := <-d.requests:
 			d.writeQueue()
-			close(done)
+			run()
 		case <-ctx.Done():
 			d.writeQueue()
 			return

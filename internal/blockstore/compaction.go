@@ -41,7 +41,7 @@ func (s *Store) runMaintenance() {
 // capacity or to a full file system, a sixteenth suffices.
 func (s *Store) needsCompactionLocked(segment *segment) bool {
 	garbageBytes := segment.end - segment.liveBytes - segment.deletionBytes
-	if segment.hasStrayCopies {
+	if segment.hasStrayCopies || segment.mustRewrite {
 		return true
 	}
 	if segment == s.mu.active && garbageBytes < min(minActiveGarbage, s.getSegmentSizeLimitLocked()/4) {

@@ -12,7 +12,8 @@ import (
 
 const (
 	// quarantineSlots is the number of corrupt blocks whose bytes are kept for diagnosis.
-	quarantineSlots = 16
+	quarantineSlots      = 16
+	quarantineNameFormat = "quarantine-%02d"
 	// maxQuarantinedCount limits the result of ListQuarantined.
 	maxQuarantinedCount = 1024
 )
@@ -26,7 +27,7 @@ func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause erro
 	if deletedCount == 0 {
 		return // another reader has quarantined this copy, or the store is closing
 	}
-	name := fmt.Sprintf("quarantine-%02d", rand.IntN(quarantineSlots))
+	name := fmt.Sprintf(quarantineNameFormat, rand.IntN(quarantineSlots))
 	err = errors.Join(err, atomicfile.WriteUnsynced(s.config.FS, s.getPath(name), append(hash[:], data...)))
 	s.metrics.corruptBlocks.Inc()
 	s.mu.Lock()

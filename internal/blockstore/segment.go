@@ -44,6 +44,8 @@ type segment struct {
 	// hasStrayCopies is set if the file may contain a block that neither the index nor a deletion record accounts for,
 	// after a failed sync or an interrupted compaction. Compaction takes such a segment first.
 	hasStrayCopies bool
+	// mustRewrite is set by EraseDeleted.
+	mustRewrite bool
 }
 
 func newSegment(number, salt uint32) *segment {

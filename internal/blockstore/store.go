@@ -94,6 +94,8 @@ type Store struct {
 		diskBytes   int64
 		diskReading diskReading
 		quarantined []Entry // the newest maxQuarantinedCount
+
+		lastErasedSegment uint32 // the newest when EraseDeleted last returned
 	}
 
 	maintenanceSignal goroutine.Signal

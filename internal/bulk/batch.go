@@ -143,6 +143,11 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		change.AllowMerges()
 		change.RequireUpload(b.Upload)
 		change.RequireSource(b.SourceIndex)
+		for _, entry := range b.Entries {
+			if entry.Template != nil {
+				change.RequireUnpurged(entry.Template.Identity)
+			}
+		}
 		if err := change.Preload(ctx, identities); err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ import (
 const (
 	// FormatLevelPatches allows format version 2 of internal/version, and a parent directory in the root of a file.
 	FormatLevelPatches = 2
+	// FormatLevelControl allows checkouts, quotas and purges.
+	FormatLevelControl = 2
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key
@@ -101,5 +103,16 @@ func loadNodeLevels(ctx context.Context, ring pointer.Ring, nodes []Node) error 
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		nodes[index].FormatLevel, err = decodeLevel(recordsByKey[getNodeLevelKey(nodes[index].PublicKey)])
 	}
+	return err
+}
+
+// FetchFormatLevel learns the cluster's level now, instead of at the next check-in.
+func (i *Identity) FetchFormatLevel(ctx context.Context, ring pointer.Ring) error {
+	records, err := ring.ReadRecords(ctx, []string{clusterLevelKey})
+	if err != nil {
+		return err
+	}
+	level, err := decodeLevel(records[0])
+	i.raiseFormatLevel(level)
 	return err
 }

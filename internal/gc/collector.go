@@ -40,7 +40,8 @@ const beginTopic = "gc.Begin"
 var (
 	markMethod     = &rpc.Method{ID: 500, Name: "gc.Mark", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 16 << 20}
 	addMarksMethod = &rpc.Method{ID: 501, Name: "gc.AddMarks", Callers: rpc.RolePeer, Bulk: true, MaxRequestSize: 4 << 20}
-	sweepMethod    = &rpc.Method{ID: 502, Name: "gc.Sweep", Callers: rpc.RolePeer}
+	sweepMethod    = &rpc.Method{ID: 502, Name: "gc.Sweep", Callers: rpc.RolePeer, MaxRequestSize: 4 << 20}
+	eraseMethod    = &rpc.Method{ID: 503, Name: "gc.Erase", Callers: rpc.RolePeer}
 )
 
 // Config holds the dependencies of a Collector.
@@ -52,6 +53,10 @@ type Config struct {
 	Blocks       *replication.Service
 	Store        *blockstore.Store
 	Archive      *archive.Service
+	// ForgetPurged drops what this peer has cached above the blocks. Nil means that there is nothing.
+	ForgetPurged func(context.Context) error
+	// HasNoData states that this peer has never stored or cached a block, so that it need not erase for earlier purges.
+	HasNoData bool
 
 	FS       vfs.FS // nil: the operating system's
 	MarkPath string // the file that keeps the last mark, in an existing directory
@@ -66,6 +71,7 @@ type Collector struct {
 	// bucketShift turns a fingerprint into its bucket.
 	bucketShift int
 
+	eraser      *eraser
 	pendingMark pendingMark
 	lastMark    atomic.Pointer[gcpb.Mark]
 
@@ -81,6 +87,9 @@ type Collector struct {
 func New(config Config) *Collector {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ForgetPurged == nil {
+		config.ForgetPurged = func(context.Context) error { return nil }
+	}
 	factory := promauto.With(config.Metrics)
 	c := &Collector{
 		config:      config,
@@ -93,22 +102,29 @@ func New(config Config) *Collector {
 		}),
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
+	c.eraser = newEraser(c)
 	c.loadMarkFile()
 	config.Blocks.SetGarbagePredicate(c.isGarbageByLastMark)
 	config.Archive.SetGarbagePredicate(c.isGarbageByLastMark)
 	rpc.Handle(config.Transport, markMethod, c.handleMark)
 	rpc.Handle(config.Transport, addMarksMethod, c.handleAddMarks)
 	rpc.Handle(config.Transport, sweepMethod, c.handleSweep)
+	rpc.Handle(config.Transport, eraseMethod, c.eraser.handleErase)
 	config.Overlay.HandleMulticast(beginTopic, c.handleBegin)
 	return c
 }
 
 // Start begins to schedule cycles. The peer must have joined the overlay.
-func (c *Collector) Start() { c.background.Go((&scheduler{Collector: c}).runCycles) }
+func (c *Collector) Start() {
+	c.background.Go((&scheduler{Collector: c}).runCycles)
+	c.background.Go(c.eraser.runCatchUps)
+}
 
 // Close stops the scheduler, and abandons a cycle that it is coordinating.
 func (c *Collector) Close() error {
+	c.eraser.mu.Lock() // handleErase starts no job afterwards.
 	c.stop()
+	c.eraser.mu.Unlock()
 	c.background.Wait()
 	return nil
 }

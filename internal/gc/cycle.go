@@ -37,6 +37,8 @@ type Options struct {
 	// IgnoreMissingBlocks completes the mark although some root blocks or tree nodes are unreadable. The blocks below
 	// them are then swept, so the affected versions stay damaged even if the missing blocks return.
 	IgnoreMissingBlocks bool
+
+	erasure *Erasure // nil in an ordinary cycle
 }
 
 // cycle is the coordinator's state.
@@ -110,14 +112,23 @@ func (c *Collector) putRecord(ctx context.Context, key string, value []byte) err
 	return err
 }
 
-func (c *cycle) markAndSweep(ctx context.Context) error {
-	epoch, err := c.advanceEpoch(ctx)
+func (c *cycle) markAndSweep(ctx context.Context) (err error) {
+	var epoch id.Epoch
+	var minEpochLimit uint32
+	if c.options.erasure == nil {
+		epoch, err = c.advanceEpoch(ctx)
+	} else {
+		epoch, minEpochLimit, err = c.advanceEpochForErasure(ctx)
+	}
 	if err != nil {
 		return errkind.Unavailable.Errorf("advance the garbage collection epoch: %w", err)
 	}
 	c.report.Epoch = uint32(epoch)
 	if err := c.findPeers(ctx, max(uint32(epoch), 1)-1); err != nil || len(c.subscriptions) == 0 {
 		return err
+	}
+	if c.epochLimit < minEpochLimit {
+		return errUploadNotConfirmed
 	}
 	if err := c.markRetained(ctx); err != nil {
 		return errkind.Unavailable.Errorf("nothing was deleted, because the mark is incomplete: %w", err)
@@ -152,7 +163,7 @@ func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
-	payload, err := (&gcpb.BeginRequest{Cycle: uint64(c.hold.Start.Index), EpochLimit: maxEpochLimit}).MarshalVT()
+	payload, err := (&gcpb.BeginRequest{Cycle: uint64(c.hold.Start.Index), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil}).MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -191,7 +202,11 @@ func (c *cycle) sweepPeers(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 			defer cancel()
 			var response gcpb.SweepResponse
-			err := c.config.Transport.Call(ctx, subscription.Address, sweepMethod, &gcpb.SweepRequest{Session: session, EpochLimit: c.epochLimit}, &response)
+			request, erasure := &gcpb.SweepRequest{Session: session, EpochLimit: c.epochLimit}, c.options.erasure
+			if erasure != nil {
+				request.ErasureRevision, request.Watched = uint64(erasure.revision), erasure.watched
+			}
+			err := c.config.Transport.Call(ctx, subscription.Address, sweepMethod, request, &response)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if err != nil {
@@ -200,6 +215,10 @@ func (c *cycle) sweepPeers(ctx context.Context) {
 			}
 			c.report.DeletedCopyCount += response.CopyCount
 			c.report.DeletedBytes += response.ByteCount
+			if erasure != nil {
+				erasure.addresses[session] = subscription.Address
+				erasure.UnsavedCopyCount += response.UnsavedCopyCount
+			}
 			return nil
 		})
 	}

@@ -37,13 +37,17 @@ func (c *Collector) handleMark(ctx context.Context, _ *rpc.Caller, request *gcpb
 
 // markVersions sends the fingerprints of the blocks that walk visits to the subscriptions of request.
 func (c *Collector) markVersions(ctx context.Context, request *gcpb.MarkRequest, walk func(*retention.Walker) error) (*gcpb.MarkResponse, error) {
-	sender := &markSender{Collector: c, subscriptions: request.Subscriptions, failedSessions: map[uint64]bool{}}
+	sender := &markSender{Collector: c, subscriptions: request.Subscriptions, failedSessions: map[uint64]bool{}, watched: newWatchList(request.Watched)}
 	var versionCount, ignoredBlockCount atomic.Int64
 	err := walk(&retention.Walker{
 		Fetch:       c.config.Blocks.FetchUncached,
 		VisitBlocks: sender.addBlocks,
+		IsWatched:   sender.watched.contains,
 		VisitRoots: func(_ context.Context, roots []retention.Root) error {
 			versionCount.Add(int64(len(roots)))
+			for _, root := range roots {
+				sender.watched.checkRoot(root)
+			}
 			return nil
 		},
 		HandleUnreadable: func(block retention.Block, cause error) error {
@@ -63,6 +67,7 @@ func (c *Collector) markVersions(ctx context.Context, request *gcpb.MarkRequest,
 	return &gcpb.MarkResponse{
 		VersionCount:      versionCount.Load(),
 		IgnoredBlockCount: ignoredBlockCount.Load(),
+		SharingVersions:   sender.watched.listSharing(),
 		FailedSessions:    slices.Collect(maps.Keys(sender.failedSessions)),
 	}, nil
 }
@@ -71,6 +76,7 @@ func (c *Collector) markVersions(ctx context.Context, request *gcpb.MarkRequest,
 type markSender struct {
 	*Collector
 	subscriptions []*gcpb.Subscription
+	watched       *watchList
 
 	mu             sync.Mutex
 	buffer         []uint64
@@ -81,6 +87,7 @@ func (s *markSender) addBlocks(ctx context.Context, blocks []retention.Block) er
 	s.mu.Lock()
 	for index := range blocks {
 		s.buffer = append(s.buffer, getFingerprint(blocks[index].Hash))
+		s.watched.checkBlock(blocks[index])
 	}
 	var fingerprints []uint64
 	if len(s.buffer) >= maxBufferedMarks {

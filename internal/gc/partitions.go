@@ -122,7 +122,8 @@ func (c *cycle) retryOnPeers(ctx context.Context, idlePeers chan string, attempt
 func (c *cycle) newMarkRequest() *gcpb.MarkRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &gcpb.MarkRequest{Subscriptions: slices.Collect(maps.Values(c.subscriptions)), IgnoreMissingBlocks: c.options.IgnoreMissingBlocks}
+	return &gcpb.MarkRequest{Subscriptions: slices.Collect(maps.Values(c.subscriptions)), IgnoreMissingBlocks: c.options.IgnoreMissingBlocks,
+		Watched: c.options.erasure.getWatched()}
 }
 
 func (c *cycle) addMarkResponse(response *gcpb.MarkResponse) {
@@ -130,6 +131,7 @@ func (c *cycle) addMarkResponse(response *gcpb.MarkResponse) {
 	defer c.mu.Unlock()
 	c.report.MarkedVersionCount += response.VersionCount
 	c.report.IgnoredBlockCount += response.IgnoredBlockCount
+	c.options.erasure.addSharingVersions(response.SharingVersions)
 	for _, session := range response.FailedSessions {
 		if c.subscriptions[session] != nil {
 			delete(c.subscriptions, session)

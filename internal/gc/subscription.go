@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -43,12 +45,18 @@ func (b *pendingBucket) removeDuplicates() {
 
 func (c *Collector) getBucket(fingerprint uint64) uint32 { return uint32(fingerprint >> c.bucketShift) }
 
-func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
+func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	var request gcpb.BeginRequest
 	if request.UnmarshalVT(payload) != nil {
 		return nil
 	}
 	var response gcpb.BeginResponse
+	if request.IsErasing {
+		// The epoch has just advanced, so every upload in progress would otherwise hold the limit below the purged blocks.
+		confirmContext, cancel := context.WithTimeout(ctx, beginTimeout/2)
+		c.config.Blocks.ReconfirmUploads(confirmContext, id.Epoch(request.EpochLimit+1))
+		cancel()
+	}
 	var blockCount int64
 	buckets := map[uint32]*pendingBucket{}
 	addBlock := func(entry blockstore.Entry) {
@@ -58,8 +66,11 @@ func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
 			bucket = &pendingBucket{limit: minMarksPerBucket}
 			buckets[number] = bucket
 		}
+		if request.IsErasing {
+			bucket.limit = math.MaxInt / 2 // No bucket may go unswept.
+		}
 		bucket.limit += marksPerStoredBlock
-		bucket.hasOldBlock = bucket.hasOldBlock || uint32(entry.Epoch) < request.EpochLimit
+		bucket.hasOldBlock = bucket.hasOldBlock || request.IsErasing || uint32(entry.Epoch) < request.EpochLimit
 	}
 	for entry := range c.config.Store.All() {
 		addBlock(entry)
@@ -68,7 +79,10 @@ func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
 	for _, entry := range c.config.Archive.ListOrphans() {
 		addBlock(entry)
 	}
-	response.BlockCount, response.Subscription = &blockCount, c.subscribe(request.Cycle, buckets)
+	if request.IsErasing && c.config.Archive.VisitFragments(addBlock) != nil {
+		return nil // This peer starts another cycle later.
+	}
+	response.BlockCount, response.Subscription = &blockCount, c.subscribe(&request, buckets)
 	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {
 		response.OldestUploadEpoch = new(uint32(epoch))
 	}
@@ -76,12 +90,13 @@ func (c *Collector) handleBegin(_ context.Context, payload []byte) []byte {
 	return reply
 }
 
-// subscribe starts to collect the marks of those buckets that have an old block. It returns nil if there is none.
-func (c *Collector) subscribe(cycle uint64, buckets map[uint32]*pendingBucket) *gcpb.Subscription {
+// subscribe starts to collect the marks of those buckets that have an old block. It returns nil if there is none,
+// and the cycle is an ordinary one.
+func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pendingBucket) *gcpb.Subscription {
 	pending := &c.pendingMark
 	pending.mu.Lock()
 	defer pending.mu.Unlock()
-	if pending.cycle == cycle {
+	if pending.cycle == request.Cycle {
 		return pending.subscription // The multicast was delivered twice.
 	}
 	subscription := &gcpb.Subscription{Address: c.config.Transport.Address(), Session: rand.Uint64()}
@@ -92,10 +107,10 @@ func (c *Collector) subscribe(cycle uint64, buckets map[uint32]*pendingBucket) *
 			delete(buckets, number)
 		}
 	}
-	if len(buckets) == 0 {
+	if len(buckets) == 0 && !request.IsErasing {
 		subscription = nil
 	}
-	pending.cycle, pending.subscription, pending.buckets = cycle, subscription, buckets
+	pending.cycle, pending.subscription, pending.buckets = request.Cycle, subscription, buckets
 	return subscription
 }
 

@@ -50,10 +50,13 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 	c.lastMark.Store(mark)
 	c.saveMarkFile(mark)
 
-	response := &gcpb.SweepResponse{}
+	response, watched := &gcpb.SweepResponse{}, newWatchList(request.Watched)
 	var batch []id.Hash
 	for entry := range c.config.Store.All() {
 		if !c.isGarbage(mark, entry) {
+			if watched.contains(entry.Hash) && c.isGarbage(mark, blockstore.Entry{Hash: entry.Hash}) {
+				response.UnsavedCopyCount++
+			}
 			continue
 		}
 		if batch = append(batch, entry.Hash); len(batch) == deletionsPerBatch {
@@ -64,7 +67,11 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 		}
 	}
 	err = c.deleteGarbage(ctx, mark, batch, response)
-	c.config.Archive.RemoveGarbage(ctx)
+	if request.ErasureRevision == 0 {
+		c.config.Archive.RemoveGarbage(ctx)
+	} else if err == nil {
+		c.eraser.prepareJob(request, mark)
+	}
 	return response, err
 }
 

@@ -39,7 +39,7 @@ func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, aft
 		}
 	}
 	rows = slices.DeleteFunc(rows, func(row comparisonRow) bool {
-		return !row.hasDirectory && row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version
+		return row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version && (!row.hasDirectory || row.nodes[0].Identity.IsZero())
 	})
 	return rows, lastName, c.loadRoots(ctx, rows)
 }
@@ -90,7 +90,9 @@ func (c *comparison) readPointers(ctx context.Context, rows []comparisonRow, sid
 		return err
 	}
 	for index, node := range nodes {
-		if node.Pointer = pointers[index]; node.Pointer.Version.IsZero() {
+		if node.Pointer = pointers[index]; node.IsPurged() {
+			*node = tree.Node{}
+		} else if node.Pointer.Version.IsZero() {
 			return errkind.Corrupt.Errorf("a directory entry names identity %s, which has no version at @%d", node.Identity, c.indexes[side])
 		}
 	}

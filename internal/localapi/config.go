@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
+	"github.com/pumalo/pumalo/internal/purge"
 )
 
 // Config holds the parts of a peer that the local API exposes.
@@ -26,6 +27,9 @@ type Config struct {
 
 	Collector *gc.Collector
 	Checker   *fsck.Checker
+	Purger    *purge.Purger
+	// CheckUpgraded fails while some node may be of a release that ignores checkouts, quotas and purges.
+	CheckUpgraded func(context.Context) error
 
 	Node Node
 

@@ -104,6 +104,7 @@ func Mount(config Config) (*Server, error) {
 	if err := replaceDeadMount(config.Directory, channel.Mount); err != nil {
 		return nil, err
 	}
+	fs.observePurges()
 	if fs.isPinned() {
 		unpin := config.Namespace.PinIndex(config.PinnedIndex)
 		go func() {

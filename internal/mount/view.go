@@ -68,9 +68,13 @@ func NewView(config Config, viewConfig ViewConfig, currentTime time.Time) (view 
 	options := newMountOptions(config)
 	options.FsName = config.SocketPath
 	if fs.kernel = fusechannel.New(fs, options); config.Directory != "" {
-		return v, fs.kernel.Mount(config.Directory)
+		err = fs.kernel.Mount(config.Directory)
+	} else {
+		v.anchor, err = fs.kernel.MountDetached()
 	}
-	v.anchor, err = fs.kernel.MountDetached()
+	if err == nil {
+		fs.observePurges()
+	}
 	return v, err
 }
 

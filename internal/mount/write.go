@@ -66,7 +66,7 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 			return errkind.Unsupported
 		}
 		copied = uint32(length)
-		return fs.files.get(input.FhOut).CopyRange(r, r.getCaller(), source.Node.Root.Content, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
+		return fs.files.get(input.FhOut).CopyRange(r, r.getCaller(), source.Node, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
 	})
 	return copied, status
 }

@@ -84,3 +84,6 @@ func (c *Change) RequireUpload(upload storage.Upload) { c.drafts.RequireUpload(u
 
 // RequireSource makes the commit conditional on index, if not zero, being retained.
 func (c *Change) RequireSource(index id.CommitIndex) { c.drafts.RequireSource(index) }
+
+// RequireUnpurged is tree.Change.RequireUnpurged.
+func (c *Change) RequireUnpurged(sources ...id.Identity) { c.drafts.RequireUnpurged(sources...) }

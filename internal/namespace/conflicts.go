@@ -73,7 +73,7 @@ func (n *Namespace) RecordOverwrite(ctx context.Context, credentials *Credential
 	root := n.newConflictRoot(path, ConflictOverwritten, previous.Content, tree.Author{User: previous.Author, Host: previous.Host})
 	root.Parent, root.Mode, root.UID, root.GID = overwritten.Pointer.Version, previous.Mode&0o444, previous.UID, previous.GID
 	setWinner(root, n.GetAuthor(credentials))
-	_, err := n.commitConflict(ctx, root, SaveRequest{SourceIndex: sourceIndex}, getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
+	_, err := n.commitConflict(ctx, root, SaveRequest{Replaces: overwritten, SourceIndex: sourceIndex}, getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
 	return err
 }
 
@@ -116,6 +116,8 @@ func (n *Namespace) commitConflict(ctx context.Context, root *version.Root, requ
 		kept, err = n.Tree.Versions.PutRoot(ctx, change.GetUpload(), root)
 		change.RequireUpload(request.Upload)
 		change.RequireSource(request.SourceIndex)
+		change.RequireUnpurged(request.Replaces.Identity)
+		change.RequireUnpurged(request.SourceIdentities...)
 		for _, prefix := range keyPrefixes {
 			change.Transaction.RecordWrites = append(change.Transaction.RecordWrites, pointer.RecordWrite{
 				Key: prefix + kept.String(), ExpectedRevision: pointer.AnyRevision, TimeToLive: retention, PinnedVersions: []id.Version{kept},
@@ -126,41 +128,56 @@ func (n *Namespace) commitConflict(ctx context.Context, root *version.Root, requ
 	return kept, err
 }
 
-// ListConflicts returns the conflicts of the user, or of all users for root, in no particular order.
-func (n *Namespace) ListConflicts(ctx context.Context, credentials *Credentials) ([]Conflict, error) {
-	prefixes := []string{conflictKeyPrefix}
-	if !credentials.IsRoot() {
-		prefixes = []string{getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(credentials.User)}
-	}
-	var conflicts []Conflict
+// StoredConflict is a conflict with the root block of its version.
+type StoredConflict struct {
+	Conflict
+	Root *version.Root
+}
+
+// ListAllConflicts returns the conflicts of all users, repetitions included.
+func (n *Namespace) ListAllConflicts(ctx context.Context) ([]StoredConflict, error) {
+	return n.loadConflicts(ctx, conflictKeyPrefix)
+}
+
+func (n *Namespace) loadConflicts(ctx context.Context, keyPrefixes ...string) ([]StoredConflict, error) {
+	var times []time.Time
 	var versions []id.Version
-	for _, prefix := range prefixes {
+	for _, prefix := range keyPrefixes {
 		records, err := n.Tree.Ring.ListRecords(ctx, prefix, false)
 		if err != nil {
 			return nil, err
 		}
 		for _, record := range records {
 			for _, pinned := range record.PinnedVersions {
-				conflicts, versions = append(conflicts, Conflict{Time: record.Time, Version: pinned}), append(versions, pinned)
+				times, versions = append(times, record.Time), append(versions, pinned)
 			}
 		}
 	}
 	roots, err := n.Tree.Versions.LoadRoots(ctx, versions)
-	if err != nil {
-		return nil, tree.ClassifyBlockError(err)
+	conflicts := make([]StoredConflict, len(roots))
+	for index, root := range roots {
+		conflicts[index] = StoredConflict{decodeConflict(root), root}
+		conflicts[index].Time, conflicts[index].Version = times[index], versions[index]
 	}
+	return conflicts, tree.ClassifyBlockError(err)
+}
+
+// ListConflicts returns the conflicts of the user, or of all users for root, in no particular order.
+func (n *Namespace) ListConflicts(ctx context.Context, credentials *Credentials) ([]Conflict, error) {
+	prefixes := []string{conflictKeyPrefix}
+	if !credentials.IsRoot() {
+		prefixes = []string{getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(credentials.User)}
+	}
+	conflicts, err := n.loadConflicts(ctx, prefixes...)
 	// The kernel repeats a call that failed with ESTALE, and applications retry, so one save can be kept several times.
 	var distinct []Conflict
 	contents := make(map[Conflict][]version.Content)
-	for index, root := range roots {
-		key := decodeConflict(root)
-		if !slices.ContainsFunc(contents[key], root.Content.Equal) {
-			contents[key] = append(contents[key], root.Content)
-			key.Time, key.Version = conflicts[index].Time, conflicts[index].Version
-			distinct = append(distinct, key)
+	for _, conflict := range conflicts {
+		if key := decodeConflict(conflict.Root); !slices.ContainsFunc(contents[key], conflict.Root.Content.Equal) {
+			contents[key], distinct = append(contents[key], conflict.Root.Content), append(distinct, conflict.Conflict)
 		}
 	}
-	return distinct, nil
+	return distinct, err
 }
 
 func decodeConflict(root *version.Root) Conflict {

@@ -97,8 +97,9 @@ type SaveRequest struct {
 	// Content is the new data. Upload, which may be nil, holds its new blocks.
 	Content version.Content
 	Upload  storage.Upload
-	// SourceIndex is as in pointer.Transaction.
-	SourceIndex id.CommitIndex
+	// SourceIndex and SourceIdentities are as in pointer.Transaction.
+	SourceIndex      id.CommitIndex
+	SourceIdentities []id.Identity
 
 	// Path names the file in the list of conflicts.
 	Path string

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/capacity"
 	"github.com/pumalo/pumalo/internal/enrollment"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/history"
@@ -23,6 +24,7 @@ import (
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/purge"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/taskview"
@@ -52,6 +54,7 @@ type peer struct {
 func (p *peer) start(ctx context.Context) error {
 	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
 	p.createOverlayNode()
+	_, storeErr := os.Stat(filepath.Join(p.config.DataDirectory, "blocks"))
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
 		return err
 	}
@@ -64,18 +67,21 @@ func (p *peer) start(ctx context.Context) error {
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
 	})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
-		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics})
+		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics,
+		ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
 	p.profiles = profile.New(profile.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
 	p.addCleanup(p.profiles.Close)
 	apiConfig := localapi.Config{
-		Namespace:   p.namespace,
-		ResolveWhen: history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
-		Activity:    activity.NewRecorder(p.overlay),
-		Collector:   p.collector,
-		Checker:     fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
-		Node:        p,
-		Logger:      p.logger,
+		Namespace:     p.namespace,
+		ResolveWhen:   history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
+		Activity:      activity.NewRecorder(p.overlay),
+		Collector:     p.collector,
+		Checker:       fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
+		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached}),
+		CheckUpgraded: p.checkUpgraded,
+		Node:          p,
+		Logger:        p.logger,
 	}
 
 	// Every handler for other peers is registered by now.
@@ -170,6 +176,19 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return err
 	}
 	p.addCleanup(mounted.Close)
+	return nil
+}
+
+func (p *peer) checkUpgraded(ctx context.Context) error {
+	if p.credentials.GetFormatLevel() < enrollment.FormatLevelControl {
+		if err := p.identity.FetchFormatLevel(ctx, p.ring); err != nil {
+			return err
+		}
+	}
+	if level := p.credentials.GetFormatLevel(); level < enrollment.FormatLevelControl {
+		return errkind.Unsupported.Errorf("the cluster is at format level %d, and this needs level %d, because a node of an earlier release would ignore it; "+
+			"`pumalo ring nodes` shows the nodes to upgrade or revoke, after which the level rises by itself", level, enrollment.FormatLevelControl)
+	}
 	return nil
 }
 

@@ -30,6 +30,7 @@ type changeSet struct {
 	// The file is cut to truncatedSize, and then extended to at least size.
 	truncatedSize, size int64
 	sourceIndex         id.CommitIndex
+	sourceIdentities    []id.Identity
 	// editor has the written bytes once the File's view also has those of another set.
 	editor *version.FileEditor
 	// overwrittenBy has, for each other set of the File, the ranges that it has changed later than this one.

@@ -105,6 +105,7 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 				if err := f.checkChanges(ctx, changes, current); err != nil {
 					return version.Content{}, err
 				}
+				change.RequireUnpurged(changes.sourceIdentities...)
 				target := changes.findTarget(current)
 				isViewTarget := target.Root.ContentSequence == node.Root.ContentSequence
 				if isViewSaved = changes.editor == nil && !f.isDiverged() && (changes.isWhole() || isViewTarget); isViewSaved {

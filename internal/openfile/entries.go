@@ -394,7 +394,7 @@ func (c entryChange) keepRefusedFile(ctx context.Context, refusal error, tempora
 	if err != nil {
 		return refusal
 	}
-	request := namespace.SaveRequest{Content: refused.node.Root.Content, SourceIndex: refused.index, Path: saved.Path}
+	request := namespace.SaveRequest{Content: refused.node.Root.Content, SourceIndex: refused.index, SourceIdentities: []id.Identity{refused.node.Identity}, Path: saved.Path}
 	kept, err := c.table.Namespace.KeepUnsavedContent(ctx, c.credentials, request, namespace.ConflictStale, winner.node)
 	return namespace.DescribeKeptContent(refusal, kept, err)
 }

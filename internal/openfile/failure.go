@@ -32,6 +32,8 @@ type unsavedContent struct {
 	sourceIndex id.CommitIndex
 	reason      namespace.ConflictReason
 	winner      tree.Node
+
+	sourceIdentities []id.Identity
 }
 
 // classifyFailure returns the error that a handle reports from now on.
@@ -77,7 +79,7 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 	defer cancel()
 	if content, err := f.flushChanges(flushContext, changes); err == nil {
-		cause = f.keepContent(ctx, unsavedContent{changes.handle, changes.author, content, changes.sourceIndex, reason, winner}, cause)
+		cause = f.keepContent(ctx, unsavedContent{changes.handle, changes.author, content, changes.sourceIndex, reason, winner, changes.sourceIdentities}, cause)
 	}
 	for _, handle := range f.getHandles() {
 		if handle.changes == changes {
@@ -94,7 +96,8 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 		return cause
 	}
 	t, upload := f.table, f.upload
-	request := namespace.SaveRequest{Replaces: f.getNode(), Content: unsaved.content, Upload: upload, SourceIndex: unsaved.sourceIndex, Path: unsaved.handle.getName().Path}
+	request := namespace.SaveRequest{Replaces: f.getNode(), Content: unsaved.content, Upload: upload, SourceIndex: unsaved.sourceIndex, Path: unsaved.handle.getName().Path,
+		SourceIdentities: unsaved.sourceIdentities}
 	keep := func(ctx context.Context) (id.Version, error) {
 		return t.Namespace.KeepUnsavedContent(ctx, unsaved.author.credentials, request, unsaved.reason, unsaved.winner)
 	}

@@ -198,16 +198,19 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 }
 
 // CopyRange writes a range of source, which was current at sourceIndex, to offset. Aligned blocks are shared.
-func (h *Handle) CopyRange(ctx context.Context, caller Caller, source version.Content, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
+func (h *Handle) CopyRange(ctx context.Context, caller Caller, source tree.Node, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
 	writer := h.beginWrite(caller)
 	err := h.modify(ctx, edit{
 		writer: writer, affected: byteRange{offset, offset + length},
 		apply: func(editor *version.FileEditor) error {
-			return editor.CopyRange(ctx, source, sourceOffset, offset, length)
+			return editor.CopyRange(ctx, source.Root.Content, sourceOffset, offset, length)
 		},
 		record: func(changes *changeSet) {
 			if changes.recordWrite(offset, offset+length); changes.sourceIndex == 0 || sourceIndex < changes.sourceIndex {
 				changes.sourceIndex = sourceIndex
+			}
+			if !slices.Contains(changes.sourceIdentities, source.Identity) {
+				changes.sourceIdentities = append(changes.sourceIdentities, source.Identity)
 			}
 		},
 	})

@@ -28,6 +28,9 @@ type Transaction struct {
 	// SourceIndex, if not zero, states that the new versions share blocks with versions that were current at that
 	// index. The transaction fails with errkind.Expired unless the index is still retained.
 	SourceIndex id.CommitIndex
+	// SourceIdentities are the files whose content the new versions reuse. The transaction fails with errkind.Expired if
+	// one of them has been purged.
+	SourceIdentities []id.Identity
 
 	// UnlinkedDirectories are those that lose their name, by a move or removal, or get another owner. The transaction
 	// waits until no workstation's kernel has that name cached.

@@ -80,3 +80,11 @@ func (s *Service) StartVerification(checkBlocks func(context.Context) error) {
 		s.reporter.RunVerificationLoop(s.lifetime, s.config.RepairGracePeriod/2, checkBlocks, s.config.Logger)
 	})
 }
+
+// ReconfirmUploads is upload.Uploader.ReconfirmUploads.
+func (s *Service) ReconfirmUploads(ctx context.Context, epoch id.Epoch) {
+	s.uploader.ReconfirmUploads(ctx, epoch)
+}
+
+// ClearCache empties this peer's read cache.
+func (s *Service) ClearCache(ctx context.Context) error { return s.config.Cache.Clear(ctx) }

@@ -86,22 +86,23 @@ func (h *Hold) createRecord(ctx context.Context) (err error) {
 }
 
 // Renew extends the hold. Success proves that it lasted without a gap from Start to the returned commit.
-func (h *Hold) Renew(ctx context.Context) (pointer.Commit, error) {
-	commit, err := h.writeRecord(ctx, pointer.PutRecord)
+// It commits writes in the same transaction, and after an error they may or may not have been applied.
+func (h *Hold) Renew(ctx context.Context, writes ...pointer.RecordWrite) (pointer.Commit, error) {
+	commit, err := h.writeRecord(ctx, pointer.PutRecord, writes...)
 	if err != nil {
 		return commit, errkind.Unavailable.Errorf("renew the retention hold of commit %d: %w", h.Start.Index, err)
 	}
 	return commit, nil
 }
 
-func (h *Hold) writeRecord(ctx context.Context, action pointer.RecordAction) (pointer.Commit, error) {
+func (h *Hold) writeRecord(ctx context.Context, action pointer.RecordAction, otherWrites ...pointer.RecordWrite) (pointer.Commit, error) {
 	revision := <-h.revision
 	defer func() { h.revision <- revision }()
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	commit, err := h.ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
+	commit, err := h.ring.Commit(ctx, &pointer.Transaction{RecordWrites: append([]pointer.RecordWrite{
 		{Action: action, Key: pointer.RetentionHoldKey, ExpectedRevision: revision, TimeToLive: holdTimeToLive, PinnedIndex: h.PinnedIndex},
-	}})
+	}, otherWrites...)})
 	if err == nil {
 		revision = commit.Index
 	} else if errkind.Of(err) == errkind.OutcomeUnknown {

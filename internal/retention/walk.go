@@ -43,6 +43,8 @@ type Walker struct {
 	VisitBlocks func(ctx context.Context, blocks []Block) error
 	// HandleUnreadable receives each missing or malformed root block or tree node. The blocks below it are skipped.
 	HandleUnreadable func(block Block, cause error) error
+	// IsWatched, which may be nil, selects the blocks that VisitBlocks receives for every version that contains them.
+	IsWatched func(hash id.Hash) bool
 }
 
 // WalkPartition walks the versions that pointer.Ring.ScanRetained lists. Only a Hold makes that list complete.
@@ -148,7 +150,7 @@ func (c *chunkWalk) walkRoot(ctx context.Context, root Root) error {
 					clear(visited)
 				}
 			}
-			if visited[hash] || c.visitErr != nil {
+			if visited[hash] && (c.IsWatched == nil || !c.IsWatched(hash)) || c.visitErr != nil {
 				return false
 			}
 			visited[hash] = true

@@ -22,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/pki"
 )
 
 // Timeout is long enough for any one step of a test on a loaded machine.
@@ -218,5 +219,21 @@ func WaitUntil(t testing.TB, check func() error) {
 		} else if time.Now().After(deadline) {
 			t.Fatalf("the condition did not hold within %s: %v", Timeout, err)
 		}
+	}
+}
+
+// WaitForFormatLevel returns once every peer knows that the cluster has the highest format level.
+func (c *Cluster) WaitForFormatLevel() {
+	c.t.Helper()
+	for _, peer := range c.GetPeers() {
+		config, err := node.LoadConfig(peer.ConfigPath)
+		require.NoError(c.t, err)
+		WaitUntil(c.t, func() error {
+			credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+			if err == nil && credentials.GetFormatLevel() < pki.MaxFormatLevel {
+				err = fmt.Errorf("%s has format level %d", peer.Name, credentials.GetFormatLevel())
+			}
+			return err
+		})
 	}
 }

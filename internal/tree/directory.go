@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -14,9 +15,12 @@ type Child struct {
 	Node
 }
 
-// LoadEntry returns the node that a directory entry names.
+// LoadEntry returns the node that a directory entry names. A purged one does not exist.
 func (s *Snapshot) LoadEntry(ctx context.Context, entry version.Entry) (Node, error) {
 	node, err := s.Load(ctx, entry.Identity)
+	if node.IsPurged() {
+		return Node{}, nil
+	}
 	if err == nil && !node.Exists() {
 		err = newDanglingEntryError(entry)
 	}
@@ -46,22 +50,28 @@ func (s *Snapshot) List(ctx context.Context, directory Node, after string, limit
 	if err := RequireDirectory(directory); err != nil {
 		return nil, err
 	}
-	entries, err := s.tree.Versions.ListEntries(ctx, directory.Root.Content, after, limit)
-	if err != nil {
-		return nil, ClassifyBlockError(err)
-	}
-	nodes, err := s.LoadMany(ctx, getIdentities(entries))
-	if err != nil {
-		return nil, err
-	}
-	children := make([]Child, len(entries))
-	for position, entry := range entries {
-		if !nodes[position].Exists() {
-			return nil, newDanglingEntryError(entry)
+	for children := []Child(nil); ; {
+		pageLimit := limit - len(children)
+		entries, err := s.tree.Versions.ListEntries(ctx, directory.Root.Content, after, pageLimit)
+		if err != nil {
+			return nil, ClassifyBlockError(err)
 		}
-		children[position] = Child{Name: entry.Name, Node: nodes[position]}
+		nodes, err := s.LoadMany(ctx, getIdentities(entries))
+		if err != nil {
+			return nil, err
+		}
+		children = slices.Grow(children, len(entries))
+		for position, entry := range entries {
+			if after = entry.Name; nodes[position].Exists() {
+				children = append(children, Child{Name: entry.Name, Node: nodes[position]})
+			} else if !nodes[position].IsPurged() {
+				return nil, newDanglingEntryError(entry)
+			}
+		}
+		if limit <= 0 || len(entries) < pageLimit || len(children) == limit {
+			return children, nil
+		}
 	}
-	return children, nil
 }
 
 // RequireDirectory fails unless node is an existing directory.

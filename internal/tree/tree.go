@@ -8,6 +8,7 @@ package tree
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -52,6 +53,8 @@ type Tree struct {
 	expansionTimes *otter.Cache[id.Identity, time.Time]
 	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
 	subtreeTimes *otter.Cache[fixedKey, time.Time]
+
+	purgeObservers sync.Map // its keys point to the functions of OnPurge
 }
 
 type fixedKey struct {

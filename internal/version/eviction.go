@@ -41,3 +41,6 @@ func (s *Store) listCachedChildren(hashes []id.Hash) (children []directoryRefere
 	}
 	return children
 }
+
+// ClearCache drops every decoded block.
+func (s *Store) ClearCache() { s.cache.InvalidateAll() }

@@ -10,24 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
-	"github.com/pumalo/pumalo/internal/enrollment"
-	"github.com/pumalo/pumalo/internal/node"
-	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/testcluster"
 )
 
-// startClusterWithPatches returns once peer1 knows that its new cluster allows patches.
+// startClusterWithPatches returns once the peers know that their new cluster allows patches.
 func startClusterWithPatches(t *testing.T, options testcluster.Options) *testcluster.Cluster {
 	cluster := testcluster.Start(t, options)
-	config, err := node.LoadConfig(cluster.GetNode("peer1").ConfigPath)
-	require.NoError(t, err)
-	testcluster.WaitUntil(t, func() error {
-		credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
-		if err == nil && credentials.GetFormatLevel() < enrollment.FormatLevelPatches {
-			err = fmt.Errorf("the format level is %d", credentials.GetFormatLevel())
-		}
-		return err
-	})
+	cluster.WaitForFormatLevel()
 	return cluster
 }
 

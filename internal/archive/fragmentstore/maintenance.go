@@ -73,7 +73,7 @@ func (s *Store) selectVictims() (victims []*segment) {
 		var small []*segment
 		for _, candidate := range s.segments {
 			switch diskBytes := candidate.getDiskBytes(); {
-			case candidate.liveBytes*4 <= diskBytes*3:
+			case candidate.liveBytes*4 <= diskBytes*3, candidate.mustRewrite:
 				victims = append(victims, candidate)
 			case candidate != s.active && diskBytes < s.getSegmentSizeLimit()/16 && candidate.entryCount < maxSegmentEntries/4:
 				small = append(small, candidate)

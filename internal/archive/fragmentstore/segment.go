@@ -67,6 +67,8 @@ type segment struct {
 	pages      []page  // once it is sealed
 	deleted    []byte  // a bit for each ordinal; missing bytes are zero
 	liveBytes  int64
+	// mustRewrite is set by Erase.
+	mustRewrite bool
 	// isSuspect is set when a read of the index has failed.
 	isSuspect atomic.Bool
 }

@@ -70,6 +70,7 @@ type Store struct {
 	segments          []*segment // by number
 	active            *segment   // the last of segments, or nil until the next write
 	lastSegmentNumber uint32
+	lastErasedSegment uint32 // the newest when Erase last returned
 
 	mu        sync.Mutex           // guards summaries, whose changes also need lock
 	summaries map[uint32][]summary // by bucket

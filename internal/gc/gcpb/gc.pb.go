@@ -64,6 +64,7 @@ type BeginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`                             // the commit index of the retention hold
 	EpochLimit    uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"` // only blocks with an older stamp can be swept
+	IsErasing     bool                   `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`    // the peer first stamps its uploads with the next epoch, and subscribes for its fragments too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +111,13 @@ func (x *BeginRequest) GetEpochLimit() uint32 {
 		return x.EpochLimit
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetIsErasing() bool {
+	if x != nil {
+		return x.IsErasing
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -240,6 +248,7 @@ type MarkRequest struct {
 	PartitionCount      uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	Subscriptions       []*Subscription        `protobuf:"bytes,4,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	IgnoreMissingBlocks bool                   `protobuf:"varint,5,opt,name=ignore_missing_blocks,json=ignoreMissingBlocks,proto3" json:"ignore_missing_blocks,omitempty"`
+	Watched             []uint64               `protobuf:"fixed64,6,rep,packed,name=watched,proto3" json:"watched,omitempty"` // fingerprints of blocks and of inline contents
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -309,11 +318,19 @@ func (x *MarkRequest) GetIgnoreMissingBlocks() bool {
 	return false
 }
 
+func (x *MarkRequest) GetWatched() []uint64 {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
 type MarkResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	VersionCount      int64                  `protobuf:"varint,1,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
 	IgnoredBlockCount int64                  `protobuf:"varint,2,opt,name=ignored_block_count,json=ignoredBlockCount,proto3" json:"ignored_block_count,omitempty"`
 	FailedSessions    []uint64               `protobuf:"fixed64,3,rep,packed,name=failed_sessions,json=failedSessions,proto3" json:"failed_sessions,omitempty"` // they may lack marks, and must not sweep
+	SharingVersions   []*SharingVersion      `protobuf:"bytes,4,rep,name=sharing_versions,json=sharingVersions,proto3" json:"sharing_versions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -369,6 +386,66 @@ func (x *MarkResponse) GetFailedSessions() []uint64 {
 	return nil
 }
 
+func (x *MarkResponse) GetSharingVersions() []*SharingVersion {
+	if x != nil {
+		return x.SharingVersions
+	}
+	return nil
+}
+
+// SharingVersion contains a watched block or content.
+type SharingVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Version       []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharingVersion) Reset() {
+	*x = SharingVersion{}
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharingVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharingVersion) ProtoMessage() {}
+
+func (x *SharingVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharingVersion.ProtoReflect.Descriptor instead.
+func (*SharingVersion) Descriptor() ([]byte, []int) {
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SharingVersion) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *SharingVersion) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type AddMarksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -379,7 +456,7 @@ type AddMarksRequest struct {
 
 func (x *AddMarksRequest) Reset() {
 	*x = AddMarksRequest{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[6]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +468,7 @@ func (x *AddMarksRequest) String() string {
 func (*AddMarksRequest) ProtoMessage() {}
 
 func (x *AddMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[6]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +481,7 @@ func (x *AddMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMarksRequest.ProtoReflect.Descriptor instead.
 func (*AddMarksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{6}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddMarksRequest) GetSession() uint64 {
@@ -422,16 +499,18 @@ func (x *AddMarksRequest) GetFingerprints() []uint64 {
 }
 
 type SweepRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	EpochLimit    uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Session         uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	EpochLimit      uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
+	ErasureRevision uint64                 `protobuf:"varint,3,opt,name=erasure_revision,json=erasureRevision,proto3" json:"erasure_revision,omitempty"` // of the ErasureDemand that the cycle fulfills; zero in an ordinary cycle
+	Watched         []uint64               `protobuf:"fixed64,4,rep,packed,name=watched,proto3" json:"watched,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[7]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +522,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[7]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +535,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{7}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SweepRequest) GetSession() uint64 {
@@ -473,17 +552,32 @@ func (x *SweepRequest) GetEpochLimit() uint32 {
 	return 0
 }
 
+func (x *SweepRequest) GetErasureRevision() uint64 {
+	if x != nil {
+		return x.ErasureRevision
+	}
+	return 0
+}
+
+func (x *SweepRequest) GetWatched() []uint64 {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
 type SweepResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CopyCount     int64                  `protobuf:"varint,1,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
-	ByteCount     int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CopyCount        int64                  `protobuf:"varint,1,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	ByteCount        int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	UnsavedCopyCount int64                  `protobuf:"varint,3,opt,name=unsaved_copy_count,json=unsavedCopyCount,proto3" json:"unsaved_copy_count,omitempty"` // of the watched blocks that are unmarked, but stamped too recently
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SweepResponse) Reset() {
 	*x = SweepResponse{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[8]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +589,7 @@ func (x *SweepResponse) String() string {
 func (*SweepResponse) ProtoMessage() {}
 
 func (x *SweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[8]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +602,7 @@ func (x *SweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
 func (*SweepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{8}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SweepResponse) GetCopyCount() int64 {
@@ -525,6 +619,110 @@ func (x *SweepResponse) GetByteCount() int64 {
 	return 0
 }
 
+func (x *SweepResponse) GetUnsavedCopyCount() int64 {
+	if x != nil {
+		return x.UnsavedCopyCount
+	}
+	return 0
+}
+
+type EraseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Waits         bool                   `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"` // until the peer has erased
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EraseRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *EraseRequest) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
+// ErasureDemand is stored: see docs/formats/gc.md.
+type ErasureDemand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // no purged block has a later stamp, except by an upload in progress
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureDemand) Reset() {
+	*x = ErasureDemand{}
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureDemand) ProtoMessage() {}
+
+func (x *ErasureDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureDemand.ProtoReflect.Descriptor instead.
+func (*ErasureDemand) Descriptor() ([]byte, []int) {
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ErasureDemand) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Mark is a peer's part of a complete mark. It is stored: see docs/formats/gc.md.
 type Mark struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -537,7 +735,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[9]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +747,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[9]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +760,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{9}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mark) GetEpochLimit() uint32 {
@@ -595,7 +793,7 @@ type Fingerprints struct {
 
 func (x *Fingerprints) Reset() {
 	*x = Fingerprints{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[10]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +805,7 @@ func (x *Fingerprints) String() string {
 func (*Fingerprints) ProtoMessage() {}
 
 func (x *Fingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[10]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +818,7 @@ func (x *Fingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprints.ProtoReflect.Descriptor instead.
 func (*Fingerprints) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{10}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fingerprints) GetSorted() []uint64 {
@@ -651,7 +849,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[11]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +861,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[11]
+	mi := &file_internal_gc_gcpb_gc_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +874,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{11}
+	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetCoordinator() string {
@@ -768,11 +966,13 @@ var File_internal_gc_gcpb_gc_proto protoreflect.FileDescriptor
 const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/gc/gcpb/gc.proto\x12\tpumalo.gc\"\a\n" +
-	"\x05Empty\"E\n" +
+	"\x05Empty\"d\n" +
 	"\fBeginRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vepoch_limit\x18\x02 \x01(\rR\n" +
-	"epochLimit\"\xcf\x01\n" +
+	"epochLimit\x12\x1d\n" +
+	"\n" +
+	"is_erasing\x18\x03 \x01(\bR\tisErasing\"\xcf\x01\n" +
 	"\rBeginResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.pumalo.gc.SubscriptionR\fsubscription\x12$\n" +
 	"\vblock_count\x18\x02 \x01(\x03H\x00R\n" +
@@ -783,29 +983,42 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\fSubscription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x18\n" +
-	"\abuckets\x18\x03 \x03(\rR\abuckets\"\xea\x01\n" +
+	"\abuckets\x18\x03 \x03(\rR\abuckets\"\x84\x02\n" +
 	"\vMarkRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12=\n" +
 	"\rsubscriptions\x18\x04 \x03(\v2\x17.pumalo.gc.SubscriptionR\rsubscriptions\x122\n" +
-	"\x15ignore_missing_blocks\x18\x05 \x01(\bR\x13ignoreMissingBlocks\"\x8c\x01\n" +
+	"\x15ignore_missing_blocks\x18\x05 \x01(\bR\x13ignoreMissingBlocks\x12\x18\n" +
+	"\awatched\x18\x06 \x03(\x06R\awatched\"\xd2\x01\n" +
 	"\fMarkResponse\x12#\n" +
 	"\rversion_count\x18\x01 \x01(\x03R\fversionCount\x12.\n" +
 	"\x13ignored_block_count\x18\x02 \x01(\x03R\x11ignoredBlockCount\x12'\n" +
-	"\x0ffailed_sessions\x18\x03 \x03(\x06R\x0efailedSessions\"O\n" +
+	"\x0ffailed_sessions\x18\x03 \x03(\x06R\x0efailedSessions\x12D\n" +
+	"\x10sharing_versions\x18\x04 \x03(\v2\x19.pumalo.gc.SharingVersionR\x0fsharingVersions\"F\n" +
+	"\x0eSharingVersion\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\"O\n" +
 	"\x0fAddMarksRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\"\n" +
-	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\"I\n" +
+	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\"\x8e\x01\n" +
 	"\fSweepRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1f\n" +
 	"\vepoch_limit\x18\x02 \x01(\rR\n" +
-	"epochLimit\"M\n" +
+	"epochLimit\x12)\n" +
+	"\x10erasure_revision\x18\x03 \x01(\x04R\x0ferasureRevision\x12\x18\n" +
+	"\awatched\x18\x04 \x03(\x06R\awatched\"{\n" +
 	"\rSweepResponse\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x01 \x01(\x03R\tcopyCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"\xcd\x01\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12,\n" +
+	"\x12unsaved_copy_count\x18\x03 \x01(\x03R\x10unsavedCopyCount\">\n" +
+	"\fEraseRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\"%\n" +
+	"\rErasureDemand\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"\xcd\x01\n" +
 	"\x04Mark\x12\x1f\n" +
 	"\vepoch_limit\x18\x01 \x01(\rR\n" +
 	"epochLimit\x126\n" +
@@ -844,7 +1057,7 @@ func file_internal_gc_gcpb_gc_proto_rawDescGZIP() []byte {
 	return file_internal_gc_gcpb_gc_proto_rawDescData
 }
 
-var file_internal_gc_gcpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_gc_gcpb_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_gc_gcpb_gc_proto_goTypes = []any{
 	(*Empty)(nil),           // 0: pumalo.gc.Empty
 	(*BeginRequest)(nil),    // 1: pumalo.gc.BeginRequest
@@ -852,24 +1065,28 @@ var file_internal_gc_gcpb_gc_proto_goTypes = []any{
 	(*Subscription)(nil),    // 3: pumalo.gc.Subscription
 	(*MarkRequest)(nil),     // 4: pumalo.gc.MarkRequest
 	(*MarkResponse)(nil),    // 5: pumalo.gc.MarkResponse
-	(*AddMarksRequest)(nil), // 6: pumalo.gc.AddMarksRequest
-	(*SweepRequest)(nil),    // 7: pumalo.gc.SweepRequest
-	(*SweepResponse)(nil),   // 8: pumalo.gc.SweepResponse
-	(*Mark)(nil),            // 9: pumalo.gc.Mark
-	(*Fingerprints)(nil),    // 10: pumalo.gc.Fingerprints
-	(*Report)(nil),          // 11: pumalo.gc.Report
-	nil,                     // 12: pumalo.gc.Mark.BucketsEntry
+	(*SharingVersion)(nil),  // 6: pumalo.gc.SharingVersion
+	(*AddMarksRequest)(nil), // 7: pumalo.gc.AddMarksRequest
+	(*SweepRequest)(nil),    // 8: pumalo.gc.SweepRequest
+	(*SweepResponse)(nil),   // 9: pumalo.gc.SweepResponse
+	(*EraseRequest)(nil),    // 10: pumalo.gc.EraseRequest
+	(*ErasureDemand)(nil),   // 11: pumalo.gc.ErasureDemand
+	(*Mark)(nil),            // 12: pumalo.gc.Mark
+	(*Fingerprints)(nil),    // 13: pumalo.gc.Fingerprints
+	(*Report)(nil),          // 14: pumalo.gc.Report
+	nil,                     // 15: pumalo.gc.Mark.BucketsEntry
 }
 var file_internal_gc_gcpb_gc_proto_depIdxs = []int32{
 	3,  // 0: pumalo.gc.BeginResponse.subscription:type_name -> pumalo.gc.Subscription
 	3,  // 1: pumalo.gc.MarkRequest.subscriptions:type_name -> pumalo.gc.Subscription
-	12, // 2: pumalo.gc.Mark.buckets:type_name -> pumalo.gc.Mark.BucketsEntry
-	10, // 3: pumalo.gc.Mark.BucketsEntry.value:type_name -> pumalo.gc.Fingerprints
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 2: pumalo.gc.MarkResponse.sharing_versions:type_name -> pumalo.gc.SharingVersion
+	15, // 3: pumalo.gc.Mark.buckets:type_name -> pumalo.gc.Mark.BucketsEntry
+	13, // 4: pumalo.gc.Mark.BucketsEntry.value:type_name -> pumalo.gc.Fingerprints
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_gc_gcpb_gc_proto_init() }
@@ -884,7 +1101,7 @@ func file_internal_gc_gcpb_gc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gc_gcpb_gc_proto_rawDesc), len(file_internal_gc_gcpb_gc_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,3 +77,18 @@ func (uploader *Uploader) GetOldestUploadEpoch() (oldest id.Epoch, hasUpload boo
 	}
 	return oldest, hasUpload
 }
+
+// ReconfirmUploads raises the epoch of each upload that GetOldestUploadEpoch counts. One that fails keeps its epoch.
+func (uploader *Uploader) ReconfirmUploads(ctx context.Context, epoch id.Epoch) {
+	var confirmations sync.WaitGroup
+	for open := range uploader.openUploads.Range {
+		if upload := open.(*Upload); upload.GetEpoch() < epoch {
+			confirmations.Go(func() {
+				if upload.Reconfirm(ctx, epoch) != nil && upload.Wait(ctx) != nil && ctx.Err() == nil {
+					uploader.openUploads.Delete(upload) // It has failed for good, so no commit relies on its stamps.
+				}
+			})
+		}
+	}
+	confirmations.Wait()
+}

@@ -603,6 +603,7 @@ type Transaction struct {
 	SourceIndex             uint64                 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	AdvancesEpoch           bool                   `protobuf:"varint,7,opt,name=advances_epoch,json=advancesEpoch,proto3" json:"advances_epoch,omitempty"` // from epoch to the next
 	NewRetentionNanoseconds int64                  `protobuf:"varint,8,opt,name=new_retention_nanoseconds,json=newRetentionNanoseconds,proto3" json:"new_retention_nanoseconds,omitempty"`
+	SourceIdentities        []byte                 `protobuf:"bytes,14,opt,name=source_identities,json=sourceIdentities,proto3" json:"source_identities,omitempty"`          // packed
 	UnlinkedDirectories     []byte                 `protobuf:"bytes,15,opt,name=unlinked_directories,json=unlinkedDirectories,proto3" json:"unlinked_directories,omitempty"` // packed identities
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -692,6 +693,13 @@ func (x *Transaction) GetNewRetentionNanoseconds() int64 {
 		return x.NewRetentionNanoseconds
 	}
 	return 0
+}
+
+func (x *Transaction) GetSourceIdentities() []byte {
+	if x != nil {
+		return x.SourceIdentities
+	}
+	return nil
 }
 
 func (x *Transaction) GetUnlinkedDirectories() []byte {
@@ -2209,7 +2217,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\rR\aoutcome\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\x89\x03\n" +
+	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\xb6\x03\n" +
 	"\vTransaction\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\fR\x05swaps\x12\x1e\n" +
 	"\n" +
@@ -2222,7 +2230,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12!\n" +
 	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12%\n" +
 	"\x0eadvances_epoch\x18\a \x01(\bR\radvancesEpoch\x12:\n" +
-	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\x121\n" +
+	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\x12+\n" +
+	"\x11source_identities\x18\x0e \x01(\fR\x10sourceIdentities\x121\n" +
 	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +

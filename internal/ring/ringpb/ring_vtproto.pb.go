@@ -542,6 +542,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if len(m.SourceIdentities) > 0 {
+		i -= len(m.SourceIdentities)
+		copy(dAtA[i:], m.SourceIdentities)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceIdentities)))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.NewRetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewRetentionNanoseconds))
 		i--
@@ -2157,6 +2164,10 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.NewRetentionNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewRetentionNanoseconds))
+	}
+	l = len(m.SourceIdentities)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.UnlinkedDirectories)
 	if l > 0 {
@@ -4211,6 +4222,40 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceIdentities", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceIdentities = append(m.SourceIdentities[:0], dAtA[iNdEx:postIndex]...)
+			if m.SourceIdentities == nil {
+				m.SourceIdentities = []byte{}
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedDirectories", wireType)
@@ -9337,6 +9382,37 @@ func (m *Transaction) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceIdentities", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceIdentities = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedDirectories", wireType)

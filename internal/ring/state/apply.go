@@ -94,6 +94,9 @@ func (s *Store) checkTransactionLocked(transaction *ringpb.Transaction) *ringpb.
 			return newRefusal(errkind.Expired, "source of the transaction: %v", err)
 		}
 	}
+	if refusal := s.checkTombstonesLocked(transaction); refusal != nil {
+		return refusal
+	}
 	return s.checkRecordPutsLocked(transaction.RecordWrites)
 }
 

@@ -30,10 +30,15 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 	// An index that is retained after the reads was not pruned during them.
 	s.mutex.RLock()
 	horizon, err := s.getHorizonLocked(), s.checkRetainedLocked(index)
+	for i, identity := range identities {
+		if pointers[i] = hideExpiredDeletion(pointers[i], horizon); s.isPurgedLocked(identity) {
+			pointers[i] = pointer.Purged
+		}
+	}
 	s.mutex.RUnlock()
 	packed := make([]byte, 0, len(pointers)*ringpb.PointerSize)
 	for _, value := range pointers {
-		packed = ringpb.AppendPointer(packed, hideExpiredDeletion(value, horizon))
+		packed = ringpb.AppendPointer(packed, value)
 	}
 	return packed, err
 }
@@ -77,6 +82,9 @@ func (s *Store) replaceLaterPointers(index id.CommitIndex, identities []id.Ident
 
 // ReadHistory returns up to limit retained pointers of identity from index backward, in packed form.
 func (s *Store) ReadHistory(identity id.Identity, index id.CommitIndex, limit int) ([]byte, error) {
+	if s.isPurged(identity) {
+		return nil, nil
+	}
 	s.mutex.RLock()
 	retained, newestIndex := s.getRetainedLocked(), s.pointers.get(identity).Index
 	s.mutex.RUnlock()
@@ -144,7 +152,8 @@ func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (v
 	rowCount := 0
 	err = s.scanHistory(newestIndex, scanned, func(row historyRow, replacingIndex id.CommitIndex) bool {
 		isRepeated := row.getKey() == scanned.start
-		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) {
+		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) &&
+			(replacingIndex == notReplaced || !s.isPurged(row.identity)) {
 			versions = append(versions, row.Version[:]...)
 		}
 		if rowCount++; rowCount == scanPageRows {

@@ -24,7 +24,8 @@ const (
 type recordTable struct {
 	byKey, byExpiry *btree.BTreeG[*ringpb.Record]
 	pinCounts       map[uint64]int // by pinned commit index
-	size            int            // in encoded bytes
+	tombstones      map[pointer.Tombstone]bool
+	size            int // in encoded bytes
 }
 
 func newRecordTable() recordTable {
@@ -33,7 +34,7 @@ func newRecordTable() recordTable {
 		byExpiry: btree.NewG(treeDegree, func(first, second *ringpb.Record) bool {
 			return cmp.Or(cmp.Compare(first.ExpiryElapsedNanoseconds, second.ExpiryElapsedNanoseconds), bytes.Compare(first.Key, second.Key)) < 0
 		}),
-		pinCounts: map[uint64]int{},
+		pinCounts: map[uint64]int{}, tombstones: map[pointer.Tombstone]bool{},
 	}
 }
 
@@ -52,6 +53,9 @@ func (t *recordTable) put(record *ringpb.Record) {
 	}
 	if record.PinnedIndex != 0 {
 		t.pinCounts[record.PinnedIndex]++
+	}
+	for tombstone := range decodeTombstones(record.Key, record.Value) {
+		t.tombstones[tombstone] = true
 	}
 }
 
@@ -95,7 +99,7 @@ func (s *Store) writeRecordLocked(write *ringpb.RecordWrite) {
 	case pointer.PutRecord:
 		record := &ringpb.Record{
 			Key: slices.Clone(write.Key), Value: slices.Clone(write.Value), Revision: s.metadata.CommitIndex, UnixNano: s.metadata.UnixNano,
-			PinnedIndex: write.PinnedIndex, PinnedVersions: slices.Clone(write.PinnedVersions),
+			PinnedIndex: write.PinnedIndex, PinnedVersions: s.records.removePurgedVersions(write.PinnedVersions),
 		}
 		if elapsed := s.metadata.ElapsedNanoseconds; write.TimeToLiveNanoseconds > 0 {
 			record.ExpiryElapsedNanoseconds = elapsed + min(write.TimeToLiveNanoseconds, math.MaxInt64-elapsed)
@@ -103,7 +107,9 @@ func (s *Store) writeRecordLocked(write *ringpb.RecordWrite) {
 		if string(write.Key) == pointer.RetentionHoldKey && s.records.get(write.Key) == nil {
 			s.metadata.Hold = s.getRetainedLocked()
 		}
-		s.records.put(record)
+		if s.records.put(record); isTombstoneKey(write.Key) {
+			s.unpinPurgedVersionsLocked()
+		}
 	}
 	s.pending.recordKeys[string(write.Key)] = struct{}{}
 }

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/purge/purgepb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
+)
+
+// PurgeOptions modify Purge.
+type PurgeOptions struct {
+	// AcceptDataLoss allows the removal of versions that were current in the last 24 hours.
+	AcceptDataLoss bool
+}
+
+// PurgePlan says what a purge removes. Each list of paths has at most about 1,000.
+type PurgePlan struct {
+	// Paths are the present and former names of the files, and the top directory.
+	Paths []string
+	// KeptPaths are former names of what stays, because it has moved out of the directory or has a hard link outside it.
+	KeptPaths []string
+	// Snapshots lose a file or directory.
+	Snapshots []string
+
+	FileCount, DirectoryCount int64
+	// CurrentCount is the number of names that the current tree loses.
+	CurrentCount                int64
+	VersionCount, ConflictCount int64
+	// RecentVersionCount of the versions and conflicts need PurgeOptions.AcceptDataLoss.
+	RecentVersionCount int64
+	ByteCount          int64
+}
+
+// PurgeResult describes a finished purge.
+type PurgeResult struct {
+	PurgePlan
+	// SharingFiles still have some of the bytes.
+	SharingFiles []SharingFile
+	// UnsavedCopyCount copies of purged blocks remain, because a file that is open for writing has them too.
+	UnsavedCopyCount int64
+	// FailedPeerCount of the PeerCount reachable peers have not confirmed their erasure. They repeat it, as absent peers do.
+	PeerCount, FailedPeerCount int64
+	// DeletedBytes counts each whole copy, of other garbage too.
+	DeletedBytes int64
+}
+
+// SharingFile is a retained file that has a block or the whole content of a purged version.
+type SharingFile struct {
+	Path    string // empty if it is unknown
+	Version VersionID
+}
+
+// PlanPurge returns what Purge would remove now, and changes nothing. The client's timeout does not apply.
+func (c *Client) PlanPurge(ctx context.Context, path string) (PurgePlan, error) {
+	var report purgepb.Report
+	err := c.callWithoutTimeout(ctx, localapipb.PlanPurgeMethod, &localapipb.PurgeRequest{Path: []byte(path)}, &report)
+	return decodePurgePlan(&report), err
+}
+
+// Purge removes path with all of its versions, from snapshots and conflicts too, and returns once the reachable peers
+// have erased their bytes. The client's timeout does not apply. After an error it may be partly done, and can be
+// repeated. Only root and the peer's own user may call it.
+func (c *Client) Purge(ctx context.Context, path string, options PurgeOptions) (PurgeResult, error) {
+	var report purgepb.Report
+	request := &localapipb.PurgeRequest{Path: []byte(path), AcceptsDataLoss: options.AcceptDataLoss}
+	if err := classifyCallError(ctx, c.connection.Call(ctx, localapipb.PurgeMethod, request, &report), false); err != nil {
+		return PurgeResult{}, err
+	}
+	result := PurgeResult{PurgePlan: decodePurgePlan(&report), UnsavedCopyCount: report.UnsavedCopyCount,
+		PeerCount: report.PeerCount, FailedPeerCount: report.FailedPeerCount, DeletedBytes: report.DeletedBytes}
+	for _, sharing := range report.SharingFiles {
+		file := SharingFile{Path: string(sharing.Path)}
+		copy(file.Version[:], sharing.Version)
+		result.SharingFiles = append(result.SharingFiles, file)
+	}
+	return result, nil
+}
+
+func decodePurgePlan(report *purgepb.Report) PurgePlan {
+	decodePath := func(path []byte) string { return string(path) }
+	return PurgePlan{
+		Paths: sliceutil.Map(report.Paths, decodePath), KeptPaths: sliceutil.Map(report.KeptPaths, decodePath), Snapshots: report.Snapshots,
+		FileCount: report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
+		ConflictCount: report.ConflictCount, RecentVersionCount: report.RecentVersionCount, ByteCount: report.ByteCount,
+	}
+}
+
+// AuditEvent is a recorded act of an administrator.
+type AuditEvent struct {
+	Time time.Time
+	// Action is "purge", "forced_checkin", "set_quota" or "remove_quota".
+	Action, Path, User, Host, Detail string
+}
+
+// ListAuditEvents returns every recorded act, oldest first. Only root and the peer's own user may call it.
+func (c *Client) ListAuditEvents(ctx context.Context) ([]AuditEvent, error) {
+	var log localapipb.AuditLog
+	err := c.callRead(ctx, localapipb.ListAuditMethod, &localapipb.Empty{}, &log)
+	return sliceutil.Map(log.Events, func(event *localapipb.AuditEvent) AuditEvent {
+		return AuditEvent{time.Unix(0, event.UnixNano), event.Action, string(event.Path), string(event.User), event.Host, string(event.Detail)}
+	}), err
+}

@@ -1,0 +1,22 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/blockstore"
+)
+
+func describeEncodedCopy(h fragment.Header) blockstore.Entry {
+	return blockstore.Entry{Hash: h.Hash, Size: h.BlockSize, Epoch: h.Epoch}
+}
+
+// VisitFragments calls visit, for each fragment on this peer, with the copy that it encodes.
+func (s *Service) VisitFragments(visit func(blockstore.Entry)) error {
+	return s.peer.fragments.VisitHeaders(func(h fragment.Header) { visit(describeEncodedCopy(h)) })
+}
+
+// EraseFragments is fragmentstore.Store.Erase. Unlike RemoveGarbage, it depends on no other peer.
+func (s *Service) EraseFragments(ctx context.Context, isGarbage func(blockstore.Entry) bool, isRepeated bool) error {
+	return s.peer.fragments.Erase(ctx, func(h fragment.Header) bool { return isGarbage(describeEncodedCopy(h)) }, isRepeated)
+}

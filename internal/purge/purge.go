@@ -1,0 +1,197 @@
+// Package purge removes a path with all of its versions. It deletes the current names, gives the ring tombstones for the
+// identities and versions, and has package gc erase the blocks that no other retained version contains.
+package purge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pumalo/pumalo/internal/audit"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/purge/purgepb"
+	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+const (
+	removalsPerTransaction   = 2048
+	tombstonesPerTransaction = 1 << 16
+	// maxRemovalRounds bounds how often a purge removes the names that a running program keeps adding.
+	maxRemovalRounds = 8
+)
+
+// Config holds the dependencies of a Purger.
+type Config struct {
+	Namespace *namespace.Namespace
+	Collector *gc.Collector
+	Fetch     retention.FetchFunc
+	// ListPermanentDirectories returns the directories that a purge only empties. Nil means none.
+	ListPermanentDirectories func(context.Context) ([]id.Identity, error)
+}
+
+// Purger has no state of its own, and is safe for concurrent use. Its callers check that the user is an administrator.
+type Purger struct {
+	Config
+	tree *tree.Tree
+}
+
+// New returns a Purger.
+func New(config Config) *Purger { return &Purger{Config: config, tree: config.Namespace.Tree} }
+
+// Request names what to purge.
+type Request struct {
+	Credentials *namespace.Credentials
+	Path        string
+	// AcceptsDataLoss allows the removal of versions that were current in the last 24 hours.
+	AcceptsDataLoss bool
+}
+
+// Plan reports what Purge would remove now. The report is empty if only the erasure of an earlier purge would be repeated.
+func (p *Purger) Plan(ctx context.Context, request Request) (*purgepb.Report, error) {
+	found, err := p.planFirstRound(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return found.report, nil
+}
+
+func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, error) {
+	targets, err := p.findTargets(ctx, request.Path)
+	if err != nil {
+		return nil, err
+	}
+	found, err := p.buildPlan(ctx, targets)
+	if err != nil || len(found.tombstones)+len(found.removals) > 0 {
+		return found, err
+	}
+	events, err := audit.ListEvents(ctx, p.tree.Ring)
+	wasPurged := slices.ContainsFunc(events, func(event audit.Event) bool {
+		return event.Action == audit.Purge && string(event.Path) == targets.path
+	})
+	switch {
+	case err != nil || wasPurged:
+	case len(found.report.KeptPaths) > 0:
+		err = errkind.NotFound.Errorf("%q: everything that it has held is now under another name; purge that", request.Path)
+	default:
+		err = errkind.NotFound.Errorf("%q: nothing to purge, now or in retained history", request.Path)
+	}
+	return found, err
+}
+
+// Purge removes the path, and returns once every reachable peer has erased its data. If it is interrupted after the
+// tombstones, the peers finish by themselves.
+func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, error) {
+	var found *plan
+	var erasure *gc.Erasure
+	// Under the hold no other cycle marks, so none can miss a block that a version shares with a purged one.
+	err := retention.RunWithHold(ctx, p.tree.Ring, func(ctx context.Context, hold *retention.Hold) (err error) {
+		if found, err = p.removeCurrentNames(ctx, request); err != nil {
+			return err
+		}
+		if err := p.commitTombstones(ctx, hold, request, found); err != nil {
+			return fmt.Errorf("the current names are removed, and their history may be; repeat the purge: %w", err)
+		}
+		if erasure, err = p.Collector.Erase(ctx, hold, found.watched); err != nil {
+			return errkind.OutcomeUnknown.Errorf("the versions are removed, and the peers will keep trying to erase their blocks: %w", err)
+		}
+		return nil
+	})
+	if err == nil {
+		err = erasure.Wait(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	report := found.report
+	report.SharingFiles, report.UnsavedCopyCount = p.describeSharingFiles(ctx, erasure.SharingVersions), erasure.UnsavedCopyCount
+	report.PeerCount, report.FailedPeerCount, report.DeletedBytes = erasure.Report.PeerCount, erasure.Report.SkippedPeerCount, erasure.Report.DeletedBytes
+	return report, nil
+}
+
+// removeCurrentNames returns a plan whose identities are all deleted, so that they can get no further version.
+func (p *Purger) removeCurrentNames(ctx context.Context, request Request) (*plan, error) {
+	found, err := p.planFirstRound(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	first := found.report
+	for round := 0; ; round++ {
+		if count := found.report.RecentVersionCount; count > 0 && !request.AcceptsDataLoss {
+			return nil, errkind.NotPermitted.Errorf("%d of the versions were current in the last 24 hours; removing those needs --accept-data-loss", count)
+		}
+		if len(found.removals) == 0 {
+			found.report.CurrentCount, found.report.Paths = first.CurrentCount, first.Paths
+			return found, nil
+		}
+		if round == maxRemovalRounds {
+			return nil, errkind.Unavailable.Errorf("%q: a program keeps adding or moving files there; stop it, and repeat the purge", request.Path)
+		}
+		for removals := range slices.Chunk(found.removals, removalsPerTransaction) {
+			if err := p.commitRemovals(ctx, &namespace.Credentials{User: request.Credentials.User}, removals); err != nil {
+				return nil, err
+			}
+		}
+		if found, err = p.buildPlan(ctx, found.targets); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// commitRemovals skips each name that has changed since the plan, and each directory that has gained an entry.
+func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Credentials, removals []name) error {
+	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	defer cancel()
+	var identities []id.Identity
+	for _, removal := range removals {
+		identities = append(identities, removal.directory, removal.identity)
+	}
+	_, _, err := p.Namespace.Update(ctx, credentials, func(change *namespace.Change) error {
+		change.AllowMerges()
+		err := change.Preload(ctx, identities)
+		for index := 0; err == nil && index < len(removals); index++ {
+			err = draftRemoval(ctx, change, removals[index])
+		}
+		return err
+	})
+	return err
+}
+
+func draftRemoval(ctx context.Context, change *namespace.Change, removal name) error {
+	target, err := change.LookupEntry(ctx, namespace.Entry{Directory: removal.directory, Name: path.Base(removal.path)})
+	if err == nil && target.Node.Identity == removal.identity {
+		err = change.Remove(ctx, target, target.Node.IsDirectory(), namespace.Base{})
+	}
+	if err == nil || errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.NotEmpty) {
+		return nil
+	}
+	return fmt.Errorf("remove %q: %w", removal.path, err)
+}
+
+// commitTombstones keeps their order, in which a directory follows its entries, so a repeated purge finds the rest.
+func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, request Request, found *plan) error {
+	author, report := p.Namespace.GetAuthor(request.Credentials), found.report
+	writes := []pointer.RecordWrite{audit.NewWrite(audit.Event{
+		Action: audit.Purge, Path: []byte(found.targets.path), User: author.User, Host: author.Host,
+		Detail: fmt.Sprintf("%d versions of %d files and %d directories, %d conflicts, %s", report.VersionCount, report.FileCount, report.DirectoryCount,
+			report.ConflictCount, humanize.IBytes(uint64(report.ByteCount))),
+	})}
+	for remaining := found.tombstones; len(remaining) > 0 || len(writes) > 0; writes = nil {
+		if count := min(len(remaining), tombstonesPerTransaction); count > 0 {
+			writes = append(writes, pointer.RecordWrite{Key: pointer.TombstoneKeyPrefix + id.NewIdentity().String(), Value: pointer.EncodeTombstones(remaining[:count])})
+			remaining = remaining[count:]
+		}
+		if _, err := hold.Renew(ctx, append(writes, p.Collector.NewErasureDemand())...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
