@@ -1,10 +1,12 @@
 package archive_test
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/archive"
@@ -17,6 +19,8 @@ import (
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
+
+var eveningPeerCount = flag.Int("evening-peers", 30, "number of peers in TestGradualEveningAndMorningCopyLittle")
 
 func TestNewBlocksAreArchivedWithinTheDelayAndThenCostNoTraffic(t *testing.T) {
 	runWithFixture(t, options{peerCount: 13}, func(t *testing.T, f *fixture) {
@@ -200,13 +204,53 @@ func TestNightSendsNothingAndMorningSendsOnlyNewBlocks(t *testing.T) {
 		status := f.getStatus()
 		require.Equal(t, archive.StatePeersAbsent, status.State)
 		require.EqualValues(t, 10*largeSize, status.UnarchivedBytes)
-		require.True(t, f.archives[f.getLastPeer()].IsShortage())
+		require.True(t, f.archives[f.getLastPeer()].ExpectsAbsentPeers())
 
 		f.startPeers(absent...)
 		morningBytes := f.getSentBytes("archive.Add")
 		f.waitForFragmentCount(hashes, 12, 3*time.Minute)
 		require.Less(t, f.getSentBytes("archive.Add")-morningBytes, sentBytes/5)
-		require.False(t, f.archives[f.getLastPeer()].IsShortage())
+		require.False(t, f.archives[f.getLastPeer()].ExpectsAbsentPeers())
+	})
+}
+
+// TestGradualEveningAndMorningCopyLittle switches 60% of the peers off one by one, over 90 grace periods, and then on again.
+func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
+	peerCount := *eveningPeerCount
+	runWithFixture(t, options{peerCount: peerCount, alwaysOnCount: peerCount * 2 / 5}, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Minute)
+		hashes := f.archiveBlocks(1000, 1000)
+		workstations := slices.Clone(f.Peers[f.alwaysOnCount:])
+		var absentBytes, copiedBytes int64
+		for _, peer := range workstations {
+			absentBytes += peer.Store.GetUsage().LiveBytes
+		}
+		// A store that shrinks offsets nothing.
+		storedBytes := map[*testPeer]int64{}
+		runFor := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Second) {
+				for _, peer := range f.ListRunning() {
+					liveBytes := peer.Store.GetUsage().LiveBytes
+					if lastBytes, isKnown := storedBytes[peer]; isKnown {
+						copiedBytes += max(liveBytes-lastBytes, 0)
+					}
+					storedBytes[peer] = liveBytes
+				}
+			}
+		}
+		runFor(time.Second)
+		for _, change := range []func(...*testPeer){f.killPeers, f.startPeers} {
+			f.random.Shuffle(len(workstations), func(i, j int) { workstations[i], workstations[j] = workstations[j], workstations[i] })
+			copiedBytes = 0
+			for _, peer := range workstations {
+				change(peer)
+				runFor(90 * testGracePeriod / time.Duration(len(workstations)))
+			}
+			runFor(10 * testGracePeriod)
+			t.Logf("copied %.1f%% of the absent bytes", 100*float64(copiedBytes)/float64(absentBytes))
+			assert.Less(t, copiedBytes, max(absentBytes/10, 3*absentBytes/int64(len(workstations))), "a tenth, or the share of three peers")
+		}
+		f.waitForWholeCopies(hashes, time.Minute)
 	})
 }
 

@@ -25,7 +25,7 @@ func (s *Service) Drain(ctx context.Context) error {
 			nextCensusTime = time.Now().Add(drainCensusInterval)
 			_ = s.coordinator.takeOver(ctx, false) // the coordinator's next census has the same effect
 		}
-		if state := s.peer.views.get().findings.GetState(); state != archivepb.State_STATE_ACTIVE && state != archivepb.State_STATE_STARTING || s.IsShortage() {
+		if state := s.peer.views.get().findings.GetState(); state != archivepb.State_STATE_ACTIVE && state != archivepb.State_STATE_STARTING || s.peer.views.get().plan.IsShortage() {
 			return nil
 		}
 		if !goroutine.Sleep(ctx, drainPollInterval) {

@@ -37,8 +37,10 @@ type options struct {
 	peerCount int
 	// oldPeerCount peers, the first ones, run no archive, as in an earlier release.
 	oldPeerCount int
-	capacity     int64
-	delay        time.Duration
+	// alwaysOnCount peers, the first ones, are declared always on.
+	alwaysOnCount int
+	capacity      int64
+	delay         time.Duration
 }
 
 // fixture is a cluster on a fake clock.
@@ -86,7 +88,8 @@ func runWithFixture(t *testing.T, settings options, test func(*testing.T, *fixtu
 		network.SetConditions(simnet.Conditions{MinimumDelay: 250 * time.Microsecond, MaximumDelay: 250 * time.Microsecond})
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) }) // messages in flight arrive after the peers have stopped
 		f := &fixture{options: settings, t: t, random: rand.New(rand.NewPCG(1, 2)), archives: map[*testPeer]*archivetest.Peer{}}
-		f.Cluster = replicationtest.Start(t, replicationtest.Options{PeerCount: settings.peerCount, Network: network, Configure: func(_ int, config *replicationtest.PeerConfig) {
+		f.Cluster = replicationtest.Start(t, replicationtest.Options{PeerCount: settings.peerCount, Network: network, Configure: func(index int, config *replicationtest.PeerConfig) {
+			config.Replication.AlwaysOn = new(index < settings.alwaysOnCount)
 			config.Replication.RepairGracePeriod = testGracePeriod
 			config.Overlay.ProbeInterval = 5 * time.Second
 			if settings.capacity != 0 {

@@ -167,8 +167,8 @@ func (s *Service) IsActive() bool {
 	return state == archivepb.State_STATE_ACTIVE || state == archivepb.State_STATE_PEERS_ABSENT
 }
 
-// IsShortage reports whether so many peers are absent together that they are expected back.
-func (s *Service) IsShortage() bool { return !s.peer.views.get().plan.ShortageStart.IsZero() }
+// ExpectsAbsentPeers reports whether peers have left without replacements, as from the evening to the morning.
+func (s *Service) ExpectsAbsentPeers() bool { return s.peer.views.get().plan.ExpectsAbsentPeers() }
 
 // SetGarbagePredicate installs the garbage collector's predicate, which must not block.
 func (s *Service) SetGarbagePredicate(isGarbage func(blockstore.Entry) bool) {

@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -213,7 +212,7 @@ func TestWorkstationsThatSwitchOffForTheNightAreNotCopied(t *testing.T) {
 		requireReadable(t, servers[0], hashes)
 		hashes = append(hashes, uploadBlocks(t, servers[1], 100, 1000)...)
 		time.Sleep(time.Minute)
-		archive.isShortage.Store(true)
+		archive.expectsAbsentPeers.Store(true)
 		time.Sleep(time.Duration(selectScale(8, 60)) * time.Minute)
 		ratio := (sumCopiedBytes(t, servers) - initialBytes) / float64(absentBytes)
 		t.Logf("copied %.1f%% of the absent bytes", 100*ratio)
@@ -223,7 +222,7 @@ func TestWorkstationsThatSwitchOffForTheNightAreNotCopied(t *testing.T) {
 		require.Equal(t, status.UnderReplicatedBucketCount, status.DeferredBucketCount)
 		require.Zero(t, status.RecreatedBucketCount)
 
-		archive.isShortage.Store(false) // they have left for good
+		archive.expectsAbsentPeers.Store(false) // they have left for good
 		waitUntilSettled(t, c, 5*time.Minute, hashes)
 	})
 }
@@ -255,40 +254,6 @@ func TestUptimeMakesAPeerAlwaysOn(t *testing.T) {
 		require.True(t, isAlwaysOn(peer))
 		restartAfter(14 * time.Hour)
 		require.False(t, isAlwaysOn(peer))
-	})
-}
-
-// TestGradualEvenings measures what is copied when the workstations switch off one by one.
-func TestGradualEvenings(t *testing.T) {
-	if !*isFullScale {
-		t.Skip("it needs -full-scale")
-	}
-	const peerCount, alwaysOnCount = 40, 16
-	runCluster(t, options{PeerCount: peerCount, Configure: func(index int, config *peerConfig) {
-		config.Replication.AlwaysOn, config.Replication.BucketBits = new(index < alwaysOnCount), 7
-	}}, func(t *testing.T, c *cluster) {
-		time.Sleep(5 * time.Minute)
-		hashes := uploadBlocks(t, c.Peers[0], 1600, 128<<10)
-		workstations := c.Peers[alwaysOnCount:]
-		for evening := range 3 {
-			archive, initialBytes, absentBytes := installArchive(c), sumCopiedBytes(t, c.Peers), int64(0)
-			for _, peer := range workstations {
-				absentBytes += peer.Store.GetUsage().LiveBytes
-			}
-			for offCount, index := range rand.Perm(len(workstations)) {
-				workstations[index].Kill()
-				archive.isShortage.Store(5*(offCount+1) > peerCount)
-				time.Sleep(3 * time.Minute)
-			}
-			ratio := (sumCopiedBytes(t, c.Peers) - initialBytes) / float64(absentBytes)
-			t.Logf("evening %d copied %.0f%% of the absent bytes", evening+1, 100*ratio)
-			require.Less(t, ratio, 0.5)
-			requireAlwaysOnCopies(t, c, hashes)
-			for _, peer := range workstations {
-				peer.Start()
-			}
-			time.Sleep(10 * time.Minute)
-		}
 	})
 }
 

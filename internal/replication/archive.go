@@ -25,7 +25,7 @@ type noArchive struct{}
 
 func (noArchive) Reconstruct(context.Context, []id.Hash) [][]byte { return nil }
 func (noArchive) IsActive() bool                                  { return false }
-func (noArchive) IsShortage() bool                                { return false }
+func (noArchive) ExpectsAbsentPeers() bool                        { return false }
 
 // SetArchive makes reads fall back to archive, and lets repair rely on it.
 func (s *Service) SetArchive(archive Archive) { s.archive.Store(&archive) }

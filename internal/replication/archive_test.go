@@ -16,16 +16,16 @@ import (
 
 // fakeArchive has the blocks of a map.
 type fakeArchive struct {
-	blocks     map[id.Hash][]byte
-	isShortage atomic.Bool
+	blocks             map[id.Hash][]byte
+	expectsAbsentPeers atomic.Bool
 }
 
 func (a *fakeArchive) Reconstruct(_ context.Context, hashes []id.Hash) [][]byte {
 	return sliceutil.Map(hashes, func(hash id.Hash) []byte { return a.blocks[hash] })
 }
 
-func (a *fakeArchive) IsActive() bool   { return true }
-func (a *fakeArchive) IsShortage() bool { return a.isShortage.Load() }
+func (a *fakeArchive) IsActive() bool           { return true }
+func (a *fakeArchive) ExpectsAbsentPeers() bool { return a.expectsAbsentPeers.Load() }
 
 func TestReadWithoutHoldersUsesTheArchiveOrFailsInTime(t *testing.T) {
 	for _, fault := range []string{"killed", "silent"} {

@@ -255,14 +255,14 @@ func TestFullPeersStopCopying(t *testing.T) {
 
 func TestSubstitutesGiveTheirBlocksToTheOnlyMember(t *testing.T) {
 	runCluster(t, declareAlwaysOn(12, 5), func(t *testing.T, c *cluster) {
-		installArchive(c).isShortage.Store(true)
+		installArchive(c).expectsAbsentPeers.Store(true)
 		time.Sleep(5 * time.Minute)
 		switchOff(c, c.Peers[5:])
 		time.Sleep(20 * time.Minute)
 		c.Peers[1].Kill()
 		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
 		c.Peers[1].Start()
-		installArchive(c).isShortage.Store(true)
+		installArchive(c).expectsAbsentPeers.Store(true)
 		time.Sleep(5 * time.Minute)
 		layout, checkedCount := bucket.NewLayout(c.Peers[1].Service.GetBucketBits()), 0
 		for _, held := range c.Peers[1].Service.ListHeldBuckets() {

@@ -35,7 +35,8 @@ var reducedLimits = []patch{
 	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
 	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
 	{"internal/archive/placement/planner.go", "\tabsenceGraceFactor ", "absenceGraceFactor = 1; _"},
-	{"internal/archive/placement/planner.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
+	{"internal/archive/placement/presence.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
+	{"internal/archive/placement/presence.go", "\ttransitionGraceFactor ", "transitionGraceFactor = 1; _"},
 }
 
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.

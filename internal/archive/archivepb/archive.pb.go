@@ -116,15 +116,17 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // Plan assigns each slot of each group to a peer. It is stored: see docs/formats/archive.md.
 type Plan struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                *PlanID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Width             uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
-	Members           []*Member              `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	Slots             []uint32               `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"` // by group, then by index: a position in members plus one, or zero for a vacant slot
-	UsualPeerCount    uint32                 `protobuf:"varint,5,opt,name=usual_peer_count,json=usualPeerCount,proto3" json:"usual_peer_count,omitempty"`
-	ShortageStartUnix int64                  `protobuf:"varint,6,opt,name=shortage_start_unix,json=shortageStartUnix,proto3" json:"shortage_start_unix,omitempty"` // since when many of the usual peers are absent, or zero
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 *PlanID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Width              uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	Members            []*Member              `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Slots              []uint32               `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"` // by group, then by index: a position in members plus one, or zero for a vacant slot
+	UsualPeerCount     uint32                 `protobuf:"varint,5,opt,name=usual_peer_count,json=usualPeerCount,proto3" json:"usual_peer_count,omitempty"`
+	ShortageStartUnix  int64                  `protobuf:"varint,6,opt,name=shortage_start_unix,json=shortageStartUnix,proto3" json:"shortage_start_unix,omitempty"`    // since when many of the usual peers are absent, or zero
+	RecentPeerCount    uint32                 `protobuf:"varint,7,opt,name=recent_peer_count,json=recentPeerCount,proto3" json:"recent_peer_count,omitempty"`          // the number of present peers after its last large change
+	TransitionTimeUnix int64                  `protobuf:"varint,8,opt,name=transition_time_unix,json=transitionTimeUnix,proto3" json:"transition_time_unix,omitempty"` // when that change was, or zero if it is old or left almost all of the usual peers present
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -195,6 +197,20 @@ func (x *Plan) GetUsualPeerCount() uint32 {
 func (x *Plan) GetShortageStartUnix() int64 {
 	if x != nil {
 		return x.ShortageStartUnix
+	}
+	return 0
+}
+
+func (x *Plan) GetRecentPeerCount() uint32 {
+	if x != nil {
+		return x.RecentPeerCount
+	}
+	return 0
+}
+
+func (x *Plan) GetTransitionTimeUnix() int64 {
+	if x != nil {
+		return x.TransitionTimeUnix
 	}
 	return 0
 }
@@ -1377,14 +1393,16 @@ var File_internal_archive_archivepb_archive_proto protoreflect.FileDescriptor
 const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
 	"(internal/archive/archivepb/archive.proto\x12\x0epumalo.archive\"\a\n" +
-	"\x05Empty\"\xe6\x01\n" +
+	"\x05Empty\"\xc4\x02\n" +
 	"\x04Plan\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.pumalo.archive.PlanIDR\x02id\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.pumalo.archive.MemberR\amembers\x12\x14\n" +
 	"\x05slots\x18\x04 \x03(\rR\x05slots\x12(\n" +
 	"\x10usual_peer_count\x18\x05 \x01(\rR\x0eusualPeerCount\x12.\n" +
-	"\x13shortage_start_unix\x18\x06 \x01(\x03R\x11shortageStartUnix\"8\n" +
+	"\x13shortage_start_unix\x18\x06 \x01(\x03R\x11shortageStartUnix\x12*\n" +
+	"\x11recent_peer_count\x18\a \x01(\rR\x0frecentPeerCount\x120\n" +
+	"\x14transition_time_unix\x18\b \x01(\x03R\x12transitionTimeUnix\"8\n" +
 	"\x06PlanID\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +

@@ -83,6 +83,16 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransitionTimeUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransitionTimeUnix))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RecentPeerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentPeerCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ShortageStartUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortageStartUnix))
 		i--
@@ -1280,6 +1290,12 @@ func (m *Plan) SizeVT() (n int) {
 	if m.ShortageStartUnix != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortageStartUnix))
 	}
+	if m.RecentPeerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentPeerCount))
+	}
+	if m.TransitionTimeUnix != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransitionTimeUnix))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1991,6 +2007,44 @@ func (m *Plan) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShortageStartUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentPeerCount", wireType)
+			}
+			m.RecentPeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentPeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitionTimeUnix", wireType)
+			}
+			m.TransitionTimeUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransitionTimeUnix |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4977,6 +5031,44 @@ func (m *Plan) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShortageStartUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentPeerCount", wireType)
+			}
+			m.RecentPeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentPeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitionTimeUnix", wireType)
+			}
+			m.TransitionTimeUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransitionTimeUnix |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

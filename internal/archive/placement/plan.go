@@ -7,7 +7,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
@@ -53,9 +52,7 @@ type Plan struct {
 	Code   fragment.Code
 	Groups [][]Member
 
-	// UsualPeerCount is the peak number of present peers, and ShortageStart the time since which many are absent.
-	UsualPeerCount int
-	ShortageStart  time.Time
+	Presence
 }
 
 // GetSlots returns the members of a group by index.
@@ -85,9 +82,9 @@ func (p *Plan) ListMembers() (members []Member) {
 
 // Encode returns the wire form of p.
 func (p *Plan) Encode() *archivepb.Plan {
-	message := &archivepb.Plan{Id: p.ID.Encode(), Width: uint32(p.Code.Width), UsualPeerCount: uint32(p.UsualPeerCount)}
-	if !p.ShortageStart.IsZero() {
-		message.ShortageStartUnix = p.ShortageStart.Unix()
+	message := &archivepb.Plan{
+		Id: p.ID.Encode(), Width: uint32(p.Code.Width), UsualPeerCount: uint32(p.usualPeerCount), RecentPeerCount: uint32(p.recentPeerCount),
+		ShortageStartUnix: p.shortageStartUnix, TransitionTimeUnix: p.transitionTimeUnix,
 	}
 	numbers := map[overlay.ID]uint32{}
 	for _, member := range p.ListMembers() {
@@ -102,12 +99,12 @@ func (p *Plan) Encode() *archivepb.Plan {
 
 // DecodePlan is the inverse of Plan.Encode, for a plan with groupCount groups.
 func DecodePlan(message *archivepb.Plan, groupCount int) (*Plan, error) {
-	plan := &Plan{ID: DecodePlanID(message.Id), Code: fragment.ChooseCode(int(message.Width)), UsualPeerCount: int(message.UsualPeerCount)}
+	plan := &Plan{ID: DecodePlanID(message.Id), Code: fragment.ChooseCode(int(message.Width)), Presence: Presence{
+		usualPeerCount: int(message.UsualPeerCount), recentPeerCount: int(message.RecentPeerCount),
+		shortageStartUnix: message.ShortageStartUnix, transitionTimeUnix: message.TransitionTimeUnix,
+	}}
 	if plan.Code.Width == 0 || plan.Code.Width != int(message.Width) || len(message.Slots) != groupCount*plan.Code.Width {
 		return nil, errkind.Invalid.Errorf("archive plan has %d slots of width %d, expected %d groups of a known width", len(message.Slots), message.Width, groupCount)
-	}
-	if message.ShortageStartUnix != 0 {
-		plan.ShortageStart = time.Unix(message.ShortageStartUnix, 0)
 	}
 	slots := make([]Member, len(message.Slots))
 	for position, number := range message.Slots {

@@ -13,12 +13,6 @@ const (
 	// absenceGraceFactor times the repair grace period, an hour by default, is how long a slot waits for its peer.
 	absenceGraceFactor = 60
 
-	// A shortage is a time at which fewer than shortagePercent of the usual peers are present: a night, a weekend or a
-	// partition. Peers that leave for good are replaced by new ones, and cause none. During a shortage of up to
-	// shortageGraceFactor repair grace periods, four days by default, a slot waits for a peer that is not always on.
-	shortagePercent     = 80
-	shortageGraceFactor = 96 * absenceGraceFactor
-
 	// A peer that has more than overloadFactor times its share of the slots, plus one, starts a rebalancing.
 	overloadFactor = 1.25
 )
@@ -56,7 +50,7 @@ type Policy struct {
 func UpdateAbsences(plan *Plan, peers []Peer, last map[overlay.ID]time.Duration, elapsed time.Duration) map[overlay.ID]time.Duration {
 	absences := map[overlay.ID]time.Duration{}
 	for _, member := range plan.ListMembers() {
-		if duration, wasAbsent := last[member.ID]; wasAbsent && (member.IsAlwaysOn || plan.ShortageStart.IsZero()) {
+		if duration, wasAbsent := last[member.ID]; wasAbsent && (member.IsAlwaysOn || !plan.IsShortage()) {
 			absences[member.ID] = duration + elapsed
 		} else {
 			absences[member.ID] = 0
@@ -92,7 +86,7 @@ type revision struct {
 // present or expected back.
 func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCount int) {
 	r := newRevision(p, current, census)
-	r.updatePeerCount()
+	r.plan.applyCensus(census, p.RepairGracePeriod)
 	machineCount = r.countMachines()
 	code := fragment.ChooseCode(machineCount)
 	switch {
@@ -100,11 +94,10 @@ func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCoun
 		r.assignAllSlots(code)
 	case r.replaceFailedMembers():
 		r.rebalance()
-	case code.Width > 0 && code.Width < current.Code.Width && r.plan.ShortageStart.IsZero():
+	case code.Width > 0 && code.Width < current.Code.Width && !r.plan.IsShortage():
 		r.assignAllSlots(code)
 	}
-	if r.plan.Code.Width == 0 || r.plan.UsualPeerCount == current.UsualPeerCount && r.plan.ShortageStart.Equal(current.ShortageStart) &&
-		slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) {
+	if r.plan.Code.Width == 0 || r.plan.Presence == current.Presence && slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) {
 		return current, machineCount
 	}
 	r.plan.ID = PlanID{current.ID.Version + 1, rand.Uint64()}
@@ -136,20 +129,6 @@ func newRevision(policy Policy, current *Plan, census Census) *revision {
 	return r
 }
 
-func (r *revision) updatePeerCount() {
-	plan, count := r.plan, len(r.Peers)
-	// A clock that has stepped back must not extend the shortage.
-	hasShortageExpired := !plan.ShortageStart.IsZero() && r.Time.Sub(plan.ShortageStart).Abs() > shortageGraceFactor*r.RepairGracePeriod
-	if count > plan.UsualPeerCount+plan.UsualPeerCount/20 || hasShortageExpired || r.AcceptsLoss {
-		plan.UsualPeerCount = count
-	}
-	if count*100 >= plan.UsualPeerCount*shortagePercent {
-		plan.ShortageStart = time.Time{}
-	} else if plan.ShortageStart.IsZero() {
-		plan.ShortageStart = r.Time.Truncate(time.Second)
-	}
-}
-
 // isLost reports whether member is a vacancy, or a peer that is no longer expected back.
 func (r *revision) isLost(member Member) bool {
 	switch {
@@ -158,7 +137,7 @@ func (r *revision) isLost(member Member) bool {
 	case member.IsVacant() || r.AcceptsLoss:
 		return true
 	}
-	return r.Absences[member.ID] >= absenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || r.plan.ShortageStart.IsZero())
+	return r.Absences[member.ID] >= absenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || !r.plan.IsShortage())
 }
 
 func countMachines(candidates []*candidate) int {
@@ -266,7 +245,7 @@ func (r *revision) rebalance() {
 		return float64(r.GroupCount*r.plan.Code.Width) * float64(c.CapacityBytes) / capacityBytes
 	}
 	isOverloaded := func(c *candidate) bool { return float64(c.slotCount) > overloadFactor*getShare(c)+1 }
-	if !r.plan.ShortageStart.IsZero() || !r.MayGrow || !slices.ContainsFunc(r.candidates, isOverloaded) {
+	if r.plan.IsShortage() || !r.MayGrow || !slices.ContainsFunc(r.candidates, isOverloaded) {
 		return
 	}
 	for _, position := range rand.Perm(len(r.plan.Groups) * r.plan.Code.Width) {

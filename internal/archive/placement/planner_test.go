@@ -150,7 +150,31 @@ func TestEveningAndWeekendMoveAlmostNothing(t *testing.T) {
 			m.advance(10 * time.Minute)
 		}
 		require.Zero(t, m.movedCount, "departures over %d minutes", departureMinutes)
-		require.Zero(t, m.plan.ShortageStart)
+		require.False(t, m.plan.ExpectsAbsentPeers())
+	}
+}
+
+func TestAbsentPeersAreExpectedWhileTheirCountChanges(t *testing.T) {
+	m := newModel(t, 200)
+	everyone := m.peers
+	for _, step := range []struct {
+		peerCount  int
+		duration   time.Duration
+		isExpected bool
+	}{
+		{196, time.Minute, false}, // within the tolerance
+		{195, time.Minute, true}, {191, 29 * time.Minute, true}, {191, 2 * time.Minute, false},
+		{190, time.Minute, true},
+		{80, time.Minute, true}, {80, 12 * time.Hour, true},
+		{170, time.Minute, true}, {180, 29 * time.Minute, true}, {182, 29 * time.Minute, true}, {182, 2 * time.Minute, false},
+		{190, time.Minute, true}, {196, time.Minute, false},
+	} {
+		m.peers = everyone[:step.peerCount]
+		m.advance(step.duration)
+		decoded, err := placement.DecodePlan(m.plan.Encode(), groupCount)
+		require.NoError(t, err)
+		require.Equal(t, m.plan.Presence, decoded.Presence)
+		require.Equal(t, step.isExpected, m.plan.ExpectsAbsentPeers(), "step %+v", step)
 	}
 }
 
@@ -178,6 +202,7 @@ func TestChurnIsRepairedLazilyAndOnce(t *testing.T) {
 		m.addPeers(5)
 		m.advance(10 * time.Minute)
 		maxAbsentCount = max(maxAbsentCount, m.getMaxAbsentCount())
+		require.False(t, m.plan.ExpectsAbsentPeers())
 	}
 	t.Logf("%d slots were lost and %d moved; at most %d of a group were absent", lostCount, m.movedCount, maxAbsentCount)
 	require.Less(t, m.movedCount, lostCount*11/10)

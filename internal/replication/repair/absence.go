@@ -20,8 +20,8 @@ const (
 type Archive interface {
 	// IsActive reports whether new blocks are archived.
 	IsActive() bool
-	// IsShortage reports whether many of the usual peers are absent, as at night.
-	IsShortage() bool
+	// ExpectsAbsentPeers reports whether peers have left without replacements, as from the evening to the morning.
+	ExpectsAbsentPeers() bool
 }
 
 // suspectsShortage reports whether many of the partners in views are unreachable.
@@ -52,5 +52,5 @@ func (p *roundPlan) isProtected(view *bucketView) bool {
 
 // shouldDeferRepair reports whether a deficit of the given age waits for the absent members.
 func (p *roundPlan) shouldDeferRepair(view *bucketView, age time.Duration) bool {
-	return p.isProtected(view) && (p.isShortage || p.suspectsShortage && age < shortageDetectionTime)
+	return p.isProtected(view) && (p.expectsAbsentPeers || p.suspectsShortage && age < shortageDetectionTime)
 }

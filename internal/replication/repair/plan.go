@@ -34,7 +34,7 @@ type roundPlan struct {
 	isDraining      bool
 	hasSurplusSpace bool
 
-	isArchiveActive, isShortage, suspectsShortage bool
+	isArchiveActive, expectsAbsentPeers, suspectsShortage bool
 
 	transfers    []reconcile.Transfer
 	recruitments map[recruitmentKey]*placement.Recruitment
@@ -44,7 +44,7 @@ func newRoundPlan(config *Config, views []*bucketView) *roundPlan {
 	load, archive := config.Holdings.GetLoad(), config.GetArchive()
 	return &roundPlan{
 		Config: config, now: config.Peers.GetUptime(), isDraining: load.IsDraining, hasSurplusSpace: load.FreeBytes > load.LiveBytes/3,
-		isArchiveActive: archive.IsActive(), isShortage: archive.IsShortage(), suspectsShortage: suspectsShortage(views, config.Peers.Self),
+		isArchiveActive: archive.IsActive(), expectsAbsentPeers: archive.ExpectsAbsentPeers(), suspectsShortage: suspectsShortage(views, config.Peers.Self),
 		recruitments: map[recruitmentKey]*placement.Recruitment{},
 	}
 }
