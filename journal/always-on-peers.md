@@ -8,7 +8,7 @@ that the absent peers held, every evening.
 
 The figures are from `go test ./internal/replication -v -run 'AlwaysOn|MassFailure|Night|Gradual'`, with `-full-scale`
 where they name 100 peers: the real overlay, store and replication code on a fake clock, network and disk. Dead peers are
-silent, as after a power cut. These runs use a stand-in for the archive.
+silent, as after a power cut. These runs use a stand-in for the archive, except for the gradual evening.
 
 ## How others know that a peer is always on
 
@@ -41,14 +41,25 @@ A save seeks an always-on copy only if its bucket has such a member. Any other w
 | The same, while the archive counts under 80% of the usual peers | Chosen. Churn keeps the count constant, and a night lowers it |
 | Also for archived buckets without an always-on copy | Not built: their newest blocks would have one or two copies, and a small cluster that loses two peers would wait for days |
 
-| 60% of the peers switch off | Copied / absent bytes |
-|---|---|
-| At once, 60 of 100, in the first hour | 0.0% |
-| One at a time, 24 of 40, first evening | 41% |
-| The second and third evening, in other orders | 17%, 20% |
+With that rule, 60 of 100 peers that left at once caused no copying. A gradual evening did: its first fifth looked like churn,
+and the last fifth of the morning was copied as soon as 80% were back, which nobody had measured.
 
-**A gradual evening is not free.** The first fifth of the peers cannot be told from churn. Their replacements stay as
-fourth members for a day, which is why later evenings cost less.
+| Option for the evening | Outcome |
+|---|---|
+| Every bucket with an always-on copy waits an hour | Not built. Under churn, each new block of a waiting bucket goes to a substitute. The model's term for those would be 56 times larger, a loss every 190 years |
+| A shortage from 98% | Not built. A studio that is 5% below its peak would repair nothing for four days |
+| A peer announces its orderly stop | Not built. A suspend or a power switch announces nothing |
+| Repair also waits while the count is below 98% and has changed by over 2% in the last half hour | Chosen. It needs two numbers in the plan, and covers the morning |
+
+`go test ./internal/archive -v -run Gradual -evening-peers 100` has the real archive. 60 peers leave one by one over 90 grace periods,
+and then return. Copied over absent bytes, in three runs:
+
+| | Evening | Morning |
+|---|---|---|
+| Only the shortage | 30%, 37%, 35% | 22%, 32%, 23% |
+| With the transition | 2.8%, 4.8%, 3.7% | 4.9%, 5.7%, 8.1% |
+
+What remains is the first two peers of the evening and the last two of the morning.
 
 While repair waits, saves go to the one member and two substitutes, which cannot hand over to fewer than three members. They
 now push what the member lacks, or it would not be archived before morning.
@@ -91,8 +102,24 @@ sooner, but on an overloaded network it would open a connection between every pa
 
 A reader without cached locations took up to 9.7 s among 100 peers, and one failed although a holder was up. All three
 roots of its bucket were dead, and the multicast that finds the block waited for the dead subtrees. The two overlay
-mechanisms above did not help here either. A stalled read now starts multicasts with timeouts of 0.6, 1.25 and 2.5 s: the
+mechanisms above did not help here either. A stalled read then started multicasts with timeouts of 0.6, 1.25 and 2.5 s: the
 median is 1.7 s. The slowest of 39 reads took 5.2 s in four runs and 9.7 s in a fifth, and none failed.
 
 A read fails after 8 s without progress, unless a request has outlived the transport's timeouts, which proves that its
-holder is only slow. The kernel repeats a failed read, so the repetition gets 1 s.
+holder is only slow.
+
+## One timeout for an outage
+
+With half of 100 peers off, the slowest failing read of a file took 13 s, and 17 s on separate machines. A file is many
+fetches: its first blocks waited for dead peers or for the archive, and a later, unreadable one then started its own 8 s.
+
+| Option | Outcome |
+|---|---|
+| A shorter timeout | Not built: a read after a 60% failure has needed 8.5 s to find its holder |
+| One deadline for each call | Not built: through the mount, a file is many calls |
+| Fail at once when the known holders are down and the archive lacks the block | Not built: an unknown holder may be up, behind dead roots |
+| Search for the holders of all buckets from the first stall on, and count the 8 s from there | Chosen |
+
+A late read then fails on the same evidence as the first: 8 s of multicasts that found no holder. The surveys use the multicast of
+`status`, which earlier releases answer too. They replaced the stalled read's own multicasts, and the list of recent failures that
+shortened the kernel's repetition of a read. With silent victims the slowest read took 8.3 s and 8.4 s, against 13.3 s.

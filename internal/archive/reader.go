@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	reconstructionTimeout = 4 * time.Second
+	reconstructionTimeout = 5 * time.Second
 	// absentHolderTimeout is how long a reconstruction waits once only holders that the last census missed are left.
 	absentHolderTimeout = 500 * time.Millisecond
 	blocksPerFetch      = 16

@@ -137,8 +137,8 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 			"%d of the %d buckets have fewer than %d complete copies.", count, s.BucketCount, s.CopyCount)
 	}
 	if s.DeferredBuckets > 0 {
-		problems.add(Warning, "That is normal at night. They are repaired after four days, or after `pumalo peer accept-loss`.",
-			"Many peers are off. %d of the %d buckets wait for them, and are kept by an always-on peer and the archive.", s.DeferredBuckets, s.BucketCount)
+		problems.add(Warning, "That is normal from the evening to the morning. They are repaired after at most four days, or after `pumalo peer accept-loss`.",
+			"Several peers are off. %d of the %d buckets wait for them, and are kept by an always-on peer and the archive.", s.DeferredBuckets, s.BucketCount)
 	}
 	if s.AlwaysOnPeerCount > 0 && s.BucketsWithoutAlwaysOn > 0 {
 		problems.add(Warning, "If the count does not fall, the always-on peers are too few or too full. At least a tenth of the peers "+

@@ -61,6 +61,43 @@ func TestReadWithoutHoldersUsesTheArchiveOrFailsInTime(t *testing.T) {
 	}
 }
 
+// TestReadsOfManyUnreachableBucketsShareOneTimeout reads one block after another, as for a large file.
+func TestReadsOfManyUnreachableBucketsShareOneTimeout(t *testing.T) {
+	runCluster(t, options{PeerCount: 20}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes, reader := uploadBlocks(t, c.Peers[0], 500, 100), c.Peers[19]
+		require.NoError(t, reader.Service.LoadLocations(t.Context()))
+		var lost, remaining []id.Hash
+		for _, hash := range hashes {
+			if slices.ContainsFunc(c.Peers[14:], func(peer *testPeer) bool { return peer.Store.Contains(hash) }) {
+				remaining = append(remaining, hash)
+			} else {
+				lost = append(lost, hash)
+			}
+		}
+		require.Greater(t, len(lost), 10)
+		for _, peer := range c.Peers[:14] {
+			setIsolated(c, peer, true)
+		}
+		_, err := reader.Service.GetMany(t.Context(), lost[5:])
+		require.Equal(t, errkind.Unavailable, errkind.Of(err))
+		for _, hash := range lost[:5] {
+			startTime := time.Now()
+			_, err := reader.Service.Get(t.Context(), hash)
+			require.Equal(t, errkind.Unavailable, errkind.Of(err))
+			require.Less(t, time.Since(startTime), 4*time.Second)
+		}
+		requireReadable(t, reader, remaining)
+
+		// The next outage gets the whole timeout again.
+		time.Sleep(time.Minute)
+		startTime := time.Now()
+		_, err = reader.Service.Get(t.Context(), lost[0])
+		require.Equal(t, errkind.Unavailable, errkind.Of(err))
+		require.GreaterOrEqual(t, time.Since(startTime), 8*time.Second)
+	})
+}
+
 func TestReadFromSlowHoldersOutlastsTheReadTimeout(t *testing.T) {
 	runCluster(t, options{PeerCount: 6, Configure: func(_ int, config *peerConfig) {
 		config.Replication.ServeBytesPerSecond = 64 << 10

@@ -55,7 +55,7 @@ type Client struct {
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
 	upstreams      upstreamSet
-	recentFailures failureSet
+	outage         outage
 }
 
 // New returns a Client, and answers the reads of other peers on config.Transport.

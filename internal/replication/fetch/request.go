@@ -47,11 +47,9 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 		c.divertFetch(f, c.Peers.DecodeOptionalPeer(result.Relay))
 		f.allowRetry(target.source)
 	case result.IsBucketComplete:
-		f.mu.Lock()
-		f.isDeniedByMember = true
-		f.isDeniedByContinuousMember = f.isDeniedByContinuousMember || !result.IsBucketRecreated
-		f.mu.Unlock()
+		f.recordDenial(target.source, result)
 	case !result.IsFound:
+		f.recordDenial(target.source, result)
 		c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
 	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, target, f)

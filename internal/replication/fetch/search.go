@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,9 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
-	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
-	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -46,6 +43,7 @@ func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 		c.runFetchGroup(ctx, withHolder, false)
 		return
 	}
+	c.extendOutage(c.Peers.GetUptime())
 	var running sync.WaitGroup
 	running.Go(func() { c.runFetchGroup(ctx, withHolder, false) })
 	c.runFetchGroup(ctx, withoutHolder, true)
@@ -114,7 +112,6 @@ func (c *Client) failAtTimeout(f *fetch) {
 	f.mu.Unlock()
 	if err == nil {
 		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.Hash, c.Layout.GetBucket(f.Hash))
-		c.recentFailures.addFailure(f.Hash, c.Peers.GetUptime())
 	}
 	c.fetches.failFetch(f, err)
 }
@@ -130,49 +127,20 @@ func (f *fetch) newAbsenceErrorLocked() error {
 
 // fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
 func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) {
-	locations := c.searchBlocks(ctx, fetches, searchTimeout)
+	locations := c.searchBlocks(ctx, fetches)
 	for _, f := range fetches {
 		f.startRound(locations[f.Hash], true)
 	}
 	c.fetchFromUntried(ctx, fetches, 0)
 }
 
-// searchPastSilentPeers fetches by multicast while the fetches still wait for a lookup, or for holders that are silent.
-// After a mass failure, all roots of a bucket may be dead, and its last holder takes seconds to notice and publish it
-// again. A multicast returns only once it has given up on the dead peers, so the first ones have short timeouts.
-func (c *Client) searchPastSilentPeers(ctx context.Context, fetches []*fetch) {
-	for timeout := searchTimeout / 8; timeout < searchTimeout && ctx.Err() == nil; timeout *= 2 {
-		since := c.Peers.GetUptime() - stallDelay
-		fetches = sliceutil.Filter(selectUnfinished(fetches), func(f *fetch) bool {
-			return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), func(holder locator.Location) bool {
-				return c.Peers.HasAnsweredSince(holder.Peer, since)
-			})
-		})
-		for batch := range slices.Chunk(fetches, replicationpb.MaxHashesPerRequest) {
-			locations, bySource := c.searchBlocks(ctx, batch, timeout), map[*peers.Peer][]*fetch{}
-			for _, f := range selectUnfinished(batch) {
-				if found := sliceutil.Filter(locations[f.Hash], f.isUntried); len(found) > 0 {
-					bySource[found[0].Peer] = append(bySource[found[0].Peer], f)
-				}
-			}
-			goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
-				for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
-					for len(remaining) > 0 {
-						remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
-					}
-				}
-			})
-		}
-	}
-}
-
 // searchBlocks returns the peers that answer a multicast for each block.
-func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch, timeout time.Duration) map[id.Hash][]locator.Location {
+func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch) map[id.Hash][]locator.Location {
 	if !goroutine.WaitForTokens(ctx, c.searchLimiter, 1) {
 		return nil
 	}
 	c.metrics.searches.Inc()
-	searchCtx, cancel := context.WithTimeout(ctx, timeout)
+	searchCtx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	result, err := c.Overlay.Multicast(searchCtx, replicationpb.SearchTopic, replicationpb.EncodeHashes(listHashes(fetches)))
 	if err != nil {

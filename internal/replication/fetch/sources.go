@@ -38,6 +38,7 @@ type fetchProgress struct {
 
 	isDeniedByContinuousMember bool
 
+	deniedBy          []*peers.Peer   // the holders that have lacked the block, in any round
 	requestStartTimes []time.Duration // of the requests in flight, in any round
 	absenceError      error           // not nil if the last complete round found the block absent
 }
@@ -63,10 +64,26 @@ func (p *fetchProgress) endRequest(startTime time.Duration) {
 	p.requestStartTimes = slices.Delete(p.requestStartTimes, index, index+1)
 }
 
-func (p *fetchProgress) isUntried(holder locator.Location) bool {
+func (p *fetchProgress) isUntried(holder *peers.Peer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !slices.Contains(p.tried, holder.Peer)
+	return !slices.Contains(p.tried, holder)
+}
+
+func (p *fetchProgress) isDeniedBy(holder *peers.Peer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Contains(p.deniedBy, holder)
+}
+
+func (p *fetchProgress) recordDenial(holder *peers.Peer, result *replicationpb.FetchResult) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.deniedBy, holder) {
+		p.deniedBy = append(p.deniedBy, holder)
+	}
+	p.isDeniedByMember = p.isDeniedByMember || result.IsBucketComplete
+	p.isDeniedByContinuousMember = p.isDeniedByContinuousMember || result.IsBucketComplete && !result.IsBucketRecreated
 }
 
 func (p *fetchProgress) hasLiveRequest(now time.Duration) bool {

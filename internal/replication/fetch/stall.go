@@ -2,14 +2,19 @@ package fetch
 
 import (
 	"context"
-	"sync"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -17,17 +22,17 @@ const (
 	stallDelay        = time.Second
 	stallPollInterval = 250 * time.Millisecond
 
-	// readTimeout is how long a stalled read is retried. The kernel repeats a failed read at once, so a block that has
-	// failed within failureLifetime gets only repeatedReadTimeout.
-	readTimeout         = 8 * time.Second
-	repeatedReadTimeout = time.Second
-	failureLifetime     = 2 * time.Second
+	// readTimeout is how long a stalled read is retried. For a block that has no source left, it counts from the start of
+	// the outage, so a file's blocks and the kernel's repetition of a failed read do not each wait for it.
+	readTimeout = 8 * time.Second
+	// reconstructionTimeout is shorter than the archive's own, which shows whether the archive has given up by itself.
+	reconstructionTimeout = 4 * time.Second
 
 	// A request that is older than liveRequestAge has outlasted the transport's timeouts, so its peer is slow but alive.
 	liveRequestAge = 6 * time.Second
 )
 
-// fetchGroup is fetches that start together, and share a timeout.
+// fetchGroup is fetches that start together.
 type fetchGroup struct {
 	client    *Client
 	fetches   []*fetch
@@ -36,6 +41,8 @@ type fetchGroup struct {
 
 	reconstructLock    *semaphore.Weighted
 	reconstructEndTime time.Time
+	// isArchiveExhausted is set if the last reconstruction had every answer that it could get.
+	isArchiveExhausted atomic.Bool
 }
 
 // reconstructBlocks finishes the fetches whose blocks the archive has, unless it was asked just now. The caller holds
@@ -46,19 +53,31 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	if len(fetches) == 0 || time.Since(g.reconstructEndTime) < stallDelay {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
+	defer cancel()
 	for index, data := range g.client.Reconstruct(ctx, listHashes(fetches)) {
 		if data != nil {
 			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data))
 		}
 	}
 	g.reconstructEndTime = time.Now()
+	g.isArchiveExhausted.Store(ctx.Err() == nil)
 }
 
-// monitorStall runs beside the requests of a group that is late. It asks the archive, fails the reads that time out,
-// and cancels the requests once every fetch has a result.
+// selectWithoutHolder returns those of fetches for which no holder that may have the block has answered within stallDelay.
+func (c *Client) selectWithoutHolder(fetches []*fetch, now time.Duration) []*fetch {
+	return sliceutil.Filter(fetches, func(f *fetch) bool {
+		return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), func(holder locator.Location) bool {
+			return c.Peers.HasAnsweredSince(holder.Peer, now-stallDelay) && !f.isDeniedBy(holder.Peer)
+		})
+	})
+}
+
+// monitorStall runs beside the requests of a group that is late. It asks the archive and the holders that the outage's
+// surveys find, fails the reads that time out, and cancels the requests once every fetch has a result.
 func (g *fetchGroup) monitorStall(ctx context.Context) {
 	c := g.client
-	progressTime, previousCount, isSearching := g.startTime, len(g.fetches), false
+	progressTime, previousCount, asked := g.startTime, len(g.fetches), map[*fetch][]*peers.Peer{}
 	for {
 		now, fetches := c.Peers.GetUptime(), selectUnfinished(g.fetches)
 		if len(fetches) == 0 {
@@ -69,18 +88,18 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 			progressTime = now
 		}
 		stalledFor := now - progressTime
-		if stalledFor >= stallDelay && g.reconstructLock.TryAcquire(1) {
-			go func(shouldSearch bool) {
-				if g.reconstructBlocks(ctx); shouldSearch {
-					c.searchPastSilentPeers(ctx, fetches)
-				}
-			}(!isSearching)
-			isSearching = true
+		if stalledFor >= stallDelay {
+			if g.reconstructLock.TryAcquire(1) {
+				go g.reconstructBlocks(ctx)
+			}
+			if withoutHolder := c.selectWithoutHolder(fetches, now); len(withoutHolder) > 0 {
+				c.extendOutage(now - stallDelay)
+				c.askSurveyedHolders(ctx, withoutHolder, asked)
+			}
 		}
 		previousCount = len(fetches)
 		for _, f := range fetches {
-			isRepeated := c.recentFailures.contains(f.Hash, g.startTime)
-			if !f.isScan && !f.hasLiveRequest(now) && (stalledFor >= readTimeout || isRepeated && stalledFor >= repeatedReadTimeout) {
+			if !f.isScan && !f.hasLiveRequest(now) && (stalledFor >= readTimeout || g.hasNoSourceLeft(f, now)) {
 				c.failAtTimeout(f)
 				previousCount--
 			}
@@ -91,24 +110,32 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 	}
 }
 
-// failureSet has the blocks whose reads have recently timed out. Times are uptimes.
-type failureSet struct {
-	mu         sync.Mutex
-	endTimes   map[id.Hash]time.Duration
-	latestTime time.Duration
-}
-
-func (s *failureSet) addFailure(hash id.Hash, now time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.endTimes == nil || now > s.latestTime+readTimeout || len(s.endTimes) >= maxPrefetchCount {
-		s.endTimes = map[id.Hash]time.Duration{}
+// hasNoSourceLeft reports whether the outage has lasted for readTimeout, the archive lacks the block, and every known
+// holder is down or lacks it.
+func (g *fetchGroup) hasNoSourceLeft(f *fetch, now time.Duration) bool {
+	c, b := g.client, g.client.Layout.GetBucket(f.Hash)
+	holders, age := c.outage.getHolders(b, now)
+	for _, holder := range c.Locator.GetLocations(b) {
+		holders = append(holders, holder.Peer)
 	}
-	s.endTimes[hash], s.latestTime = now+failureLifetime, now
+	return age >= readTimeout && g.isArchiveExhausted.Load() &&
+		!slices.ContainsFunc(holders, func(holder *peers.Peer) bool { return !c.Peers.IsDown(holder) && !f.isDeniedBy(holder) })
 }
 
-func (s *failureSet) contains(hash id.Hash, at time.Duration) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return at < s.endTimes[hash]
+// askSurveyedHolders starts a request for each of fetches to one more holder that a survey has found, and adds it to asked.
+func (c *Client) askSurveyedHolders(ctx context.Context, fetches []*fetch, asked map[*fetch][]*peers.Peer) {
+	bySource := map[*peers.Peer][]*fetch{}
+	for _, f := range fetches {
+		holders, _ := c.outage.getHolders(c.Layout.GetBucket(f.Hash), 0)
+		if index := slices.IndexFunc(holders, func(holder *peers.Peer) bool { return f.isUntried(holder) && !slices.Contains(asked[f], holder) }); index >= 0 {
+			asked[f], bySource[holders[index]] = append(asked[f], holders[index]), append(bySource[holders[index]], f)
+		}
+	}
+	go goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
+		for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
+			for len(remaining) > 0 {
+				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
+			}
+		}
+	})
 }
