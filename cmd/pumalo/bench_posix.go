@@ -28,6 +28,10 @@ func init() {
 			workload.RunCreate, workload.Config{ThreadCount: 16, Duration: duration}, false},
 		{"shared-directory", "Create 4 KiB files in one directory from many threads",
 			workload.RunSharedDirectory, workload.Config{ThreadCount: 500, Duration: duration}, false},
+		{"render-output", "Save frames and sidecars into one large directory, while every mount lists it and reads them",
+			workload.RunRenderOutput, workload.Config{ThreadCount: 8, Duration: duration, FileCount: 5000, Rate: 40}, true},
+		{"unpack", "Unpack a tree of small files as tar does, and then chmod, rename and unlink each",
+			workload.RunUnpack, workload.Config{ThreadCount: 1, FileCount: 400}, false},
 		{"saves", "Save existing 4 KiB files of Zipf popularity",
 			workload.RunSaves, workload.Config{ThreadCount: 64, Duration: duration}, true},
 		{"peak", "Save 4 KiB files while every mount reads uncached 4 MiB files at a fixed rate",
@@ -56,6 +60,9 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 	}
 	if config.FileCount != 0 {
 		flags.IntVar(&config.FileCount, "files", config.FileCount, "number of files")
+	}
+	if config.Rate != 0 {
+		flags.Float64Var(&config.Rate, "rate", config.Rate, "frames per second on all mounts together")
 	}
 	if config.ReadRate != 0 {
 		flags.Var((*byteCountFlag)(&config.ReadRate), "read-rate", "bytes read per second on all mounts together")

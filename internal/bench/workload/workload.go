@@ -31,6 +31,8 @@ type Config struct {
 	FileSize  int64
 	// SaveByRename saves through a temporary file instead of in place.
 	SaveByRename bool
+	// Rate is the operations that all threads together start each second.
+	Rate float64
 	// ReadRate is the bytes per second of uncached files that all mounts together read during the saves.
 	ReadRate int64
 	// ReadCount is the number of reads of each mount, which go through mmap if UseMapping is set.

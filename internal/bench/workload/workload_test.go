@@ -16,10 +16,11 @@ import (
 var workloads = map[string]func(context.Context, Config, []bench.Mount) (*bench.Report, error){
 	"saves": RunSaves, "create": RunCreate, "shared-directory": RunSharedDirectory,
 	"large-file": RunLargeFile, "search-path": RunSearchPath, "metadata": RunMetadata, "texture-reads": RunTextureReads,
+	"render-output": RunRenderOutput, "unpack": RunUnpack,
 }
 
 func getSmallConfig(workloadName string) Config {
-	config := Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: minTreeFileSize, ReadRate: 1 << 30}
+	config := Config{ThreadCount: 3, Duration: 50 * time.Millisecond, FileCount: 21, FileSize: minTreeFileSize, ReadRate: 1 << 30, Rate: 100}
 	if workloadName == "large-file" {
 		config.FileSize = 10 << 20
 	}
