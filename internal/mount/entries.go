@@ -11,7 +11,6 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
-	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -25,16 +24,12 @@ func (r *request) beginChange() error {
 	return r.inode.checkWritable()
 }
 
-func (r *request) create(name string, node namespace.NewNode) (tree.Node, error) {
-	if err := r.beginChange(); err != nil {
-		return tree.Node{}, err
-	}
-	return r.fs.openFiles.Create(r, r.getCaller(), r.getName(name), node)
-}
-
 func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHeader, name string, node namespace.NewNode, out *fuse.EntryOut) fuse.Status {
 	return fs.serve(interrupt, header, "create", func(r *request) error {
-		created, err := r.create(name, node)
+		if err := r.beginChange(); err != nil {
+			return err
+		}
+		created, err := fs.openFiles.Create(r, r.getCaller(), r.getName(name), node)
 		if err != nil {
 			return err
 		}
@@ -74,7 +69,7 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.kind != currentFile {
 			return syscall.EXDEV
 		}
-		linked, err := fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.identity)
+		linked, err := fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.file)
 		if err != nil {
 			return err
 		}
@@ -98,11 +93,7 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		credentials, err := fs.openFiles.GetFencedCredentials(r.getCaller())
-		if err != nil {
-			return err
-		}
-		_, err = fs.Namespace.RemoveDirectory(r, credentials, namespace.Entry{Directory: r.inode.identity, Name: name})
+		err := fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(dentry{r.inode, name}))
 		if err == nil {
 			fs.inodes.dropCachedEntry(dentry{r.inode, name})
 		}

@@ -32,6 +32,14 @@ func (t *inodeTable) getContent(file *inode) contentState {
 	return file.content
 }
 
+// getIdentity differs from the inode's own for a new file whose name another workstation created first.
+func (i *inode) getIdentity() id.Identity {
+	if i.kind == currentFile {
+		return i.file.GetIdentity()
+	}
+	return i.identity
+}
+
 // replyWithFileEntry gives the kernel an inode for node, which was current a moment ago.
 func (r *request) replyWithFileEntry(entry dentry, node tree.Node, out *fuse.EntryOut) (*inode, error) {
 	file, state, err := r.fs.openFiles.Lookup(r, r.caller.Pid, node)
@@ -100,7 +108,7 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 // readCurrentNode returns the current version of the request's inode, which may not exist.
 func (r *request) readCurrentNode() (current tree.Node, err error) {
 	err = r.readTree(func(snapshot *tree.Snapshot) (err error) {
-		current, err = snapshot.Load(r, r.inode.identity)
+		current, err = snapshot.Load(r, r.inode.getIdentity())
 		return err
 	})
 	return current, err

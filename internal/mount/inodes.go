@@ -159,7 +159,7 @@ func (t *inodeTable) findIdentity(entry dentry) id.Identity {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if known := entry.parent.children[entry.name]; len(known) > 0 {
-		return known[len(known)-1].identity
+		return known[len(known)-1].getIdentity()
 	}
 	return id.Identity{}
 }

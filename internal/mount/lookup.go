@@ -9,7 +9,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -50,10 +49,16 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	if err := r.verifyPathAfterPause(name); err != nil {
 		return err
 	}
-	if r.isAbsentAtBatcher(name) {
-		return errkind.NotFound
-	}
-	child, parentVersion, err := r.findChild(name)
+	var parent tree.Node
+	child, err := r.fs.openFiles.LookupName(r, r.inode.identity, name, func() (child tree.Node, err error) {
+		if r.isAbsentAtBatcher(name) {
+			return child, nil
+		}
+		if child, parent, err = r.findChild(name); err == nil && !child.Exists() && r.fs.Namespace.RecallForLookup(r, parent, true) {
+			child, parent, err = r.findChild(name)
+		}
+		return child, err
+	})
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		if timeout <= 0 && !inodes.hasCachedEntry(entry) {
 			timeout = lease.MaxHold - timeoutMargin // HoldName has requested the lease, and holds it once it arrives.
 		}
-		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parentVersion, changeCount, r.caller.Pid, timeout) {
+		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parent.Pointer.Version, changeCount, r.caller.Pid, timeout) {
 			out.SetEntryTimeout(timeout)
 		}
 	} else if positions := inodes.recordWalkStep(entry); positions != nil {
@@ -88,8 +93,8 @@ func (r *request) isAbsentAtBatcher(name string) bool {
 		r.fs.Namespace.ConfirmAbsence(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
 }
 
-// findChild returns the node that name has in the request's directory, and the version of that directory.
-func (r *request) findChild(name string) (child tree.Node, parentVersion id.Version, err error) {
+// findChild returns the node that name has in the request's directory, and that directory.
+func (r *request) findChild(name string) (child, parent tree.Node, err error) {
 	lookup, isRecorded := (*tree.Snapshot).LookupWithPrefetch, r.inode.kind == currentDirectory || r.fs.isPinned()
 	var taskID uint32
 	var path string
@@ -104,14 +109,14 @@ func (r *request) findChild(name string) (child tree.Node, parentVersion id.Vers
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
-		parentVersion = directory.Pointer.Version
+		parent = directory
 		child, err = lookup(snapshot, r, directory, name)
 		return err
 	})
 	if isRecorded && err == nil {
 		r.fs.accesses.RecordLookup(taskID, path, child)
 	}
-	return child, parentVersion, err
+	return child, parent, err
 }
 
 // readDirectory calls read with the request's directory, which may no longer exist. As in tree.Read, read may run more

@@ -48,29 +48,42 @@ func (fs *fileSystem) Open(interrupt <-chan struct{}, input *fuse.OpenIn, out *f
 // Create implements fuse.RawFileSystem.
 func (fs *fileSystem) Create(interrupt <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "create", func(r *request) error {
+		if err := r.beginChange(); err != nil {
+			return err
+		}
 		intent := decodeOpenFlags(input.Flags)
-		var node tree.Node
-		var err error
-		for err == nil && !node.Exists() {
-			node, err = r.create(name, namespace.NewNode{Kind: version.KindFile, Mode: input.Mode})
-			if intent.IsNew = errkind.Of(err) != errkind.Exists || input.Flags&syscall.O_EXCL != 0; !intent.IsNew {
-				node, err = r.findCreatedFile(name, intent)
+		open := func(node tree.Node) (*openfile.Handle, error) { return r.openCreated(name, node, intent, out) }
+		for {
+			intent.IsNew, intent.IsExclusive = true, input.Flags&syscall.O_EXCL != 0
+			err := fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), input.Mode, intent, open)
+			if errkind.Of(err) != errkind.Exists || intent.IsExclusive {
+				return err
+			}
+			node, err := r.findCreatedFile(name, intent)
+			if intent.IsNew = false; err == nil && node.Exists() {
+				_, err = open(node)
+			}
+			if err != nil || node.Exists() {
+				return err
 			}
 		}
-		if err != nil {
-			return err
-		}
-		opened, err := r.replyWithFileEntry(dentry{r.inode, name}, node, &out.EntryOut)
-		if err != nil {
-			return err
-		}
-		if err = r.open(opened, intent, func() (tree.Node, error) { return node, nil }, &out.OpenOut); err != nil {
-			fs.Forget(opened.nodeID, 1)
-		} else if intent.Truncates {
-			out.Size, out.Blocks = 0, 0
-		}
-		return err
 	})
+}
+
+// openCreated answers a CREATE with node.
+func (r *request) openCreated(name string, node tree.Node, intent openfile.Intent, out *fuse.CreateOut) (*openfile.Handle, error) {
+	opened, err := r.replyWithFileEntry(dentry{r.inode, name}, node, &out.EntryOut)
+	if err != nil {
+		return nil, err
+	}
+	if err = r.open(opened, intent, func() (tree.Node, error) { return node, nil }, &out.OpenOut); err != nil {
+		r.fs.Forget(opened.nodeID, 1)
+		return nil, err
+	}
+	if intent.Truncates {
+		out.Size, out.Blocks = 0, 0
+	}
+	return r.fs.files.get(out.Fh), nil
 }
 
 // findCreatedFile returns the file that has taken name since the kernel's lookup, if it is still there. The kernel
@@ -79,7 +92,7 @@ func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tre
 	var isProtected bool
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		node, err = snapshot.Lookup(r, directory, name)
-		isProtected = node.Exists() && directory.Root.Mode&syscall.S_ISVTX != 0 && node.Root.UID != r.caller.Uid && node.Root.UID != directory.Root.UID
+		isProtected = node.Exists() && namespace.IsProtectedFile(directory, node, r.caller.Uid)
 		return err
 	})
 	if err == nil && node.Exists() && (isProtected || node.Root.Kind != version.KindFile) {

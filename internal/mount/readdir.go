@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // listingPageSize is the number of entries that a listing holds in memory.
@@ -22,6 +25,8 @@ type directoryHandle struct {
 	page       []listedEntry
 	pageOffset uint64
 	lastName   string // of the stored entries listed so far
+	// deferredEntries are the new files on this mount that directory may lack.
+	deferredEntries []version.Entry
 }
 
 type listedEntry struct {
@@ -115,6 +120,9 @@ func (r *request) loadListedDirectory(handle *directoryHandle) error {
 	if r.inode.isSynthetic() {
 		return nil
 	}
+	if r.inode.kind == currentDirectory {
+		handle.deferredEntries = r.fs.openFiles.ListDeferredEntries(r.inode.identity)
+	}
 	var directory tree.Node
 	err := r.readTree(func(snapshot *tree.Snapshot) (err error) {
 		if directory, err = snapshot.Load(r, r.inode.identity); err != nil {
@@ -145,6 +153,18 @@ func (h *directoryHandle) rewind(r *request) {
 	}
 }
 
+// addDeferredEntries merges the deferred entries that belong in page, which has the stored entries after lastName.
+func (h *directoryHandle) addDeferredEntries(page []version.Entry) []version.Entry {
+	isLastPage := len(page) < listingPageSize
+	for _, deferred := range h.deferredEntries {
+		index, isStored := slices.BinarySearchFunc(page, deferred.Name, func(entry version.Entry, name string) int { return strings.Compare(entry.Name, name) })
+		if !isStored && deferred.Name > h.lastName && (index < len(page) || isLastPage) {
+			page = slices.Insert(page, index, deferred)
+		}
+	}
+	return page
+}
+
 // loadNextPage replaces the page by the following one, which is empty at the end of the directory.
 func (r *request) loadNextPage(handle *directoryHandle) (err error) {
 	var page []listedEntry
@@ -154,6 +174,7 @@ func (r *request) loadNextPage(handle *directoryHandle) (err error) {
 		if err != nil {
 			return tree.ClassifyBlockError(err)
 		}
+		entries = handle.addDeferredEntries(entries)
 		page = make([]listedEntry, len(entries))
 		for index, entry := range entries {
 			page[index].DirEntry = fuse.DirEntry{Name: entry.Name, Mode: entry.Kind.GetTypeBits(), Ino: entry.Identity.InodeNumber()}

@@ -124,6 +124,7 @@ func (r *request) getThread() *thread {
 		processID: status.ProcessID, readTime: time.Now(),
 		credentials: *namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups),
 	}
+	current.credentials.IsMount = true
 	fs.threads.Set(r.caller, current)
 	return current
 }

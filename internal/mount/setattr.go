@@ -89,7 +89,7 @@ func (r *request) editAttributes(edit namespace.AttributeEdit) (openfile.State, 
 	if r.inode.isFile() {
 		return r.inode.file.EditAttributes(r, r.getCaller(), edit)
 	}
-	credentials, err := r.fs.openFiles.GetFencedCredentials(r.getCaller())
+	credentials, err := r.fs.openFiles.GetFencedCredentials(r, r.getCaller())
 	if err != nil {
 		return openfile.State{}, err
 	}

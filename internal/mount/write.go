@@ -77,7 +77,7 @@ func (r *request) findSourceIndex(source openfile.State) (id.CommitIndex, error)
 	if r.inode.kind == pastFile {
 		return r.fs.inodes.getContent(r.inode).sourceIndex, nil
 	}
-	pointers, index, err := r.fs.tree.Ring.Read(r, []id.Identity{r.inode.identity})
+	pointers, index, err := r.fs.tree.Ring.Read(r, []id.Identity{r.inode.getIdentity()})
 	if err != nil || pointers[0].Version != source.Node.Pointer.Version {
 		return 0, err
 	}

@@ -11,12 +11,14 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// applyOperation drafts operation in drafts, which other users' operations share. The nodes of the outcome are drafts
+// applyOperation drafts pending in drafts, which other users' operations share. The nodes of the outcome are drafts
 // until the commit.
-func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, operation *namespacepb.Operation) (outcome Outcome, err error) {
+func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, pending *pendingOperation) (outcome Outcome, err error) {
+	operation := pending.operation
 	c := &Change{
 		namespace: n, drafts: drafts, author: tree.Author{User: operation.User, Host: operation.Host},
-		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User},
+		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User, IsMount: pending.isFromMount},
+		isPrepared:  operation.IsPrepared,
 	}
 	drafts.Author = c.author
 	target, err := c.lookupEncoded(ctx, operation.Directory, operation.Name)
@@ -26,7 +28,7 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, ope
 	outcome.Target = target.Node
 	switch kind, targetBase := operation.Kind, decodeBase(operation.TargetBase); kind {
 	case namespacepb.Operation_KIND_CREATE:
-		outcome.Node, err = c.applyCreate(ctx, target, operation)
+		outcome.Node, err = c.applyCreate(ctx, target, pending)
 	case namespacepb.Operation_KIND_LINK:
 		if outcome.Node, err = c.loadEncoded(ctx, operation.Identity); err != nil {
 			return outcome, err
@@ -49,8 +51,8 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, ope
 	return outcome, err
 }
 
-func (c *Change) applyCreate(ctx context.Context, target Location, operation *namespacepb.Operation) (tree.Node, error) {
-	root, err := version.DecodeRoot(operation.NewRoot)
+func (c *Change) applyCreate(ctx context.Context, target Location, pending *pendingOperation) (tree.Node, error) {
+	root, err := version.DecodeRoot(pending.operation.NewRoot)
 	if err != nil {
 		return tree.Node{}, err
 	}
@@ -58,10 +60,16 @@ func (c *Change) applyCreate(ctx context.Context, target Location, operation *na
 		return tree.Node{}, errkind.Exists
 	}
 	node, err := c.Create(ctx, target, root, nil)
-	if err == nil {
-		c.RequireSource(id.CommitIndex(operation.SourceIndex))
+	if err != nil {
+		return node, err
 	}
-	return node, err
+	c.RequireSource(id.CommitIndex(pending.operation.SourceIndex))
+	if pending.requestsDelegation && node.IsDirectory() {
+		c.draftDelegation(node)
+	} else if pending.requestsDelegation {
+		c.draftDelegation(target.Parent)
+	}
+	return node, nil
 }
 
 func (c *Change) loadEncoded(ctx context.Context, field []byte) (tree.Node, error) {

@@ -42,6 +42,8 @@ type pendingOperation struct {
 	upload      storage.Upload    // nil if the blocks are durable already, with the stamp operation.Epoch
 	lockSession *filelock.Session // nil if the operation depends on no lock
 	mayForward  bool
+	// isFromMount is Credentials.IsMount. Like requestsDelegation, it is not forwarded.
+	isFromMount, requestsDelegation bool
 
 	result operationResult
 	done   chan struct{}
@@ -136,8 +138,19 @@ func (t *batchTable) withdraw(directory id.Identity, pending *pendingOperation) 
 	return position >= 0
 }
 
-// submit commits an operation on this peer. A lone operation runs on the caller's goroutine.
-func (n *Namespace) submit(ctx context.Context, pending *pendingOperation) operationResult {
+// submit commits an operation on this peer, after the recalls that it needs.
+func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operationResult {
+	for {
+		result := n.enqueue(ctx, new(pending))
+		var isRecalled bool
+		if isRecalled, result.err = n.recallIfDelegated(ctx, result.err); !isRecalled {
+			return result
+		}
+	}
+}
+
+// enqueue makes pending part of a batch, and returns its result. A lone operation runs on the caller's goroutine.
+func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) operationResult {
 	directory := id.Identity(pending.operation.Directory)
 	pending.done = make(chan struct{})
 	table := &n.batches
@@ -243,9 +256,9 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 	}
 	for _, pending := range batch {
 		if pending.result = (operationResult{err: filelock.ErrSessionLost}); !pending.lockSession.IsLost() {
-			pending.result.Outcome, pending.result.err = n.applyOperation(ctx, change, pending.operation)
+			pending.result.Outcome, pending.result.err = n.applyOperation(ctx, change, pending)
 		}
-		if requestID, hasID := getRequestID(pending.operation); hasID {
+		if requestID, hasID := getRequestID(pending.operation); hasID && !pending.needsRecall() {
 			operation := pointer.Operation{ID: requestID, Outcome: errkind.Of(pending.result.err)}
 			change.Transaction.Operations = append(change.Transaction.Operations, operation)
 		}
@@ -304,6 +317,11 @@ func (p *pendingOperation) preventsMerge() bool {
 	return p.mayForward || p.operation.Kind != namespacepb.Operation_KIND_CREATE
 }
 
+func (p *pendingOperation) needsRecall() bool {
+	_, isDelegated := errors.AsType[*delegatedError](p.result.err)
+	return isDelegated
+}
+
 func (p *pendingOperation) hasForeignBlocks() bool {
 	return p.upload == nil && len(p.operation.RequestSession) > 0
 }
@@ -316,7 +334,7 @@ func (p *pendingOperation) finish(result operationResult) {
 // finishCommitted replaces the drafts in the result by the committed nodes.
 func (p *pendingOperation) finishCommitted(change *tree.Change) {
 	result := p.result
-	result.isSettled = true
+	result.isSettled = !p.needsRecall()
 	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
 		result.Node = committed
 	}

@@ -20,18 +20,24 @@ type Change struct {
 	drafts      *tree.Change
 	credentials *Credentials
 	author      tree.Author
+	// isPrepared states that the permissions of a create were checked when its file was opened.
+	isPrepared bool
 }
 
 // Update runs build on the current tree and commits what it drafts, as tree.Tree.Update does. The commit is conditional
 // on the lock session of credentials.
 func (n *Namespace) Update(ctx context.Context, credentials *Credentials, build func(*Change) error) (*Change, pointer.Commit, error) {
 	change := &Change{namespace: n, credentials: credentials, author: n.GetAuthor(credentials)}
-	_, commit, err := n.Tree.Update(ctx, func(drafts *tree.Change) error {
-		change.drafts, drafts.Author = drafts, change.author
-		credentials.LockSession.Require(drafts)
-		return build(change)
-	})
-	return change, commit, err
+	for {
+		_, commit, err := n.Tree.Update(ctx, func(drafts *tree.Change) error {
+			change.drafts, drafts.Author = drafts, change.author
+			credentials.LockSession.Require(drafts)
+			return build(change)
+		})
+		if isRecalled, err := n.recallIfDelegated(ctx, err); !isRecalled {
+			return change, commit, err
+		}
+	}
 }
 
 // Load returns the node of identity with the drafts applied, and makes its version a condition of the transaction.
@@ -49,11 +55,21 @@ func (c *Change) Lookup(ctx context.Context, directory tree.Node, name string) (
 	if err := CheckName(directory.Identity, name); err != nil {
 		return Location{}, err
 	}
-	if err := c.credentials.CheckDirectory(directory, AccessExecute); err != nil {
+	if err := c.checkDirectory(directory, AccessExecute); err != nil {
 		return Location{}, err
 	}
 	node, err := c.drafts.Lookup(ctx, directory, name)
+	if err == nil && !node.Exists() {
+		err = c.checkUnusedNames(directory)
+	}
 	return Location{Parent: directory, Name: name, Node: node}, err
+}
+
+func (c *Change) checkDirectory(directory tree.Node, access Access) error {
+	if c.isPrepared {
+		return tree.RequireDirectory(directory)
+	}
+	return c.credentials.CheckDirectory(directory, access)
 }
 
 // LookupEntry is Lookup in a directory that is not loaded yet.

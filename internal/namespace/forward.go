@@ -57,13 +57,15 @@ func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID
 	return pointer.RequestID{Session: [16]byte(operation.RequestSession), Sequence: operation.RequestSequence}, true
 }
 
-// forward has the directory's batcher commit operation. If that fails it attempts the operation on this peer, and
+// forward has the directory's batcher commit pending. If that fails it attempts the operation on this peer, and
 // returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
-func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operation, upload storage.Upload, lockSession *filelock.Session) operationResult {
+func (n *Namespace) forward(ctx context.Context, pending pendingOperation) operationResult {
+	operation, upload, lockSession := pending.operation, pending.upload, pending.lockSession
+	pending.mayForward, pending.requestsDelegation = false, false
 	directory := id.Identity(operation.Directory)
 	if n.findBatcher(ctx, directory) == n.Transport.Address() {
 		n.observeOrigin(directory, n.host)
-		return n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: lockSession})
+		return n.submit(ctx, pending)
 	}
 	if upload != nil {
 		if err := upload.Wait(ctx); err != nil {
@@ -97,7 +99,8 @@ func (n *Namespace) forward(ctx context.Context, operation *namespacepb.Operatio
 			n.batchers.Set(directory, peerObservation{time: time.Now()})
 		}
 		operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
-		result := n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: lockSession, mayForward: isRemote})
+		pending.mayForward = isRemote
+		result := n.submit(ctx, pending)
 		if errors.Is(result.err, errContended) {
 			n.batchers.Invalidate(directory)
 			if result.err = tree.WaitBeforeRetry(ctx, contendedAttemptCount*(round+1)); result.err == nil {
@@ -189,7 +192,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 		return nil, errkind.Invalid.Errorf("forwarded operation has no request ID")
 	}
 	n.observeOrigin(directory, caller.Name)
-	pending := &pendingOperation{operation: operation}
+	pending := pendingOperation{operation: operation}
 	if operation.LockSession != "" {
 		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))
 	}

@@ -54,6 +54,7 @@ func (n *Namespace) handleAbsenceRequest(ctx context.Context, _ *rpc.Caller, req
 			return err
 		}
 		_, isFound, err = n.Tree.Versions.LookupEntry(ctx, directory.Root.Content, string(request.Name))
+		isFound = isFound || directory.Root.Delegation != nil // The name may be reserved.
 		return err
 	})
 	return &namespacepb.AbsenceReply{IsAbsent: !isFound}, err

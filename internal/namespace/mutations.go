@@ -23,7 +23,9 @@ func (c *Change) Create(ctx context.Context, target Location, root *version.Root
 	if (root.Kind == version.KindBlockDevice || root.Kind == version.KindCharacterDevice) && !c.credentials.IsRoot() {
 		return tree.Node{}, errkind.NotPermitted.Errorf("only root may create a device")
 	}
-	c.credentials.InitializeOwnership(root, target.Parent)
+	if !c.isPrepared {
+		c.credentials.InitializeOwnership(root, target.Parent)
+	}
 	if setAttributes != nil {
 		if err := setAttributes(c.credentials, root); err != nil {
 			return tree.Node{}, err
@@ -135,6 +137,7 @@ func (c *Change) Modify(ctx context.Context, node tree.Node, edit AttributeEdit)
 		// The kernel checks ownership against what the last lookup found, so its cached entry must expire first.
 		c.drafts.Transaction.UnlinkedDirectories = append(c.drafts.Transaction.UnlinkedDirectories, node.Identity)
 	}
+	c.returnUnusedDelegation(&next)
 	*c.drafts.Modify(node) = next
 	return nil
 }
@@ -164,7 +167,7 @@ func checkFileBase(node tree.Node, base Base) error {
 // that of an empty directory if expectsDirectory is set, and of anything else otherwise.
 func (c *Change) checkReplacement(ctx context.Context, target Location, expectsDirectory bool) error {
 	if !target.Node.Exists() {
-		return c.credentials.CheckDirectory(target.Parent, AccessWrite)
+		return c.checkDirectory(target.Parent, AccessWrite)
 	}
 	if err := c.credentials.CheckRemoval(target.Parent, target.Node); err != nil {
 		return err
@@ -178,10 +181,13 @@ func (c *Change) checkReplacement(ctx context.Context, target Location, expectsD
 		return nil
 	}
 	isEmpty, err := c.drafts.IsEmptyDirectory(ctx, target.Node)
-	if err == nil && !isEmpty {
+	switch {
+	case err != nil:
+		return err
+	case !isEmpty:
 		return errkind.NotEmpty
 	}
-	return err
+	return c.checkUnusedNames(target.Node)
 }
 
 // checkMove fails unless source may move to destination.

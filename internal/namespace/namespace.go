@@ -30,7 +30,9 @@ type Config struct {
 	GetRetention func(context.Context) (time.Duration, error)
 	// MountDirectory is where the workstation shows the tree, and empty if it does not.
 	MountDirectory string
-	Logger         *slog.Logger
+	// DefersCreates reports whether every peer knows deferred creates and delegations. Nil means true.
+	DefersCreates func() bool
+	Logger        *slog.Logger
 }
 
 // Namespace is one peer's POSIX view of the tree. It is safe for concurrent use.
@@ -46,12 +48,16 @@ type Namespace struct {
 	background sync.WaitGroup
 
 	batches      batchTable
+	delegations  delegationTable
 	openVersions openVersionTable
 	rules        ruleCache
 	outage       ringOutage
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
+	// recallTimes has the time at which each directory's delegation was last recalled by or from this peer, and
+	// createTimes that of the mount's last exclusive create in it.
+	recallTimes, createTimes *otter.Cache[id.Identity, time.Time]
 }
 
 // New returns a Namespace and registers its RPC handlers.
@@ -59,20 +65,27 @@ func New(config Config) *Namespace {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	if config.DefersCreates == nil {
+		config.DefersCreates = func() bool { return true }
+	}
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.batches.initialize()
+	n.delegations.held, n.delegations.recalls = map[id.Identity]*heldDelegation{}, map[uint64]*recall{}
+	n.recallTimes, n.createTimes = newDirectoryTimes(), newDirectoryTimes()
 	n.openVersions.initialize()
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, confirmAbsenceMethod, n.handleAbsenceRequest)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
+	rpc.Handle(config.Transport, recallMethod, n.handleRecall)
 	return n
 }
 
-// Close releases this peer's locks and stops background work. Pins then expire.
+// Close releases this peer's locks and delegations, and stops background work. Pins then expire.
 func (n *Namespace) Close() {
+	n.returnAllDelegations()
 	n.Locks.Close()
 	n.stop()
 	n.background.Wait()

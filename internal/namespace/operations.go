@@ -35,6 +35,8 @@ type NewNode struct {
 	SourceIndex id.CommitIndex
 	// ModifyTime defaults to the present.
 	ModifyTime time.Time
+	// IsExclusive marks the mount's open with O_EXCL. A burst of them asks for delegations.
+	IsExclusive bool
 }
 
 // RenameMode selects what Rename does about an existing target.
@@ -67,45 +69,52 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 	if node.Kind == version.KindSymlink && (node.Content.Size == 0 || node.Content.Size >= MaxPathLength) {
 		return tree.Node{}, errkind.NameTooLong.Errorf("symlink target has %d bytes; expected 1 to %d", node.Content.Size, MaxPathLength-1)
 	}
+	pending := n.newPendingOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
+	pending.operation.NewRoot, pending.operation.SourceIndex, pending.upload = n.newRoot(node).Encode(), uint64(node.SourceIndex), node.Upload
+	if credentials.IsMount && n.DefersCreates() {
+		pending.requestsDelegation = (node.IsExclusive && n.recordExclusiveCreate(entry.Directory)) || (node.Kind == version.KindDirectory && n.delegations.isInBurst())
+	}
+	outcome, err := n.execute(ctx, pending)
+	return outcome.Node, err
+}
+
+func (n *Namespace) newRoot(node NewNode) *version.Root {
 	now := n.Tree.Now()
-	root := version.Root{
+	root := &version.Root{
 		Identity: id.NewIdentity(), Sequence: 1, ContentSequence: 1, Kind: node.Kind, Mode: node.Mode & 0o7777, Device: node.Device,
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Content: node.Content,
 	}
 	if !node.ModifyTime.IsZero() {
 		root.ModifyTime = node.ModifyTime
 	}
-	operation := n.newOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
-	operation.NewRoot, operation.SourceIndex = root.Encode(), uint64(node.SourceIndex)
-	outcome, err := n.execute(ctx, credentials, operation, node.Upload)
-	return outcome.Node, err
+	return root
 }
 
 // Link gives an existing file an additional name.
 func (n *Namespace) Link(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) (tree.Node, error) {
-	outcome, err := n.execute(ctx, credentials, n.newLink(credentials, entry, file), nil)
+	outcome, err := n.execute(ctx, n.newLink(credentials, entry, file))
 	return outcome.Node, err
 }
 
 // CheckLink returns the error that Link would return now, and changes nothing.
 func (n *Namespace) CheckLink(ctx context.Context, credentials *Credentials, entry Entry, file id.Identity) error {
-	return n.checkOperation(ctx, n.newLink(credentials, entry, file))
+	return n.checkOperation(ctx, credentials, n.newLink(credentials, entry, file))
 }
 
-func (n *Namespace) newLink(credentials *Credentials, entry Entry, file id.Identity) *namespacepb.Operation {
-	operation := n.newOperation(namespacepb.Operation_KIND_LINK, credentials, entry)
-	operation.Identity = file[:]
-	return operation
+func (n *Namespace) newLink(credentials *Credentials, entry Entry, file id.Identity) *pendingOperation {
+	pending := n.newPendingOperation(namespacepb.Operation_KIND_LINK, credentials, entry)
+	pending.operation.Identity = file[:]
+	return pending
 }
 
 // Unlink removes a name of anything but a directory.
 func (n *Namespace) Unlink(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
-	return n.execute(ctx, credentials, n.newOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry), nil)
+	return n.execute(ctx, n.newPendingOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry))
 }
 
 // RemoveDirectory removes an empty directory.
 func (n *Namespace) RemoveDirectory(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
-	return n.execute(ctx, credentials, n.newOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry), nil)
+	return n.execute(ctx, n.newPendingOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry))
 }
 
 // Rename moves source to target atomically.
@@ -113,26 +122,27 @@ func (n *Namespace) Rename(ctx context.Context, credentials *Credentials, source
 	if err := CheckName(source.Directory, source.Name); err != nil {
 		return Outcome{}, err
 	}
-	return n.execute(ctx, credentials, n.newRename(credentials, source, target, mode), nil)
+	return n.execute(ctx, n.newRename(credentials, source, target, mode))
 }
 
 // CheckRename returns the error that Rename would return now, and changes nothing.
 func (n *Namespace) CheckRename(ctx context.Context, credentials *Credentials, source, target Entry, mode RenameMode) error {
-	return n.checkOperation(ctx, n.newRename(credentials, source, target, mode))
+	return n.checkOperation(ctx, credentials, n.newRename(credentials, source, target, mode))
 }
 
-func (n *Namespace) newRename(credentials *Credentials, source, target Entry, mode RenameMode) *namespacepb.Operation {
-	operation := n.newOperation(renameKinds[mode], credentials, target)
+func (n *Namespace) newRename(credentials *Credentials, source, target Entry, mode RenameMode) *pendingOperation {
+	pending := n.newPendingOperation(renameKinds[mode], credentials, target)
+	operation := pending.operation
 	operation.SourceDirectory, operation.SourceName, operation.SourceBase = source.Directory[:], []byte(source.Name), source.Base.encode()
-	return operation
+	return pending
 }
 
 var errChecked = errors.New("the operation was only checked")
 
-// checkOperation drafts operation and discards the draft.
-func (n *Namespace) checkOperation(ctx context.Context, operation *namespacepb.Operation) error {
-	_, _, err := n.Tree.Update(ctx, func(change *tree.Change) error {
-		_, err := n.applyOperation(ctx, change, operation)
+// checkOperation drafts pending and discards the draft.
+func (n *Namespace) checkOperation(ctx context.Context, credentials *Credentials, pending *pendingOperation) error {
+	_, _, err := n.Update(ctx, credentials, func(change *Change) error {
+		_, err := n.applyOperation(ctx, change.drafts, pending)
 		return cmp.Or(err, errChecked)
 	})
 	if errors.Is(err, errChecked) {
@@ -141,25 +151,25 @@ func (n *Namespace) checkOperation(ctx context.Context, operation *namespacepb.O
 	return err
 }
 
-func (n *Namespace) newOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *namespacepb.Operation {
-	return &namespacepb.Operation{
+func (n *Namespace) newPendingOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *pendingOperation {
+	return &pendingOperation{lockSession: credentials.LockSession, isFromMount: credentials.IsMount, mayForward: true, operation: &namespacepb.Operation{
 		Kind: kind, Directory: entry.Directory[:], Name: []byte(entry.Name), TargetBase: entry.Base.encode(),
 		Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups, User: credentials.User, Host: n.host,
-	}
+	}}
 }
 
-// execute commits operation, at the directory's batcher if the directory is contended.
-func (n *Namespace) execute(ctx context.Context, credentials *Credentials, operation *namespacepb.Operation, upload storage.Upload) (Outcome, error) {
-	directory := id.Identity(operation.Directory)
-	if err := CheckName(directory, string(operation.Name)); err != nil {
+// execute commits pending, at the directory's batcher if the directory is contended.
+func (n *Namespace) execute(ctx context.Context, pending *pendingOperation) (Outcome, error) {
+	directory := id.Identity(pending.operation.Directory)
+	if err := CheckName(directory, string(pending.operation.Name)); err != nil {
 		return Outcome{}, err
 	}
 	var result operationResult
-	if result.err = errContended; !n.batches.isContended(directory) {
-		result = n.submit(ctx, &pendingOperation{operation: operation, upload: upload, lockSession: credentials.LockSession, mayForward: true})
+	if result.err = errContended; !pending.mayForward || !n.batches.isContended(directory) {
+		result = n.submit(ctx, *pending)
 	}
 	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.
-		result = n.forward(ctx, operation, upload, credentials.LockSession)
+		result = n.forward(ctx, *pending)
 	} else {
 		n.sampleContention(directory)
 	}

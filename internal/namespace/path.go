@@ -48,10 +48,13 @@ func CheckName(directory id.Identity, name string) error {
 
 // Resolve is ResolveAt on the current tree.
 func (n *Namespace) Resolve(ctx context.Context, credentials *Credentials, path string, followSymlink bool) (location Location, err error) {
-	err = n.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
+	read := func(snapshot *tree.Snapshot) (err error) {
 		location, err = n.ResolveAt(ctx, snapshot, credentials, path, followSymlink)
 		return err
-	})
+	}
+	if err = n.Tree.Read(ctx, read); err == nil && !location.Node.Exists() && n.RecallForLookup(ctx, location.Parent, credentials.IsMount) {
+		err = n.Tree.Read(ctx, read)
+	}
 	return location, err
 }
 

@@ -16,6 +16,8 @@ type Credentials struct {
 	User     string // the name that versions record as their author
 	// LockSession, if set, makes every change with these credentials fail with filelock.ErrSessionLost once it has expired.
 	LockSession *filelock.Session
+	// IsMount states that the call comes from this peer's mount, which knows the names that the peer has reserved.
+	IsMount bool
 }
 
 // NewCredentials returns the credentials of a local user. One without an account is named by the decimal UID.
@@ -95,6 +97,11 @@ func (c *Credentials) CheckRemoval(directory, child tree.Node) error {
 		return errkind.NotPermitted
 	}
 	return nil
+}
+
+// IsProtectedFile reports whether fs.protected_regular can refuse an open with O_CREAT of file by the user uid.
+func IsProtectedFile(directory, file tree.Node, uid uint32) bool {
+	return directory.Root.Mode&modeSticky != 0 && file.Root.UID != uid && file.Root.UID != directory.Root.UID
 }
 
 // InitializeOwnership sets the owner, group, link count and parent of root, which is new in directory, and applies

@@ -62,6 +62,7 @@ func (p *peer) start(ctx context.Context) error {
 	versions.AllowPatchesIf(func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches })
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
+		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches }}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,

@@ -59,6 +59,8 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	}
 	if isOpener && h.changes != nil && h.changes.isAbandoned {
 		err = cmp.Or(err, errWriterKilled)
+	} else if isOpener || hasWritten {
+		h.closeCreated(ctx, caller)
 	}
 	return cmp.Or(h.failure, logErr, err, h.releaseAtClose(ctx, lock))
 }
@@ -115,7 +117,7 @@ func (h *Handle) findJointChanges(processID uint32) (joint []*changeSet) {
 	var lockedFiles []id.Identity
 	t.mu.Lock()
 	if caller := t.processes.byID[processID]; caller != nil {
-		lockedFiles = getLockedFiles(caller.locks, h.file.group.identity)
+		lockedFiles = getLockedFiles(caller.locks, h.file.GetIdentity())
 	}
 	t.mu.Unlock()
 	for _, changes := range h.file.changeSets {
@@ -184,7 +186,8 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
 	err := f.saveOwnWrites(ctx, caller.ProcessID, append(h.findJointChanges(h.opener.id), h.changes)...)
-	return cmp.Or(h.failure, err)
+	h.acknowledgeCreate(ctx)
+	return cmp.Or(h.failure, err, f.group.commitEmptyLocked(ctx))
 }
 
 // Release ends the handle, after its last close or munmap has returned. Its failures reach only the caller's log and the
@@ -214,6 +217,7 @@ func (h *Handle) Release(ctx context.Context) (err error) {
 			}
 		}
 	}
+	err = cmp.Or(err, h.releaseCreated(ctx))
 	for _, lock := range h.findAssignedLocks() {
 		if endErr := f.endLock(ctx, lock); errkind.Of(endErr) != errkind.LockLost {
 			err = cmp.Or(err, endErr)

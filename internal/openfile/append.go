@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -73,6 +74,9 @@ func (k *kernelSize) recordAppend(offset, viewSize, length int64) {
 
 func (h *Handle) append(ctx context.Context, writer *process, data []byte) error {
 	f, t := h.file, h.file.table
+	if err := f.group.commitEmptyLocked(ctx); err != nil || h.failure != nil {
+		return cmp.Or(err, h.failure)
+	}
 	var guards []*heldLock
 	if h.rule != namespace.RuleLog { // A job that has lost a lock can still log that.
 		if _, err := t.findLockSession(writer, nil); err != nil {
@@ -174,7 +178,7 @@ func (f *File) saveAppends(ctx context.Context) error {
 			}},
 		})
 		if _, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
-			saved, err = f.table.loadCurrent(ctx, f.group.identity)
+			saved, err = f.table.loadCurrent(ctx, f.GetIdentity())
 			previous = tree.Node{}
 		}
 		switch kind := errkind.Of(err); kind {

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,11 +16,15 @@ import (
 // local disk, it succeeds on a file that has just lost its last name.
 func (f *File) EditAttributes(ctx context.Context, caller Caller, edit namespace.AttributeEdit) (State, error) {
 	t := f.table
-	editor, err := t.getFencedCredentials(caller)
+	if isDeferred, err := f.editDeferredAttributes(ctx, caller, edit); isDeferred || err != nil {
+		state, _, stateErr := f.GetState(ctx)
+		return state, cmp.Or(err, stateErr)
+	}
+	editor, err := t.getFencedCredentials(ctx, caller)
 	if err != nil {
 		return State{}, err
 	}
-	current, err := t.Namespace.EditAttributes(ctx, editor.credentials, f.group.identity, edit)
+	current, err := t.Namespace.EditAttributes(ctx, editor.credentials, f.GetIdentity(), edit)
 	if err != nil && errkind.Of(err) != errkind.NotFound {
 		return State{}, err
 	}
@@ -110,13 +115,13 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 }
 
 func (f *File) hasCurrentAttributes(ctx context.Context, root *version.Root) bool {
-	current, err := f.table.loadCurrent(ctx, f.group.identity)
+	current, err := f.table.loadCurrent(ctx, f.GetIdentity())
 	return err == nil && current.Exists() && root.HasSameAttributes(current.Root)
 }
 
 // TruncateByName is truncate(2), which is a whole save because no close follows.
 func (f *File) TruncateByName(ctx context.Context, caller Caller, size int64, getName func() Name) (state State, err error) {
-	handle, err := f.Open(ctx, caller, Intent{Writes: true}, getName, func() (tree.Node, error) { return f.table.loadCurrent(ctx, f.group.identity) })
+	handle, err := f.Open(ctx, caller, Intent{Writes: true}, getName, func() (tree.Node, error) { return f.table.loadCurrent(ctx, f.GetIdentity()) })
 	if err != nil {
 		return state, err
 	}

@@ -66,7 +66,7 @@ func TestReadThatBeganBeforeAnOwnSaveKeepsTheSavedBase(t *testing.T) {
 	runOnTables(t, func(t *testing.T, tables []*Table) {
 		ctx, table, name := t.Context(), tables[0], newRootName("shot.usda")
 		replaced, saved := createNode(t, table.Namespace, name.Name, newFile), createNode(t, table.Namespace, "temporary", newFile)
-		_, err := table.Link(ctx, rootCaller, newRootName("backup"), replaced.Identity)
+		_, err := table.Link(ctx, rootCaller, newRootName("backup"), lookUpFile(t, table, replaced))
 		require.NoError(t, err)
 		file, _, err := table.Lookup(ctx, 1, replaced)
 		require.NoError(t, err)

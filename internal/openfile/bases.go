@@ -146,7 +146,7 @@ func (o *opening) getNameBase() base {
 func (h *Handle) getOpenerBase() base {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
-	if known := h.opener.bases.getContent(h.file.group.identity); known.isKnown() {
+	if known := h.opener.bases.getContent(h.file.GetIdentity()); known.isKnown() {
 		return known
 	}
 	return h.initialBase

@@ -29,12 +29,15 @@ type save struct {
 func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, err error) {
 	t, credentials := f.table, *s.author.credentials
 	if !s.isAppend || s.handle.rule != namespace.RuleLog {
+		if err := t.commitReservations(ctx, s.author.process); err != nil {
+			return saved, previous, err
+		}
 		if credentials.LockSession, err = t.findLockSession(s.author.process, s.guards); err != nil {
 			return saved, previous, err
 		}
 	}
 	state, _ := f.getView()
-	s.update.Identity, s.update.ChangeTimeVersion = f.group.identity, state.Node.Pointer.Version
+	s.update.Identity, s.update.ChangeTimeVersion = f.GetIdentity(), state.Node.Pointer.Version
 	s.update.AccessTime, s.update.ModifyTime, s.update.ChangeTime = state.AccessTime, state.ModifyTime, state.ChangeTime
 	f.group.commitCount.Add(1)
 	defer f.group.commitCount.Add(1)
@@ -54,7 +57,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	t.markUnsaved(previous, false)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	guardedFiles := getLockedFiles(s.guards, f.group.identity)
+	guardedFiles := getLockedFiles(s.guards, f.GetIdentity())
 	for _, file := range f.group.files {
 		if file.openState == nil {
 			continue
@@ -93,6 +96,12 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 	err := f.settleAppends(ctx)
 	if err == nil {
 		source, err = f.flushChanges(ctx, changes)
+	}
+	if err == nil && f.group.deferred != nil {
+		var isSaved bool
+		if isSaved, err = f.saveDeferred(ctx, changes, source); isSaved {
+			return nil
+		}
 	}
 	if err == nil {
 		node, err = f.getNode(), changes.handle.listOverwrite(ctx, changes)

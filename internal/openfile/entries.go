@@ -39,9 +39,17 @@ func (n *usedName) getEntry() namespace.Entry {
 	return namespace.Entry{Directory: n.Directory, Name: n.Name.Name, Base: n.expected}
 }
 
-func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (c entryChange, err error) {
+func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (entryChange, error) {
+	if err := t.commitReservations(ctx, t.findProcess(caller, true)); err != nil {
+		return entryChange{}, err
+	}
+	return t.beginDeferrableChange(ctx, caller)
+}
+
+// beginDeferrableChange is beginEntryChange for the create of a file, which replaces nothing that a lock file could guard.
+func (t *Table) beginDeferrableChange(ctx context.Context, caller Caller) (c entryChange, err error) {
 	c.table = t
-	if c.author, err = t.getFencedCredentials(caller); err == nil {
+	if c.author, err = t.fenceCredentials(t.findProcess(caller, true), *caller.Credentials); err == nil {
 		c.rules, err = t.Namespace.GetSaveRules(ctx)
 	}
 	return c, err
@@ -63,22 +71,36 @@ func (t *Table) Create(ctx context.Context, caller Caller, name Name, node names
 	if err != nil {
 		return tree.Node{}, err
 	}
-	created, err := t.Namespace.Create(ctx, c.credentials, name.getEntry(), node)
+	return c.create(ctx, name, node)
+}
+
+func (c entryChange) create(ctx context.Context, name Name, node namespace.NewNode) (tree.Node, error) {
+	if _, err := c.table.commitName(ctx, name, id.Identity{}); err != nil {
+		return tree.Node{}, err
+	}
+	created, err := c.table.Namespace.Create(ctx, c.credentials, name.getEntry(), node)
 	if err != nil {
 		return created, err
 	}
-	target := c.useName(name)
-	c.recordPlacement(target, absentBase, created)
-	return created, c.listDisplaced(ctx, target, func() error { return nil })
+	return created, c.recordCreate(ctx, name, created)
 }
 
-// Link gives file an additional name.
-func (t *Table) Link(ctx context.Context, caller Caller, name Name, file id.Identity) (tree.Node, error) {
+func (c entryChange) recordCreate(ctx context.Context, name Name, created tree.Node) error {
+	target := c.useName(name)
+	c.recordPlacement(target, absentBase, created)
+	return c.listDisplaced(ctx, target, func() error { return nil })
+}
+
+// Link gives source an additional name.
+func (t *Table) Link(ctx context.Context, caller Caller, name Name, source *File) (tree.Node, error) {
 	c, err := t.beginEntryChange(ctx, caller)
+	if err == nil {
+		err = source.commitDeferred(ctx)
+	}
 	if err != nil {
 		return tree.Node{}, err
 	}
-	target := c.useName(name)
+	target, file := c.useName(name), source.GetIdentity()
 	check := func() error { return t.Namespace.CheckLink(ctx, c.credentials, name.getEntry(), file) }
 	if err := t.savePlacedFile(ctx, c.process, file, check); err != nil {
 		return tree.Node{}, err
@@ -97,6 +119,9 @@ func (t *Table) Link(ctx context.Context, caller Caller, name Name, file id.Iden
 // Unlink removes a name of anything but a directory.
 func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 	c, err := t.beginEntryChange(ctx, caller)
+	if err == nil {
+		_, err = t.commitName(ctx, name, id.Identity{})
+	}
 	if err != nil {
 		return err
 	}
@@ -115,9 +140,30 @@ func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 	}
 }
 
+// RemoveDirectory removes an empty directory, whose identity the kernel has just looked up.
+func (t *Table) RemoveDirectory(ctx context.Context, caller Caller, name Name, identity id.Identity) error {
+	remover, err := t.getFencedCredentials(ctx, caller)
+	if err == nil {
+		err = t.checkNoDeferredEntries(identity)
+	}
+	if err == nil {
+		_, err = t.Namespace.RemoveDirectory(ctx, remover.credentials, name.getEntry())
+	}
+	return err
+}
+
 // Rename moves source to target. The identities are those that the kernel has just looked up.
 func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetName Name, sourceIdentity, targetIdentity id.Identity, mode namespace.RenameMode) error {
 	c, err := t.beginEntryChange(ctx, caller)
+	if err == nil {
+		sourceIdentity, err = t.commitName(ctx, sourceName, sourceIdentity)
+	}
+	if err == nil {
+		targetIdentity, err = t.commitName(ctx, targetName, targetIdentity)
+	}
+	if err == nil && mode == namespace.RenameReplace {
+		err = t.checkNoDeferredEntries(targetIdentity)
+	}
 	if err != nil {
 		return err
 	}

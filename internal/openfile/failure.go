@@ -133,6 +133,15 @@ func (t *Table) markUnsaved(file namespace.Base, isUnsaved bool) {
 	t.processes.unsavedFiles.setMarker(getContentKey(file.Identity), file, isUnsaved)
 }
 
+// takeUnsavedMarker removes the marker of file, and reports whether there was one.
+func (t *Table) takeUnsavedMarker(file namespace.Base) bool {
+	t.mu.Lock()
+	wasUnsaved := t.processes.unsavedFiles.getContent(file.Identity).isKnown()
+	t.mu.Unlock()
+	t.markUnsaved(file, false)
+	return wasUnsaved
+}
+
 // findFailedSave returns the empty content of a file whose first save has failed, or zero.
 func (t *Table) findFailedSave(identity id.Identity) namespace.Base {
 	t.mu.Lock()

@@ -16,7 +16,6 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
 // fakeKernel makes the calls of a Table that Linux's FUSE client and package mount make for a system call. It has a page
@@ -276,17 +275,20 @@ func (k *fakeKernel) attachInode(caller Caller, name Name, node tree.Node) (*fak
 }
 
 func (k *fakeKernel) lookUpName(caller Caller, name Name) (*fakeInode, error) {
-	var location namespace.Location
+	var node tree.Node
 	if err := k.send(func() (err error) {
-		location, err = k.namespace.Resolve(k.ctx, caller.Credentials, name.Path, false)
+		node, err = k.table.LookupName(k.ctx, name.Directory, name.Name, func() (tree.Node, error) {
+			location, err := k.namespace.Resolve(k.ctx, caller.Credentials, name.Path, false)
+			return location.Node, err
+		})
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if !location.Node.Exists() {
+	if !node.Exists() {
 		return nil, errkind.NotFound
 	}
-	return k.attachInode(caller, name, location.Node)
+	return k.attachInode(caller, name, node)
 }
 
 // repeatIfStale repeats a system call that takes a path once after ESTALE.
@@ -313,24 +315,31 @@ func (k *fakeKernel) newNameGetter(inode *fakeInode) func() Name {
 func (k *fakeKernel) openFile(caller Caller, name Name, intent Intent) (opened *description, err error) {
 	mayCreate := intent.IsNew
 	err = repeatIfStale(func() error {
-		inode, err := k.lookUpName(caller, name)
-		readCurrent := func() (tree.Node, error) { return k.table.loadCurrent(k.ctx, inode.file.GetIdentity()) }
-		if intent.IsNew = mayCreate && errkind.Of(err) == errkind.NotFound; intent.IsNew {
-			var created tree.Node
-			if err = k.send(func() (err error) {
-				created, err = k.table.Create(k.ctx, caller, name, namespace.NewNode{Kind: version.KindFile, Mode: 0o666})
-				return err
-			}); err == nil {
-				inode, err = k.attachInode(caller, name, created)
-			}
-			readCurrent = func() (tree.Node, error) { return created, nil }
-		}
-		if err != nil {
-			return err
-		}
-		opened = &description{kernel: k, inode: inode, intent: intent}
-		return k.send(func() (err error) {
+		open := func(inode *fakeInode, readCurrent func() (tree.Node, error)) (_ *Handle, err error) {
+			opened = &description{kernel: k, inode: inode, intent: intent}
 			opened.handle, err = inode.file.Open(k.ctx, caller, intent, k.newNameGetter(inode), readCurrent)
+			return opened.handle, err
+		}
+		inode, err := k.lookUpName(caller, name)
+		switch intent.IsNew = mayCreate && errkind.Of(err) == errkind.NotFound; {
+		case intent.IsNew:
+			return k.send(func() error {
+				return k.table.CreateAndOpen(k.ctx, caller, name, 0o666, intent, func(created tree.Node) (*Handle, error) {
+					k.mu.Lock()
+					inode, err := k.attachInode(caller, name, created)
+					if k.mu.Unlock(); err != nil {
+						return nil, err
+					}
+					return open(inode, func() (tree.Node, error) { return created, nil })
+				})
+			})
+		case err != nil:
+			return err
+		case intent.IsExclusive:
+			return errkind.Exists
+		}
+		return k.send(func() error {
+			_, err := open(inode, func() (tree.Node, error) { return k.table.loadCommitted(k.ctx, inode.file.GetIdentity()) })
 			return err
 		})
 	})

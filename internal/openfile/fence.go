@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -82,11 +83,11 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 	defer f.table.mu.Unlock()
 	guards = writer.listLocksLocked()
 	if slices.ContainsFunc(guards, func(lock *heldLock) bool {
-		return lock.identity == f.group.identity && lock.exclusive.contains(affected.start, affected.end)
+		return lock.identity == f.GetIdentity() && lock.exclusive.contains(affected.start, affected.end)
 	}) {
 		return guards, nil
 	}
-	return guards, getLockedFiles(writer.locks, f.group.identity)
+	return guards, getLockedFiles(writer.locks, f.GetIdentity())
 }
 
 // findLockSession returns the session on which a change of p is conditional, or nil. guards are the locks that were held
@@ -94,7 +95,7 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelock.Session, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() {
+	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() || p.hasLostReservationLocked() {
 		return nil, filelock.ErrSessionLost
 	}
 	for _, lock := range p.listLocksLocked() {
@@ -107,18 +108,24 @@ func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelo
 }
 
 // getFencedCredentials returns the credentials for a change that caller makes now.
-func (t *Table) getFencedCredentials(caller Caller) (author, error) {
+func (t *Table) getFencedCredentials(ctx context.Context, caller Caller) (author, error) {
 	p := t.findProcess(caller, true)
+	if err := t.commitReservations(ctx, p); err != nil {
+		return author{}, err
+	}
+	return t.fenceCredentials(p, *caller.Credentials)
+}
+
+func (t *Table) fenceCredentials(p *process, credentials namespace.Credentials) (author, error) {
 	t.waitForLostLocks(p)
 	session, err := t.findLockSession(p, nil)
-	credentials := *caller.Credentials
 	credentials.LockSession = session
 	return author{p, &credentials}, err
 }
 
 // GetFencedCredentials returns the credentials with which caller may change a directory.
-func (t *Table) GetFencedCredentials(caller Caller) (*namespace.Credentials, error) {
-	fenced, err := t.getFencedCredentials(caller)
+func (t *Table) GetFencedCredentials(ctx context.Context, caller Caller) (*namespace.Credentials, error) {
+	fenced, err := t.getFencedCredentials(ctx, caller)
 	return fenced.credentials, err
 }
 

@@ -17,6 +17,10 @@ import (
 // fileGroup has the Files of one identity. There are several only while an older version is open.
 type fileGroup struct {
 	identity id.Identity
+	// adoptedIdentity replaces identity once a deferred create has found its name taken.
+	adoptedIdentity atomic.Pointer[id.Identity]
+	// deferred is nil once the file's name is committed. It ends under both editMu and Table.mu.
+	deferred *deferredCreate
 	// editMu serializes this peer's writes, saves and lock updates of the identity.
 	editMu editMutex
 	// commitCount is odd during a commit.
@@ -122,7 +126,12 @@ func NewState(node tree.Node) State {
 }
 
 // GetIdentity returns the identity that the File is a version of.
-func (f *File) GetIdentity() id.Identity { return f.group.identity }
+func (f *File) GetIdentity() id.Identity {
+	if adopted := f.group.adoptedIdentity.Load(); adopted != nil {
+		return *adopted
+	}
+	return f.group.identity
+}
 
 // GetState returns what the File shows, and whether it is open. It does not ask the ring.
 func (f *File) GetState(ctx context.Context) (state State, isOpen bool, err error) {
@@ -132,7 +141,7 @@ func (f *File) GetState(ctx context.Context) (state State, isOpen bool, err erro
 // getStateNear is GetState, which loads no root block if the File is closed at the version of known.
 func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, isOpen bool, err error) {
 	f.table.mu.Lock()
-	node, inodeNumber := tree.Node{Identity: f.group.identity, Pointer: f.pointer}, f.inodeNumber
+	node, inodeNumber := tree.Node{Identity: f.GetIdentity(), Pointer: f.pointer}, f.inodeNumber
 	if isOpen = f.openState != nil; isOpen {
 		state = f.state
 		state.ChecksEachRead = (f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })

@@ -66,7 +66,7 @@ func (t *Table) followFiles(files []*File) {
 	defer cancel()
 	identities := make([]id.Identity, len(files))
 	for index, file := range files {
-		identities[index] = file.group.identity
+		identities[index] = file.GetIdentity()
 	}
 	pointers, _, _ := t.tree.Ring.Read(ctx, identities)
 	for index, current := range pointers {
@@ -154,7 +154,7 @@ func (f *File) isFollowedLocked() bool {
 // chooseInodeNumberLocked gives a log that was started again a number of its own while its old content is being
 // followed. `tail -F` compares the numbers to decide whether to read the name from the start.
 func (f *File) chooseInodeNumberLocked() {
-	f.inodeNumber = f.group.identity.InodeNumber()
+	f.inodeNumber = f.GetIdentity().InodeNumber()
 	if slices.ContainsFunc(f.group.files, (*File).isFollowedLocked) {
 		f.inodeNumber ^= f.ID &^ fileIDBit
 	}

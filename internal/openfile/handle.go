@@ -14,6 +14,8 @@ type Intent struct {
 	Reads, Writes, Truncates, Appends, Executes bool
 	// IsNew states that this open created the file, whose mode then does not restrict it.
 	IsNew bool
+	// IsExclusive is O_EXCL.
+	IsExclusive bool
 }
 
 // GetAccess returns the permissions that the open needs.

@@ -30,7 +30,7 @@ var (
 )
 
 func newCredentials(uid uint32) *namespace.Credentials {
-	return &namespace.Credentials{UID: uid, GID: uid, User: fmt.Sprint("user", uid)}
+	return &namespace.Credentials{UID: uid, GID: uid, User: fmt.Sprint("user", uid), IsMount: true}
 }
 
 func createNode(t *testing.T, peer *namespace.Namespace, name string, node namespace.NewNode) tree.Node {
@@ -107,6 +107,12 @@ func tryOpenFile(ctx context.Context, table *Table, caller Caller, name string, 
 		return err
 	})
 	return handle, err
+}
+
+func lookUpFile(t *testing.T, table *Table, node tree.Node) *File {
+	file, _, err := table.Lookup(t.Context(), 0, node)
+	require.NoError(t, err)
+	return file
 }
 
 // openFile returns a handle that is released when the test ends.

@@ -11,7 +11,10 @@ import (
 
 // TestLock returns a lock that excludes lock, or one of type filelock.Unlock.
 func (h *Handle) TestLock(ctx context.Context, lock filelock.Lock) (filelock.Lock, error) {
-	return h.file.table.Namespace.Locks.TestLock(ctx, h.file.group.identity, lock)
+	if err := h.file.commitDeferred(ctx); err != nil {
+		return filelock.Lock{}, err
+	}
+	return h.file.table.Namespace.Locks.TestLock(ctx, h.file.GetIdentity(), lock)
 }
 
 // LockRequest is one call that takes a lock.
@@ -26,7 +29,10 @@ type LockRequest struct {
 // BeginLock prepares a request for lock. It saves the owner's writes if the request may weaken a lock.
 func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Lock) (*LockRequest, error) {
 	f, t := h.file, h.file.table
-	locker, err := t.getFencedCredentials(caller)
+	if err := f.commitDeferred(ctx); err != nil {
+		return nil, err
+	}
+	locker, err := t.getFencedCredentials(ctx, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +72,7 @@ func (r *LockRequest) Wait(ctx context.Context) error {
 
 func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id.Identity, filelock.Lock) (*filelock.Session, error)) error {
 	h, f, t := r.handle, r.handle.file, r.handle.file.table
-	session, err := take(ctx, f.group.identity, r.lock)
+	session, err := take(ctx, f.GetIdentity(), r.lock)
 	if err != nil && r.isFirst {
 		return err
 	}
@@ -78,7 +84,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 	held := f.group.locks[owner]
 	if err != nil {
 		// An flock conversion releases its lock before it waits.
-		if held != nil && !held.isLost() && !t.Namespace.Locks.HoldsLock(f.group.identity, owner.id) {
+		if held != nil && !held.isLost() && !t.Namespace.Locks.HoldsLock(f.GetIdentity(), owner.id) {
 			f.removeLockLocked(held)
 		}
 		return err
@@ -87,7 +93,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 		if f.group.locks == nil {
 			f.group.locks = map[lockOwner]*heldLock{}
 		}
-		held = &heldLock{owner: owner, identity: f.group.identity, locker: r.locker, session: session}
+		held = &heldLock{owner: owner, identity: f.GetIdentity(), locker: r.locker, session: session}
 		f.group.locks[owner] = held
 	}
 	held.handle, held.wasLost = h, held.session != session
@@ -138,7 +144,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 		return nil
 	}
 	err := f.saveOwnWrites(ctx, caller.ProcessID, h.changes)
-	err = cmp.Or(h.failure, err, t.Namespace.Locks.Unlock(ctx, f.group.identity, lock))
+	err = cmp.Or(h.failure, err, t.Namespace.Locks.Unlock(ctx, f.GetIdentity(), lock))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if held.isLost() {

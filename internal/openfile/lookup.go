@@ -205,6 +205,6 @@ func (f *File) removeIfUnusedLocked() {
 		return
 	}
 	if f.group.files = deleteValue(f.group.files, f); len(f.group.files) == 0 {
-		delete(f.table.groups, f.group.identity)
+		delete(f.table.groups, f.GetIdentity())
 	}
 }

@@ -39,6 +39,8 @@ type oracle struct {
 	descriptions map[*description]*descriptionRecord
 	knowledge    map[*fakeProcess]*knowledge
 	locks        []*lockRecord
+
+	kernelsWithLostSession []*fakeKernel
 }
 
 type stepKind uint8
@@ -52,6 +54,7 @@ const (
 	stepRelease
 	stepPlace // rename or link
 	stepTruncateName
+	stepUnlink
 )
 
 // step is one system call or event.
@@ -80,13 +83,15 @@ type writeRecord struct {
 
 	time time.Time
 
-	hasFailed, isSuperseded bool
-	publicationStep         int // zero until then
+	// isUnacknowledged reports that the call which published the write failed with an unknown outcome.
+	hasFailed, isSuperseded, isUnacknowledged bool
+	publicationStep                           int // zero until then
 }
 
 type fileRecord struct {
 	node     tree.Node
 	versions [][]writeID
+	creator  *fakeProcess
 	remover  *fakeProcess // of its last name
 	// failedPeers have failed to save the file.
 	failedPeers []*fakeKernel
@@ -203,7 +208,10 @@ func (o *oracle) checkStep(s *step) {
 		s.description = d.description
 		o.recordTruncation(s.process, d, s.size, true)
 	}
+	o.followAdoptions()
 	o.observeTree(s)
+	o.recordUncommittedRemovals(s)
+	o.checkCreates(s, d)
 	if s.err == nil && (s.kind == stepSync || (s.kind == stepClose && !s.process.isKilled) || (s.lock.Type == filelock.Unlock && o.holdsLock(s, d))) {
 		o.checkAcknowledgement(s.process, d)
 	}
@@ -300,6 +308,9 @@ func (d *descriptionRecord) resetReads() {
 func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name string) {
 	d, known := o.addDescription(opener, opened, name), o.getKnowledge(opener)
 	o.extendTrace(" = #%d on inode %d", d.id, d.inode.file.ID&^fileIDBit)
+	if d.intent.IsNew {
+		d.file.creator = opener
+	}
 	switch {
 	case d.intent.Truncates:
 		o.recordTruncation(opener, d, 0, false)
@@ -364,7 +375,7 @@ func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int
 
 // recordDeath notes that a killed process has closed d.
 func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
-	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && d.hasMappedWrites) || (len(d.writers) == 0 && !d.hasMappedWrites)
+	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && (d.hasMappedWrites || len(d.writers) == 0))
 	for _, other := range o.descriptions {
 		if other.inode == d.inode && other.opener != killed && other != d && other.intent.Writes && o.sharesChanges(other.opener, other, d) {
 			return
@@ -391,6 +402,7 @@ func (o *oracle) recordStop(k *fakeKernel) {
 }
 
 func (o *oracle) recordSessionLoss(k *fakeKernel) {
+	o.kernelsWithLostSession = appendMissing(o.kernelsWithLostSession, k)
 	for _, held := range o.locks {
 		held.isLost = held.isLost || held.holder.kernel == k
 	}
@@ -526,10 +538,14 @@ func (o *oracle) observeTree(s *step) {
 	for name, file := range current {
 		if o.entries[name] == nil {
 			o.entries[name] = &entryRecord{file: file, placers: map[writeID]*fakeProcess{}}
-			for _, write := range file.getPages() {
-				o.entries[name].placers[write] = s.process
+			placer := file.creator
+			if s.kind == stepPlace && s.targetName == name {
+				placer = s.process
+				for _, write := range file.getPages() {
+					o.entries[name].placers[write] = placer
+				}
 			}
-			o.checkDisplacedWrites(s.process, name, file.getPages())
+			o.checkDisplacedWrites(placer, name, file.getPages())
 			if len(file.versions) == 1 && slices.Contains(file.failedPeers, s.kernel) && replacedNames[name] {
 				o.reportViolation("failed save renamed", "%s was replaced by a file that is empty because its save failed", name)
 			}
@@ -551,7 +567,7 @@ func (o *oracle) observeVersions(s *step, file *fileRecord, node tree.Node) {
 			o.observeVersions(s, file, parent)
 		}
 	}
-	if file.node = node; node.Root.ContentSequence == node.Root.Sequence && node.Root.Sequence > 1 {
+	if file.node = node; node.Root.ContentSequence == node.Root.Sequence && (node.Root.Sequence > 1 || node.Root.Content.Size > 0) {
 		pages := o.loadPages(node)
 		o.extendTrace(" => %v", pages)
 		o.checkVersion(s, file, pages)
@@ -629,6 +645,7 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 		}
 		if !slices.Contains(previous, write) {
 			o.checkPublishedWrite(write, index, savers)
+			record.isUnacknowledged = errkind.Of(s.err) == errkind.OutcomeUnknown
 		}
 	}
 	if len(truncatingWriters) > 1 {
@@ -642,7 +659,7 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 			o.reportViolation("publication by a non-writer", "w%d was removed", write)
 		} else if !slices.ContainsFunc(savers, func(d *descriptionRecord) bool { return o.mayOverwrite(d, write) }) && !o.loadListedWrites()[write] {
 			o.reportViolation("silent overwrite", "the writer of #%d has not read w%d", savers[0].id, write)
-		} else if record := o.writes[write]; !record.isSuperseded && !record.mayBeAppend && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
+		} else if record := o.writes[write]; !record.isSuperseded && !record.mayBeAppend && !record.isUnacknowledged && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
 			return d.isReplacing || d.inode != record.description.inode || !d.opener.isSameUser(record.writer) || record.description.opener != record.writer && record.isMapped
 		}) {
 			o.reportViolation("undone write", "an older change through #%d has removed w%d", savers[0].id, write)

@@ -21,6 +21,7 @@ var (
 	readIntent       = Intent{Reads: true}
 	updateIntent     = Intent{Reads: true, Writes: true, IsNew: true}
 	truncatingIntent = Intent{Writes: true, Truncates: true, IsNew: true}
+	exclusiveIntent  = Intent{Writes: true, IsNew: true, IsExclusive: true}
 	appendIntent     = Intent{Writes: true, Appends: true, IsNew: true}
 
 	errNotRun = errors.New("the process is dead, or the descriptor is not open")
@@ -42,6 +43,7 @@ func choosePrograms(random *rand.Rand) (chosen []func(*thread, string)) {
 			(*thread).readFile, (*thread).readFile, (*thread).readHeader, (*thread).followFile,
 			(*thread).saveByTruncation, (*thread).saveByTruncation, (*thread).saveByRename, (*thread).saveWithBackup, (*thread).redirectOutput,
 			(*thread).editInPlace, (*thread).editInPlace, (*thread).editMapping, (*thread).appendPages, (*thread).editUnderLock,
+			(*thread).createExclusively, (*thread).createExclusively, (*thread).lockTruncatedFile,
 			(*thread).changeEntry, (*thread).runUnderLockFile, func(th *thread, _ string) { th.runChild(nil, th.runProgram) },
 		))
 	}
@@ -98,7 +100,7 @@ func (th *thread) saveByTruncation(name string) {
 
 func (th *thread) saveByRename(name string) {
 	temporaryName := fmt.Sprintf("%s.%d.tmp", name, th.id)
-	d := th.openFile(temporaryName, truncatingIntent)
+	d := th.openFile(temporaryName, chooseOne(th.random, truncatingIntent, exclusiveIntent))
 	if th.writePages(d); th.isChosen(80) {
 		th.closeFile(d)
 	}
@@ -106,6 +108,39 @@ func (th *thread) saveByRename(name string) {
 		th.unlinkFile(temporaryName)
 	}
 	th.closeFile(d)
+}
+
+// createExclusively extracts a file from an archive, or holds a lock file.
+func (th *thread) createExclusively(name string) {
+	for range 1 + th.random.IntN(3) {
+		name = chooseOne(th.random, name, "exclusive")
+		d := th.openFile(name, exclusiveIntent)
+		if d == nil {
+			continue
+		}
+		if th.isChosen(70) {
+			th.writePages(d)
+		}
+		if th.isChosen(15) {
+			th.runProgram()
+		}
+		if th.closeFile(d); name == "exclusive" {
+			th.unlinkFile(name)
+		}
+	}
+}
+
+// lockTruncatedFile opens a lock file with O_TRUNC, and writes its process ID there.
+func (th *thread) lockTruncatedFile(name string) {
+	intent := truncatingIntent
+	intent.Reads = true
+	d := th.openFile(name, intent)
+	if th.setLock(d, filelock.Lock{IsFlock: true, Type: filelock.Exclusive, End: math.MaxInt64}) == nil {
+		th.writePage(d, 0)
+	}
+	if th.closeFile(d); th.isChosen(50) {
+		th.unlinkFile(name)
+	}
 }
 
 func (th *thread) saveWithBackup(name string) {
@@ -226,7 +261,7 @@ func (th *thread) changeEntry(name string) {
 	case 4:
 		_ = th.callOnName(&step{kind: stepPlace, name: name, targetName: otherName}, "link to "+otherName, func() error {
 			return k.changeName(th.getCaller(), th.getName(name), func(file *File) error {
-				_, err := k.table.Link(k.ctx, th.getCaller(), th.getName(otherName), file.GetIdentity())
+				_, err := k.table.Link(k.ctx, th.getCaller(), th.getName(otherName), file)
 				return err
 			})
 		})
@@ -402,7 +437,7 @@ func (th *thread) renameFile(name string, target Name) error {
 
 func (th *thread) unlinkFile(name string) {
 	k := th.process.kernel
-	_ = th.callOnName(&step{name: name}, "unlink", func() error {
+	_ = th.callOnName(&step{kind: stepUnlink, name: name}, "unlink", func() error {
 		return k.changeName(th.getCaller(), th.getName(name), func(*File) error { return k.table.Unlink(k.ctx, th.getCaller(), th.getName(name)) })
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,11 @@ func (m *model) startThreads(k *fakeKernel, uid uint32) {
 	for index := uint32(0); index == 0 || (index == 1 && !m.alwaysLocks && m.isChosen(15)); index++ {
 		th := &thread{model: m, process: started, id: started.id + index}
 		th.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+			defer func() {
+				if cause := recover(); cause != nil { // iter.Pull would lose the stack.
+					panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+				}
+			}()
 			for th.yield = yield; !m.isEnding && !started.isKilled; {
 				th.runProgram()
 			}
@@ -285,7 +291,7 @@ func (m *model) checkNoLeak(k *fakeKernel) {
 	t := k.table
 	for resource, count := range map[string]int{
 		"file groups": len(t.groups), "append bytes": t.appendBytes, "processes": len(t.processes.byID), "open retries": len(t.retries),
-		"polled files": len(t.polledFiles), "uploads": int(m.storage.openUploadCount.Load()),
+		"deferred creates": len(t.deferredCreates), "polled files": len(t.polledFiles), "uploads": int(m.storage.openUploadCount.Load()),
 		"pinned versions": reflect.ValueOf(k.namespace).Elem().FieldByName("openVersions").FieldByName("versions").Len(),
 	} {
 		if count != 0 {

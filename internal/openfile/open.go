@@ -86,7 +86,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	t.mu.Unlock()
 
 	var err error
-	if o.current, err = readCurrent(); err != nil {
+	if o.current, err = o.readCurrent(ctx, readCurrent); err != nil {
 		return nil, err
 	}
 	if !intent.Writes {
@@ -101,6 +101,19 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 		return nil, err
 	}
 	return o.Handle, nil
+}
+
+// readCurrent lets a reader share a deferred file, and commits that for a writer.
+func (o *opening) readCurrent(ctx context.Context, readCommitted func() (tree.Node, error)) (tree.Node, error) {
+	f := o.file
+	if node := f.table.findDeferredNode(f.GetIdentity()); node.Exists() && !o.intent.Writes {
+		return node, nil
+	} else if node.Exists() {
+		if err := f.commitDeferred(ctx); err != nil {
+			return tree.Node{}, err
+		}
+	}
+	return readCommitted()
 }
 
 // addHandleToBusyFile handles a File that is open at an older version, or whose handles a truncation would disturb.

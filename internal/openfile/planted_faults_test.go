@@ -31,49 +31,49 @@ type plantedFault struct {
 }
 
 var plantedFaults = []plantedFault{
-	{"a commit ignores an expired lock", "publication after a lost lock", 1, []patch{
+	{"a commit ignores an expired lock", "publication after a lost lock", 2, []patch{
 		{"fence.go", "(session *filelock.Session, err error) {", "$0 if $planted { return nil, nil }"},
 	}},
-	{"a lock guards only its own file", "publication after a lost lock", 11, []patch{
+	{"a lock guards only its own file", "publication after a lost lock", 49, []patch{
 		{"commit.go", "if !s.isAppend || s.handle.rule != namespace.RuleLog {", "if $planted && len(f.group.locks) == 0 {} else $0"},
 	}},
-	{"a lock advances the bases of other processes", "silent overwrite", 348, []patch{
+	{"a lock advances the bases of other processes", "silent overwrite", 426, []patch{
 		{"refresh.go", "if other == h || other.opener == r.locker {", "if $planted || other == h || other.opener == r.locker {"},
 		{"refresh.go", "if changes.isOnlyTruncation() &&", "if $planted || changes.isOnlyTruncation() &&"},
 	}},
-	{"a descriptor with O_APPEND is never checked", "silent overwrite", 30, []patch{
+	{"a descriptor with O_APPEND is never checked", "silent overwrite", 167, []patch{
 		{"write.go", "if h.isUnchecked &&", "$0 !$planted &&"},
 	}},
-	{"a restart forgets the bases", "silent overwrite", 32, []patch{
+	{"a restart forgets the bases", "silent overwrite", 47, []patch{
 		{"processes.go", "restoreRecord(record logRecord) {", "$0 if $planted { return }"},
 	}},
-	{"reading a header counts as a reload", "silent overwrite", 1, []patch{
+	{"reading a header counts as a reload", "silent overwrite", 12, []patch{
 		{"reload.go", "next.isUnconfirmed && size > 0", "$0 && !$planted"},
 	}},
 	{"a save by backup rename is not checked", "silent overwrite", 0, []patch{
 		{"entries.go", "c.setDisplaced(used.Name, used.unread)", "if !$planted { $0 }"},
 	}},
-	{"a denied rename publishes", "publication by a non-writer", 43, []patch{
+	{"a denied rename publishes", "publication by a non-writer", 185, []patch{
 		{"acknowledge.go", "if err := check(); err != nil", "$0 && !$planted"},
 	}},
-	{"a rename publishes the writes of other processes", "publication by a non-writer", 13, []patch{
+	{"a rename publishes the writes of other processes", "publication by a non-writer", 43, []patch{
 		{"acknowledge.go", "return changes.isAbandoned || changes.author", "if $planted { return false }; $0"},
 	}},
-	{"the close of a killed writer publishes", "publication for a killed writer", 8, []patch{
+	{"the close of a killed writer publishes", "publication for a killed writer", 13, []patch{
 		{"acknowledge.go", "t.System.WasKilled(caller.ThreadID)", "$0 && !$planted"},
 	}},
-	{"a failed save is renamed over a good file", "failed save renamed", 20, []patch{
+	{"a failed save is renamed over a good file", "failed save renamed", 38, []patch{
 		{"entries.go", "if !hasFailed ||", "$0 $planted ||"},
 	}},
-	{"two truncating saves share their pages", "torn save", 33, []patch{
+	{"two truncating saves share their pages", "torn save", 41, []patch{
 		{"open.go", "return !o.intent.Truncates ||", "$0 $planted && !f.hasHandleLocked(func(other *Handle) bool { return !other.isReplacing() }) ||"},
 		{"write.go", "return changes.isSharedThrough(sharedLocks)", "$0 || $planted && changes.isWhole() && changes.handle.isReplacing() && h.isReplacing()"},
 		{"commit.go", "own.Exists() && c.base == namespace.GetBase(current)", "$0 && !$planted"},
 	}},
-	{"a stop drops unsaved writes", "unlisted write", 5, []patch{
+	{"a stop drops unsaved writes", "unlisted write", 17, []patch{
 		{"table.go", "f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)", "if $planted { f.dropChanges(f.changeSets[0]) } else { $0 }"},
 	}},
-	{"an open log is not committed", "delayed append", 15, []patch{
+	{"an open log is not committed", "delayed append", 18, []patch{
 		{"append.go", "if opened.appends != pending ||", "$0 $planted ||"},
 	}},
 	{"disjoint locked ranges conflict", "refusal", 4, []patch{
@@ -83,11 +83,20 @@ var plantedFaults = []plantedFault{
 		{"bases.go", "return other == a.process ||", "$0 !$planted &&"},
 		{"bases.go", "if err != nil && rule != namespace.RuleScene", "$0 && !$planted"},
 	}},
-	{"a truncation reaches an open reader", "mixed read", 33, []patch{
+	{"a truncation reaches an open reader", "mixed read", 44, []patch{
 		{"open.go", "return !other.intent.Writes ||", "if $planted && !other.intent.Writes { return false }; $0"},
 	}},
-	{"a repeated append has a new request ID", "duplicated or torn page", 17, []patch{
+	{"a repeated append has a new request ID", "duplicated or torn page", 43, []patch{
 		{"append.go", "if pending.sentLength == 0 {", "if $planted || pending.sentLength == 0 {"},
+	}},
+	{"a close leaves an empty new file uncommitted", "lost create", 11, []patch{
+		{"deferred_commit.go", "!d.wasKilled {", "!$planted && $0"},
+	}},
+	{"an exclusive create reserves nothing", "two winners", 0, []patch{
+		{"deferred.go", "if intent.IsExclusive {", "if !$planted && intent.IsExclusive {"},
+	}},
+	{"a new file overwrites one that was created meanwhile", "silent overwrite", 24, []patch{
+		{"deferred_commit.go", "if existing.Root.Content.Size > 0", "$0 && !$planted"},
 	}},
 	{"a released file keeps its upload", "leak", 0, []patch{
 		{"handle.go", "closed.discardEditor()", "if !$planted { $0 }"},

@@ -28,7 +28,7 @@ func (r *LockRequest) refresh(ctx context.Context) error {
 	h, f, t := r.handle, r.handle.file, r.handle.file.table
 	for {
 		commitCount := f.group.commitCount.Load()
-		current, err := t.loadCurrent(ctx, f.group.identity)
+		current, err := t.loadCurrent(ctx, f.GetIdentity())
 		if err != nil {
 			return err
 		}

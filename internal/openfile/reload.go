@@ -112,7 +112,7 @@ func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	if isRead {
 		return nil
 	}
-	current, err := t.loadDisplaced(ctx, h.file.group.identity)
+	current, err := t.loadDisplaced(ctx, h.file.GetIdentity())
 	if err != nil || changes.base.Check(current.node) != nil || !t.mayOverwriteUnread(h.credentials, known, h.rule, current.node) {
 		return err
 	}

@@ -5,7 +5,8 @@
 //   - A Handle is an open file description. Its unsaved writes are a changeSet, which only its writers' own
 //     acknowledgements publish (change_set.go, acknowledge.go). Appends wait in a buffer for at most a second (append.go).
 //   - A process has a base for each name that it has read. A save is stale if someone else has saved since (bases.go).
-//   - Every new version of an open file goes through File.commit (commit.go).
+//   - Every new version of an open file goes through File.commit (commit.go), except that the first save of a new file
+//     commits its name too (deferred.go).
 //
 // Locks are taken in this order: File.openMu, fileGroup.editMu, Table.mu. Only Table.mu is never held across I/O.
 // journal/save-policy.md has the reasons and the alternatives.
@@ -17,6 +18,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -96,6 +98,9 @@ type Table struct {
 	// retries has, for each thread, the open that it was told to repeat.
 	retries   map[uint32]*openRetry
 	processes processTable
+	// deferredCreates has the uncommitted names of each directory. Lookups read their number, deferredCount, without mu.
+	deferredCreates map[id.Identity]map[string]*deferredCreate
+	deferredCount   atomic.Int32
 	// polledFiles has the time until which each file is checked for appends. It is nil while no check is scheduled.
 	polledFiles map[*File]time.Time
 	// appendBytes is the size of all append buffers.
@@ -106,6 +111,7 @@ type Table struct {
 func New(config Config) (*Table, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	t := &Table{Config: config, tree: config.Namespace.Tree, groups: map[id.Identity]*fileGroup{}, retries: map[uint32]*openRetry{}}
+	t.deferredCreates = map[id.Identity]map[string]*deferredCreate{}
 	if err := t.processes.initialize(config); err != nil {
 		return nil, err
 	}
@@ -155,11 +161,21 @@ func (f *File) keepUnsavedWrites(ctx context.Context) error {
 	for len(f.changeSets) > 0 {
 		f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)
 	}
+	if d := f.group.deferred; d != nil {
+		d.discard(errkind.Unavailable.Errorf("the peer stopped before the new file was saved"))
+	}
 	return err
 }
 
-// loadCurrent returns the current version of identity, which may not exist.
-func (t *Table) loadCurrent(ctx context.Context, identity id.Identity) (current tree.Node, err error) {
+// loadCurrent returns the current version of identity, which may be deferred or not exist.
+func (t *Table) loadCurrent(ctx context.Context, identity id.Identity) (tree.Node, error) {
+	if node := t.findDeferredNode(identity); node.Exists() {
+		return node, nil
+	}
+	return t.loadCommitted(ctx, identity)
+}
+
+func (t *Table) loadCommitted(ctx context.Context, identity id.Identity) (current tree.Node, err error) {
 	err = t.tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
 		current, err = snapshot.Load(ctx, identity)
 		return err

@@ -70,7 +70,23 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.checkLogs()
 	})
 	require.NoError(t, local.Up(t.Context()))
+	for index := 0; index < options.Mounts && options.PreviousProgram == ""; index++ {
+		c.waitForFormatLevel(fmt.Sprint("peer", index+1))
+	}
 	return c
+}
+
+// waitForFormatLevel returns once a peer of a new cluster knows that it may use every format, on which its saves depend.
+func (c *Cluster) waitForFormatLevel(name string) {
+	config, err := node.LoadConfig(c.GetNode(name).ConfigPath)
+	require.NoError(c.t, err)
+	WaitUntil(c.t, func() error {
+		credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+		if err == nil && credentials.GetFormatLevel() < pki.MaxFormatLevel {
+			err = fmt.Errorf("the format level of %s is %d", name, credentials.GetFormatLevel())
+		}
+		return err
+	})
 }
 
 func createCluster(t testing.TB, options Options) *localcluster.Cluster {

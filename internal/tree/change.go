@@ -146,6 +146,15 @@ func (c *Change) PreviewNext(node Node) (next version.Root) {
 	return next
 }
 
+// SetDelegation drafts the delegation of directory, which may be nil. By itself that changes neither a time nor the author.
+func (c *Change) SetDelegation(directory Node, delegation *version.Delegation) {
+	if c.drafts[directory.Identity] == nil {
+		root, previous := c.Modify(directory), directory.Root
+		root.ChangeTime, root.Author, root.Host = previous.ChangeTime, previous.Author, previous.Host
+	}
+	c.drafts[directory.Identity].root.Delegation = delegation
+}
+
 // SetFileParent drafts directory as the parent of file, which has just received a name there. A file with several names
 // has no parent.
 func (c *Change) SetFileParent(file, directory Node) {

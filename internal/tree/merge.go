@@ -47,7 +47,8 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 		return false
 	}
 	current.Root, err = tree.Versions.LoadRoot(ctx, current.Pointer.Version)
-	if err != nil || !current.Root.HasSameAttributes(base.Root) || !current.Root.AccessTime.Equal(base.Root.AccessTime) {
+	if err != nil || !current.Root.HasSameAttributes(base.Root) || !current.Root.AccessTime.Equal(base.Root.AccessTime) ||
+		!current.Root.Delegation.Equal(base.Root.Delegation) {
 		return false
 	}
 	err = tree.Versions.DiffEntries(ctx, base.Root.Content, current.Root.Content, func(before, after version.Entry) error {

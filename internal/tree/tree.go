@@ -156,6 +156,15 @@ func (t *Tree) Remember(identity id.Identity, current pointer.Pointer) {
 	t.hints.Set(identity, current)
 }
 
+// GetLastSeen returns the node of identity that this peer saw last, if it is cached. It may be outdated.
+func (t *Tree) GetLastSeen(identity id.Identity) Node {
+	hint, hasHint := t.hints.GetIfPresent(identity)
+	if node, isCached := t.getCachedNode(identity, hint); hasHint && isCached {
+		return node
+	}
+	return Node{}
+}
+
 // readCurrent reads current pointers and records them as hints.
 func (t *Tree) readCurrent(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, error) {
 	pointers, _, err := t.ReadCurrent(ctx, identities)

@@ -13,8 +13,9 @@ import (
 // A format version follows the magic number of every block that this package encodes. A block has the lowest version
 // that can express it, so its hash does not depend on the release that wrote it.
 const (
-	formatVersion      = 1
-	patchFormatVersion = 2 // patch nodes, and the roots of files with patches
+	formatVersion           = 1
+	patchFormatVersion      = 2 // patch nodes, and the roots of files with patches
+	delegationFormatVersion = 3 // the roots of directories with a delegation
 )
 
 const (

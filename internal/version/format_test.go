@@ -64,6 +64,10 @@ func getGoldenBlocks(t require.TestingT) (pairs [][2][]byte) {
 	addBlock("504d4c50 02"+goldenInnerPatchNode, innerPatchNode.encode())
 	addRoot("02", "00 00", KindDirectory, Content{})
 	addRoot("02", "ac02 02"+goldenInnerNode, KindDirectory, Content{Size: 300, directory: inner})
+	delegated, err := DecodeRoot(pairs[len(pairs)-1][1])
+	require.NoError(t, err)
+	delegated.Delegation = &Delegation{Address: "w:1", Token: 300, IsRevoked: true}
+	addBlock("504d4c52 03"+goldenRootPrefix+"02"+goldenAttributes+"ac02 02"+goldenInnerNode+"03 773a31 ac02 01", delegated.Encode())
 	addBlock("504d4c46 01"+goldenFileNode, file.appendTo(appendHeader(nil, fileNodeMagic)))
 	addBlock("504d4c44 01"+goldenLeafNode, leaf.appendTo(appendHeader(nil, directoryNodeMagic)))
 	return pairs
@@ -111,7 +115,7 @@ func TestDecodersRefuseMalformedBlocks(t *testing.T) {
 		block[headerSize-1] ^= formatVersion ^ patchFormatVersion
 		_, err = reencodeBlock(block)
 		require.Error(t, err, "the other known format version")
-		block[headerSize-1] = patchFormatVersion + 1
+		block[headerSize-1] = delegationFormatVersion + 1
 		_, err = reencodeBlock(block)
 		require.ErrorIs(t, err, errkind.Unsupported)
 	}

@@ -45,6 +45,16 @@ type Root struct {
 	Xattrs          []Xattr     // sorted by name
 	Author, Host    string
 	Content         Content
+
+	// Delegation is nil except in some directories.
+	Delegation *Delegation
+}
+
+func (r *Root) getFormatVersion() byte {
+	if r.Delegation != nil {
+		return delegationFormatVersion
+	}
+	return r.Content.getFormatVersion()
 }
 
 // HasSameAttributes reports whether r and other have the same owner, group, mode and extended attributes.
@@ -60,10 +70,11 @@ func (r *Root) HasSameAttributes(other *Root) bool {
 //	access, modify and change time                              (each 8 bytes of seconds, 4 of nanoseconds)
 //	author | host | xattr count | (name | value)...                       (uvarint length, then the bytes)
 //	content                                                                        (see Content.appendTo)
+//	delegation, in format version 3                                             (see Delegation.appendTo)
 //
 // It does not validate r; Store.PutRoot does.
 func (r *Root) Encode() []byte {
-	buffer := append(append(make([]byte, 0, 256+r.Content.getSizeEstimate()), rootMagic...), r.Content.getFormatVersion())
+	buffer := append(append(make([]byte, 0, 256+r.Content.getSizeEstimate()), rootMagic...), r.getFormatVersion())
 	buffer = append(buffer, r.Identity[:]...)
 	buffer = append(buffer, r.Parent[:]...)
 	buffer = append(buffer, r.Replaced[:]...)
@@ -78,12 +89,12 @@ func (r *Root) Encode() []byte {
 	for _, xattr := range r.Xattrs {
 		buffer = appendBytes(appendBytes(buffer, xattr.Name), xattr.Value)
 	}
-	return r.Content.appendTo(buffer)
+	return r.Delegation.appendTo(r.Content.appendTo(buffer))
 }
 
 // DecodeRoot decodes a root block. The result does not alias block.
 func DecodeRoot(block []byte) (*Root, error) {
-	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion)
+	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion, delegationFormatVersion)
 	r := new(Root)
 	d.readInto(r.Identity[:])
 	d.readInto(r.Parent[:])
@@ -100,8 +111,11 @@ func DecodeRoot(block []byte) (*Root, error) {
 	r.Host = string(d.readBytes("host length", len(block)))
 	r.Xattrs = d.readXattrs()
 	r.Content = d.readContent(r.Kind)
-	if d.err == nil && block[len(rootMagic)] != r.Content.getFormatVersion() {
-		d.fail("format version is %d, and the content has version %d", block[len(rootMagic)], r.Content.getFormatVersion())
+	if d.err == nil && block[len(rootMagic)] == delegationFormatVersion && r.Kind == KindDirectory {
+		r.Delegation = d.readDelegation()
+	}
+	if d.err == nil && block[len(rootMagic)] != r.getFormatVersion() {
+		d.fail("format version is %d, and the content has version %d", block[len(rootMagic)], r.getFormatVersion())
 	}
 	if err := d.finish(); err != nil {
 		return nil, err

@@ -92,7 +92,7 @@ file = open(A + "/f", "w+b")
 file.truncate(1 << 20)
 mapping = mmap.mmap(file.fileno(), 0)
 mapping[:5] = b"msync"
-assert read_file(A + "/f")[:5] == b"msync" and read_file(B + "/f") == b""
+assert read_file(A + "/f")[:5] == b"msync" and not os.path.exists(B + "/f")
 mapping.flush()
 assert read_file(B + "/f") == mapping[:]
 mapping[-5:] = b"close"

@@ -68,7 +68,7 @@ func TestStaleSavesAreRefused(t *testing.T) {
 			assert.ElementsMatch(t, []string{"first", "second"}, c.ReadRefusedSaves(c.A+"/f"))
 			require.Equal(t, "renamed winner", readFile(t, c.B+"/f"))
 			require.NoError(t, saveByRename(c.B+"/f", "merged"))
-			assert.Equal(t, []string{"merged", "renamed winner", "winner", "original", ""}, c.ReadHistory(c.A+"/f"))
+			assert.Equal(t, []string{"merged", "renamed winner", "winner", "original"}, c.ReadHistory(c.A+"/f"))
 		},
 		"in a renamed directory": func(t *testing.T, c testshell.Case) {
 			require.NoError(t, os.Mkdir(c.A+"/old", 0o755))
@@ -161,7 +161,7 @@ func TestCurrentSavesAreAccepted(t *testing.T) {
 			for _, directory := range []string{c.A, c.B, c.A, c.B} {
 				writeFile(t, directory+"/f", directory)
 			}
-			assert.Equal(t, []string{c.B, c.A, c.B, c.A, ""}, c.ReadHistory(c.A+"/f"))
+			assert.Equal(t, []string{c.B, c.A, c.B, c.A}, c.ReadHistory(c.A+"/f"))
 		},
 		"attribute changes": func(t *testing.T, c testshell.Case) {
 			file := openFile(t, c.B+"/f", os.O_RDWR|os.O_CREATE)

@@ -89,7 +89,7 @@ assert list_conflicts() == [("stale", b"work")]`,
 		"start of a child with many unsaved files": `
 for index in range(300): os.write(os.open(f"{A}/{index}", TRUNCATE), b"partial")
 subprocess.run("true")
-assert {os.path.getsize(f"{B}/{index}") for index in range(300)} == {0}
+assert os.listdir(B) == [] and len(os.listdir(A)) == 300
 os._exit(0)`,
 	})
 }
@@ -160,8 +160,11 @@ with contextlib.suppress(OSError):
     for _ in range(50): os.write(d, os.urandom(1 << 20))
 assert_errno(errno.ENOSPC, os.close, d)
 assert_errno(errno.EIO, os.rename, A + "/t.exr.tmp", A + "/t.exr")
-Process().run("d = os.open(A + '/killed.tmp', TRUNCATE); os.write(d, b'half')").kill()
+Process().run("d = os.open(A + '/killed.tmp', os.O_WRONLY | os.O_CREAT); os.write(d, b'half')").kill()
 Process().run("os.rename(A + '/killed.tmp', A + '/t.exr')", "EIO")
+Process().run("d = os.open(A + '/uncommitted.tmp', TRUNCATE); os.write(d, b'half')").kill()
+wait_until(lambda: "uncommitted.tmp" not in os.listdir(A))
+Process().run("os.rename(A + '/uncommitted.tmp', A + '/t.exr')", "ENOENT")
 assert_content(B + "/t.exr", b"good")
 write_file(A + "/t.exr.tmp", b"saved")
 os.rename(A + "/t.exr.tmp", A + "/t.exr")`, nil)
@@ -172,11 +175,11 @@ func TestPeerRestartKeepsBasesAndUnsavedWrites(t *testing.T) {
 for name in "/s.blend", "/notes", "/cache.bin": save_file(B + name, b"base")
 reader = Process().run("read_file(A + '/s.blend'); read_file(A + '/notes')")
 holder = Process().run("lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)")
-exporter = Process().run("d = os.open(A + '/t.tmp', TRUNCATE); os.write(d, b'half')")
+exporter = Process().run("for name, flags in ('/t.tmp', os.O_WRONLY | os.O_CREAT), ('/u.tmp', TRUNCATE): os.write(os.open(A + name, flags), b'half')")
 save_file(B + "/s.blend", b"colleague")
 run_step("kill")
 reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE").run("write_file(A + '/notes', b'current')")
-exporter.run("os.rename(A + '/t.tmp', A + '/notes')", "EIO")
+exporter.run("os.rename(A + '/t.tmp', A + '/notes')", "EIO").run("os.rename(A + '/u.tmp', A + '/notes')", "ENOENT")
 holder.run("write_file(A + '/guarded', b'')", "EIO").run("os.close(lock)", "ENOTCONN").run("write_file(A + '/guarded', b'')")
 
 writer = Process().run("d = os.open(A + '/cache.bin', TRUNCATE); os.write(d, b'unsaved'); os.write(os.open(A + '/job.log', TRUNCATE), b'line')")

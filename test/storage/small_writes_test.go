@@ -13,13 +13,6 @@ import (
 	"github.com/pumalo/pumalo/internal/testcluster"
 )
 
-// startClusterWithPatches returns once the peers know that their new cluster allows patches.
-func startClusterWithPatches(t *testing.T, options testcluster.Options) *testcluster.Cluster {
-	cluster := testcluster.Start(t, options)
-	cluster.WaitForFormatLevel()
-	return cluster
-}
-
 // saveRange writes data in a save of its own. With os.O_APPEND it ignores offset.
 func saveRange(t *testing.T, path string, flags int, data []byte, offset int) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, 0o644)
@@ -36,7 +29,7 @@ func saveRange(t *testing.T, path string, flags int, data []byte, offset int) {
 func TestAppendsTakeSpaceInProportion(t *testing.T) {
 	t.Parallel()
 	const lineCount, lineSize = 1000, 250
-	cluster := startClusterWithPatches(t, testcluster.Options{Mounts: 2})
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 2})
 	expected, initialBytes := newContent(1, lineCount*lineSize), sumPeerMetric(cluster, "pumalo_blockstore_live_bytes")
 	for offset := 0; offset < len(expected); offset += lineSize {
 		saveRange(t, cluster.Mounts[0]+"/job.log", os.O_APPEND, expected[offset:offset+lineSize], 0)
@@ -50,7 +43,7 @@ func TestAppendsTakeSpaceInProportion(t *testing.T) {
 func TestPatchedFileSurvivesCollectionAndEqualsWholeFile(t *testing.T) {
 	t.Parallel()
 	const size, pageSize, retention = 8 << 20, 4 << 10, 2 * time.Second
-	cluster := startClusterWithPatches(t, testcluster.Options{Mounts: 2, Retention: retention, Configure: minimizeCache})
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 2, Retention: retention, Configure: minimizeCache})
 	path, expected, random := cluster.Mounts[0]+"/database", newContent(1, size), rand.New(rand.NewPCG(1, 1))
 	require.NoError(t, os.WriteFile(path, expected, 0o644))
 	for serial := range 200 {
@@ -80,7 +73,7 @@ func TestPatchedFileSurvivesCollectionAndEqualsWholeFile(t *testing.T) {
 
 func TestUnsavedWritesHaveTotalMemoryLimit(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithPatches(t, testcluster.Options{Mounts: 1, Configure: minimizeCache})
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 1, Configure: minimizeCache})
 	getResidentBytes := func() float64 { return cluster.GetMetrics("peer1")["process_resident_memory_bytes"] }
 	initialBytes, data := getResidentBytes(), newContent(1, 200<<10)
 	require.Positive(t, initialBytes)

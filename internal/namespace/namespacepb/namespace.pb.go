@@ -7,12 +7,11 @@
 package namespacepb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -111,6 +110,7 @@ type Operation struct {
 	// If set, the operation applies only while this lock session lasts. It is then sent by ApplyFencedOperation.
 	LockSession         string `protobuf:"bytes,19,opt,name=lock_session,json=lockSession,proto3" json:"lock_session,omitempty"`
 	LockSessionRevision uint64 `protobuf:"varint,20,opt,name=lock_session_revision,json=lockSessionRevision,proto3" json:"lock_session_revision,omitempty"`
+	IsPrepared          bool   `protobuf:"varint,30,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"` // create: the origin has checked the permissions, and new_root has its final owner and mode
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -283,6 +283,13 @@ func (x *Operation) GetLockSessionRevision() uint64 {
 		return x.LockSessionRevision
 	}
 	return 0
+}
+
+func (x *Operation) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
 }
 
 type Base struct {
@@ -624,6 +631,95 @@ func (x *ContentionReply) GetIsContended() bool {
 	return false
 }
 
+// RecallRequest asks the holder of a delegation to commit the names that it has reserved, and to remove the delegation.
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecallRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type RecallReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallReply) Reset() {
+	*x = RecallReply{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallReply) ProtoMessage() {}
+
+func (x *RecallReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
+func (*RecallReply) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+}
+
 type Node struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Identity       []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -636,7 +732,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +744,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +757,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -696,7 +792,7 @@ var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescrip
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\n" +
-	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xdb\x06\n" +
+	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xfc\x06\n" +
 	"\tOperation\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .pumalo.namespace.Operation.KindR\x04kind\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x12\n" +
@@ -721,7 +817,9 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x0frequest_session\x18\x11 \x01(\fR\x0erequestSession\x12)\n" +
 	"\x10request_sequence\x18\x12 \x01(\x04R\x0frequestSequence\x12!\n" +
 	"\flock_session\x18\x13 \x01(\tR\vlockSession\x122\n" +
-	"\x15lock_session_revision\x18\x14 \x01(\x04R\x13lockSessionRevision\"\xa8\x01\n" +
+	"\x15lock_session_revision\x18\x14 \x01(\x04R\x13lockSessionRevision\x12\x1f\n" +
+	"\vis_prepared\x18\x1e \x01(\bR\n" +
+	"isPrepared\"\xa8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\r\n" +
@@ -753,7 +851,11 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x11ContentionRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"4\n" +
 	"\x0fContentionReply\x12!\n" +
-	"\fis_contended\x18\x01 \x01(\bR\visContended\"\x83\x01\n" +
+	"\fis_contended\x18\x01 \x01(\bR\visContended\"C\n" +
+	"\rRecallRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\r\n" +
+	"\vRecallReply\"\x83\x01\n" +
 	"\x04Node\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
@@ -773,7 +875,7 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
@@ -783,19 +885,21 @@ var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(*AbsenceReply)(nil),      // 5: pumalo.namespace.AbsenceReply
 	(*ContentionRequest)(nil), // 6: pumalo.namespace.ContentionRequest
 	(*ContentionReply)(nil),   // 7: pumalo.namespace.ContentionReply
-	(*Node)(nil),              // 8: pumalo.namespace.Node
+	(*RecallRequest)(nil),     // 8: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),       // 9: pumalo.namespace.RecallReply
+	(*Node)(nil),              // 10: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
-	0, // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	2, // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	2, // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	8, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	8, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
+	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	10, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	10, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -809,7 +913,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,18 @@ func Start(t testing.TB, options Options) *Cluster {
 	return cluster
 }
 
+// Isolate cuts a peer off from every other node, until Network.Heal.
+func (c *Cluster) Isolate(peerIndex int) {
+	isolated, addresses := c.Namespaces[peerIndex].Transport.Address(), c.Ring.GetAddresses()
+	for _, peer := range c.Namespaces {
+		addresses = append(addresses, peer.Transport.Address())
+	}
+	for _, address := range addresses {
+		c.Network.SetReachable(isolated, address, address == isolated)
+		c.Network.SetReachable(address, isolated, address == isolated)
+	}
+}
+
 // newVersionStore returns the store of a peer in a cluster that allows patches.
 func newVersionStore(blocks version.Getter) *version.Store {
 	store := version.NewStore(blocks, versionCacheBytes)
