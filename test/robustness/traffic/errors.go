@@ -15,7 +15,7 @@ var errorCodes = map[error]string{
 	client.ErrStale: "ErrStale", client.ErrUnavailable: "ErrUnavailable", client.ErrOutcomeUnknown: "ErrOutcomeUnknown",
 	client.ErrOverloaded: "ErrOverloaded", client.ErrExpired: "ErrExpired", client.ErrNotFound: "ErrNotFound",
 	client.ErrExists: "ErrExists", client.ErrNoSpace: "ErrNoSpace", errInvalidContent: "invalid content", errNotMounted: "not mounted",
-	errTaskStart: "not started",
+	errTaskStart: "not started", errNeverCommitted: "never committed",
 }
 
 // refusalCodes are the errors that state that the precondition of an operation was false.

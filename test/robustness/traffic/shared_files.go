@@ -3,6 +3,7 @@ package traffic
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -106,8 +107,19 @@ func (w *worker) recordMountSave(kind history.Kind, key string, base history.Val
 	w.renameOntoKey(kind, "mount rename, "+purpose, temporaryPath, key, base, value)
 }
 
+const failedCloseMethod = "mount rename, failed close"
+
+// errNeverCommitted is a failure without any effect, which says nothing of the key.
+var errNeverCommitted = errors.New("the temporary file disappeared with its failed save")
+
 func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key string, base, value history.Value) {
-	rename := w.recordChange(kind, method, key, base, value, func(*history.Operation) error { return unix.Rename(temporaryPath, key) })
+	rename := w.recordChange(kind, method, key, base, value, func(*history.Operation) error {
+		err := unix.Rename(temporaryPath, key)
+		if method == failedCloseMethod && errors.Is(err, unix.ENOENT) {
+			return errNeverCommitted
+		}
+		return err
+	})
 	if rename.Outcome == history.Refused {
 		_ = unix.Unlink(temporaryPath) // only saves space
 		w.readRefusedSave(rename)
@@ -126,7 +138,7 @@ func (w *worker) saveIgnoringClose(key string, base history.Value) {
 		return err
 	})
 	if err != nil {
-		method = "mount rename, failed close"
+		method = failedCloseMethod
 	}
 	if w.recoverMount(err); isWritten && w.waitUntilWritable(path.Dir(key)) {
 		w.renameOntoKey(history.Swap, method, temporaryPath, key, base, value)
