@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxSpinTime covers a caller's wake-up and its next system call, on a virtual machine.
-	maxSpinTime = 100 * time.Microsecond
+	// maxSpinTime covers a caller's wake-up on a virtual machine, its wait behind another thread, and its next system call.
+	maxSpinTime = 400 * time.Microsecond
 	// surplusSpinTime keeps an additional reader through short gaps, because starting one costs a wake-up.
 	surplusSpinTime = 30 * time.Microsecond
 	// maxSpinCredit is how many spins in a row may fail before spinning stops.
@@ -48,6 +48,7 @@ func readRepeatedly(device int, buffer []byte, timeout time.Duration) (int, erro
 		if length, err := readDevice(device, buffer); !errors.Is(err, unix.EAGAIN) {
 			return length, err
 		}
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The caller is often queued on this core although others are idle.
 	}
 	return 0, unix.EAGAIN
 }
