@@ -86,7 +86,7 @@ func (r *request) evaluatePastChildren(children ...tree.Child) ([]pastChild, err
 		evaluated[index] = pastChild{Node: child.Node, pastName: pastName{entry: entries[index], path: r.inode.past.path + "/" + child.Name,
 			linkTarget: r.findRelativeTarget(child.Node)}}
 	}
-	if r.fs.view.hasCurrentPermissions() {
+	if r.fs.view.hasCurrentPermissions(r.inode, children) {
 		for index := range evaluated {
 			evaluated[index].access = namespace.PastAccess{IsReachable: true, Granted: readAndExecute}
 		}

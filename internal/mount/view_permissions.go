@@ -2,11 +2,13 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
 // The intervals of CheckPermissions, for directories and for files.
@@ -15,9 +17,22 @@ const (
 	FileCheckInterval      = pastEntryTimeout
 )
 
-// hasCurrentPermissions reports whether the view is so recent that its own permissions stand for today's.
-func (v *View) hasCurrentPermissions() bool {
-	return v != nil && v.WasCurrentSince(time.Now().Add(-DirectoryCheckInterval))
+// hasCurrentPermissions reports whether the view's own permissions of children, which are in directory, stand for
+// today's. They do if the kernel could have had these entries cached, since then no poll would have dropped them yet.
+func (v *View) hasCurrentPermissions(directory *inode, children []tree.Child) bool {
+	if v == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	age := time.Since(v.currentTime)
+	if age < DirectoryCheckInterval {
+		return true
+	}
+	isPolled := directory.isPolled.Load() && !v.isOverflowed && (v.isForTasks || !v.pollingEnd.IsZero())
+	return isPolled && !slices.ContainsFunc(children, func(child tree.Child) bool {
+		return child.IsDirectory() || child.Exists() && age >= FileCheckInterval
+	})
 }
 
 // pollUntil checks the directories of a pinned mount until end, so that one that nobody uses costs the ring nothing.
