@@ -66,7 +66,12 @@ var defaultSaveRules = SaveRules{
 func (r *SaveRules) Classify(name string) SaveRule {
 	name = strings.ToLower(name)
 	matches := func(pattern string) bool {
-		isMatch, _ := path.Match(strings.ToLower(pattern), name)
+		pattern = strings.ToLower(pattern)
+		// Every open comes here, and path.Match is slow to refuse a suffix.
+		if suffix := pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]; !strings.HasSuffix(name, suffix) {
+			return false
+		}
+		isMatch, _ := path.Match(pattern, name)
 		return isMatch
 	}
 	switch {
