@@ -119,11 +119,7 @@ func (t *inodeTable) getName(entry dentry) openfile.Name {
 	if entry.parent == nil {
 		return openfile.Name{}
 	}
-	path := t.getPath(entry.parent)
-	if path != "/" {
-		path += "/"
-	}
-	return openfile.Name{Directory: entry.parent.identity, Name: entry.name, Path: path + entry.name}
+	return openfile.Name{Directory: entry.parent.identity, Name: entry.name, Path: t.getEntryPath(entry)}
 }
 
 // newNameGetter returns a function for the name by which file was found last.

@@ -1,8 +1,8 @@
 package mount
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,13 +198,18 @@ func (i *inode) getDentryLocked() dentry {
 }
 
 // getPath returns the path from the tree's root by which child was found last.
-func (t *inodeTable) getPath(child *inode) string {
+func (t *inodeTable) getPath(child *inode) string { return t.getEntryPath(t.getDentry(child)) }
+
+// getEntryPath allocates only its result, because every lookup calls it.
+func (t *inodeTable) getEntryPath(entry dentry) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	names := make([]string, 0, 16)
-	for entry := child.getDentryLocked(); entry.parent != nil && len(names) < maxDepth; entry = entry.parent.getDentryLocked() {
+	names, path := make([]string, 0, 16), make([]byte, 0, 256)
+	for ; entry.parent != nil && len(names) < maxDepth; entry = entry.parent.getDentryLocked() {
 		names = append(names, entry.name)
 	}
-	slices.Reverse(names)
-	return "/" + strings.Join(names, "/")
+	for _, name := range slices.Backward(names) {
+		path = append(append(path, '/'), name...)
+	}
+	return cmp.Or(string(path), "/")
 }

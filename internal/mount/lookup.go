@@ -95,22 +95,20 @@ func (r *request) isAbsentAtBatcher(name string) bool {
 
 // findChild returns the node that name has in the request's directory, and that directory.
 func (r *request) findChild(name string) (child, parent tree.Node, err error) {
-	lookup, isRecorded := (*tree.Snapshot).LookupWithPrefetch, r.inode.kind == currentDirectory || r.fs.isPinned()
+	isFill := r.isFill()
+	isRecorded := !isFill && (r.inode.kind == currentDirectory || r.fs.isPinned())
 	var taskID uint32
 	var path string
-	if r.isFill() {
-		lookup, isRecorded = (*tree.Snapshot).Lookup, false
-	} else if isRecorded {
-		if taskID, path = r.getThread().processID, r.getName(name).Path; r.fs.accesses.IsPredicted(taskID, path) {
-			lookup = (*tree.Snapshot).Lookup
-		}
+	if isRecorded {
+		taskID, path = r.getThread().processID, r.getName(name).Path
 	}
+	isPredicted := func() bool { return isFill || isRecorded && r.fs.accesses.IsPredicted(taskID, path) }
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parent = directory
-		child, err = lookup(snapshot, r, directory, name)
+		child, err = snapshot.LookupWithPrefetch(r, directory, name, isPredicted)
 		return err
 	})
 	if isRecorded && err == nil {

@@ -130,8 +130,8 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 	for index, entry := range entries {
 		identities[len(entries)+index] = entry.identity
 		if directory := e.accesses[entry.Parent].atPath; directory.IsDirectory() {
-			if e.current != nil && len(entries) == 1 { // A program that looks up one name will need its neighbors.
-				if _, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name); err != nil {
+			if e.current != nil && len(entries) == 1 && entry.kind == version.KindFile { // A program that looks up one file will need its neighbors.
+				if _, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name, func() bool { return false }); err != nil {
 					return nil, nil, err
 				}
 			}

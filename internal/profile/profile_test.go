@@ -149,6 +149,19 @@ func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
 	})
 }
 
+func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", shotFileCount)
+		f.load(1, paths, 0)
+		f.recorders[1].RecordLookup(1, "/shot/unpublished", tree.Node{})
+		time.Sleep(reportDelay)
+		f.load(2, paths[:10], roundTrip)
+		require.Contains(t, f.listPrefetchedFiles(2), "/shot/unpublished")
+		require.True(t, f.recorders[2].IsPredicted(1, paths[shotFileCount-1]))
+		require.False(t, f.recorders[2].IsPredicted(1, "/shot/unpublished"))
+	})
+}
+
 func TestProfileFollowsAReplacedDirectory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.runTask(1, f.createFiles("shot", shotFileCount))

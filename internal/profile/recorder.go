@@ -55,11 +55,18 @@ type trace struct {
 	files    []*tracedAccess
 	// firstIndexes has the index of the first access at or below each directory.
 	firstIndexes map[string]int
-	predictions  map[string]*session
+	predictions  map[string]prediction
 	sessions     []*session
 	queryBudget  int
 	lastNewTime  time.Time
 	isEnded      bool
+}
+
+// prediction is a name that the profile of a session lists.
+type prediction struct {
+	*session
+	// isComplete is set if the name existed for a task that has ended.
+	isComplete bool
 }
 
 type tracedAccess struct {
@@ -74,12 +81,12 @@ func (s *Service) NewRecorder(config RecorderConfig) *Recorder {
 	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}}
 }
 
-// IsPredicted reports whether a profile has listed path for the task, so that no other prefetching is needed for it.
+// IsPredicted reports whether an earlier task has used what exists at path, so that the profile also has what follows it.
 func (r *Recorder) IsPredicted(taskID uint32, path string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := r.traces[taskID]
-	return t != nil && t.predictions[path] != nil
+	return t != nil && t.predictions[path].isComplete
 }
 
 // RecordLookup records that a task has found node, which may not exist, under path.
@@ -91,7 +98,7 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 		return
 	}
 	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}}
-	if predictor := t.predictions[path]; predictor != nil {
+	if predictor := t.predictions[path].session; predictor != nil {
 		access.wasPredicted = true
 		predictor.recordHitLocked()
 		r.service.predictedLookups.Inc()
@@ -134,7 +141,7 @@ func (r *Recorder) findTraceLocked(taskID uint32) *trace {
 			r.traces = map[uint32]*trace{}
 			go r.sweepTraces()
 		}
-		t = &trace{byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]*session{}, queryBudget: queriesPerSession}
+		t = &trace{byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{}, queryBudget: queriesPerSession}
 		r.traces[taskID] = t
 	}
 	return t
@@ -147,7 +154,7 @@ func (r *Recorder) enterDirectoryLocked(t *trace, directory string) {
 			return
 		}
 		t.firstIndexes[directory] = len(t.accesses)
-		if t.queryBudget > 0 && t.predictions[directory] == nil && !t.isRecordingFirstLoad(directory) {
+		if t.queryBudget > 0 && !t.predictions[directory].isComplete && !t.isRecordingFirstLoad(directory) {
 			t.queryBudget--
 			go r.queryProfile(t, directory)
 		}

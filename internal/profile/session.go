@@ -50,6 +50,7 @@ type session struct {
 	prefetcher            *prefetcher
 	sentChangeCounts      map[*tracedAccess]int
 	firstUnconfirmedIndex int
+	exchangedCount        int
 }
 
 // addSessionLocked returns nil if the trace has no room for the session, or has it already.
@@ -90,6 +91,9 @@ func (s *session) run(offered page) {
 			continue
 		case !offered.hasMore:
 			goroutine.Sleep(service.lifetime, minLiveInterval+time.Since(startTime)/liveIntervalPart)
+			if s.isIdle() {
+				continue
+			}
 		}
 		additions, accessCount := s.takeAdditions()
 		var err error
@@ -106,9 +110,9 @@ func (s *session) admitLocked() (admitted []Access) {
 	count := 0
 	for ; count < len(s.pending) && s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount); count++ {
 		access := s.pending[count]
-		predictor, used := s.trace.predictions[access.Path], s.trace.byPath[access.Path]
+		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
-			s.trace.predictions[access.Path] = s
+			s.trace.predictions[access.Path] = prediction{s, s.isEstablished && !access.Identity.IsZero()}
 		}
 		switch {
 		case used != nil && predictor == nil:
@@ -148,6 +152,13 @@ func (s *session) advanceWindowLocked() {
 	s.progress.Notify()
 }
 
+// isIdle reports whether the task has used no new name since the last exchange, so that it has nothing to give or gain.
+func (s *session) isIdle() bool {
+	s.recorder.mu.Lock()
+	defer s.recorder.mu.Unlock()
+	return s.exchangedCount == len(s.trace.accesses)
+}
+
 // takeAdditions returns what the task has used since the last call that no profile had predicted, and its progress.
 func (s *session) takeAdditions() (additions []Access, accessCount int) {
 	// A file's reads follow its lookup, so the last accesses are examined again.
@@ -165,7 +176,7 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 			additions = append(additions, access.Access)
 		}
 	}
-	s.firstUnconfirmedIndex = max(s.firstUnconfirmedIndex, end-reexaminedCount)
+	s.firstUnconfirmedIndex, s.exchangedCount = max(s.firstUnconfirmedIndex, end-reexaminedCount), end
 	return additions, len(accesses) - s.firstIndex
 }
 
@@ -178,7 +189,7 @@ func (s *session) report() {
 		if accesses = append(accesses, access.Access); !access.Identity.IsZero() && !access.IsDirectory {
 			fileCount++
 		}
-		if s.trace.predictions[access.Path] == nil {
+		if s.trace.predictions[access.Path].session == nil {
 			unpredictedCount++
 		}
 	}

@@ -23,8 +23,10 @@ const (
 	maxEntriesBelowNeighbors = 3 * prefetchWindow
 	// subtreeInterval is the least time between two prefetches of a subtree. The later ones load what has changed.
 	subtreeInterval = time.Second
-	maxSubtreeTimes = 8192
-	prefetchTimeout = 5 * time.Second
+	// largeSubtreeInterval applies to one with more than maxSubtreeEntries, of which a program uses little.
+	largeSubtreeInterval = time.Minute
+	maxSubtreeTimes      = 8192
+	prefetchTimeout      = 5 * time.Second
 
 	// A large file is often read sparsely, so only the kernel's largest first read of it is prefetched.
 	largeFileSize       = 1 << 20
@@ -35,8 +37,9 @@ const (
 	contentBudgetCapacity = 128
 )
 
-// LookupWithPrefetch is Lookup for a program's own calls, which predict its next ones.
-func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string) (Node, error) {
+// LookupWithPrefetch is Lookup for a program's own calls, which predict its next ones. It prefetches nothing if
+// isPredicted reports that those are being loaded already.
+func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string, isPredicted func() bool) (Node, error) {
 	entry, isFound, err := s.findEntry(ctx, directory, name)
 	if !isFound {
 		return Node{}, err
@@ -44,14 +47,14 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	wasPrefetched := s.tree.rootBudget.recordUse(s.getPrefetchKey(entry.Identity))
 	node, isCached := s.getCachedNode(entry.Identity)
 	isMiss := !wasPrefetched && (!isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity))
-	if isMiss && directory.Root.Content.Size > 1 {
+	if isMiss && directory.Root.Content.Size > 1 && !isPredicted() {
 		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
 	}
-	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) {
-		s.tree.subtreeTimes.Set(s.getPrefetchKey(node.Identity), time.Now())
+	if isSmallDirectory(node) && s.isSubtreeDue(node) && !isPredicted() {
+		s.delaySubtree(node, subtreeInterval)
 		top := node // Capturing node would allocate it on every lookup.
 		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
 	}
@@ -79,8 +82,12 @@ func (s *Snapshot) getPrefetchKey(identity id.Identity) fixedKey {
 }
 
 func (s *Snapshot) isSubtreeDue(directory Node) bool {
-	prefetchTime, _ := s.tree.subtreeTimes.GetIfPresent(s.getPrefetchKey(directory.Identity))
-	return time.Since(prefetchTime) >= subtreeInterval
+	dueTime, _ := s.tree.subtreeTimes.GetIfPresent(s.getPrefetchKey(directory.Identity))
+	return !time.Now().Before(dueTime)
+}
+
+func (s *Snapshot) delaySubtree(directory Node, delay time.Duration) {
+	s.tree.subtreeTimes.Set(s.getPrefetchKey(directory.Identity), time.Now().Add(delay))
 }
 
 // RecordFirstRead tells the prefetcher that a program reads the start of file.
@@ -130,14 +137,13 @@ func (p prefetch) loadSubtree(top Node) {
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, top.Root.Content, "", prefetchWindow)
 	children := p.loadEntries(entries)
 	p.loadFirstBlocks(children)
-	for _, directory := range p.loadLevels(children, maxSubtreeEntries-len(entries)) {
-		p.tree.subtreeTimes.Set(p.getPrefetchKey(directory.Identity), time.Now())
+	if !p.loadLevels(children, maxSubtreeEntries-len(entries)) {
+		p.delaySubtree(top, largeSubtreeInterval)
 	}
 }
 
-// loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount. If
-// none does, it returns all those directories.
-func (p prefetch) loadLevels(level []Node, maxEntryCount int) (directories []Node) {
+// loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount.
+func (p prefetch) loadLevels(level []Node, maxEntryCount int) (isComplete bool) {
 	for len(level) > 0 {
 		var entries []version.Entry
 		for _, node := range level {
@@ -145,13 +151,13 @@ func (p prefetch) loadLevels(level []Node, maxEntryCount int) (directories []Nod
 				continue
 			}
 			children, _ := p.tree.Versions.ListEntries(p.ctx, node.Root.Content, "", prefetchWindow)
-			if entries, directories = append(entries, children...), append(directories, node); len(entries) > maxEntryCount {
-				return nil
+			if entries = append(entries, children...); len(entries) > maxEntryCount {
+				return false
 			}
 		}
 		level, maxEntryCount = p.loadEntries(entries), maxEntryCount-len(entries)
 	}
-	return directories
+	return true
 }
 
 // loadEntries loads the roots of entries, as far as the budget allows. It returns the directories among them, and

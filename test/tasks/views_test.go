@@ -167,5 +167,5 @@ func TestProfileFillsTheKernelCacheAndRevealsNothing(t *testing.T) {
 	waitUntilCached("shot/500", `stat $A/shot/new-$RANDOM`)
 	require.False(t, isCached(view, "shot/799"))
 	require.Contains(t, task.runLine(`stat $A/shot/private/secret`), "Permission denied")
-	waitUntilCached("shot/799", `cat $(seq -f $A/shot/%g 100 $((620 + attempt++ % 50))) >/dev/null`)
+	waitUntilCached("shot/799", `last=$((620 + attempt++ % 50)); cat $(seq -f $A/shot/%g 100 $last) >/dev/null`)
 }
