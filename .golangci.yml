@@ -111,6 +111,18 @@ linters:
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/tree
+        policy:
+          files: ["**/internal/{audit,policy}/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/policy
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
         namespace:
           files: ["**/internal/namespace/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -123,6 +135,7 @@ linters:
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/policy
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/tree
@@ -162,6 +175,26 @@ linters:
             - github.com/pumalo/pumalo/internal/retention
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/version
+        control:
+          files: ["**/internal/{checkout,purge,quota}/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/audit
+            - github.com/pumalo/pumalo/internal/errkind
+            - github.com/pumalo/pumalo/internal/gc
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/history
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/namespace
+            - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/policy
+            - github.com/pumalo/pumalo/internal/purge
+            - github.com/pumalo/pumalo/internal/quota
+            - github.com/pumalo/pumalo/internal/retention
+            - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
         profile:
           files: ["**/internal/profile/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
@@ -186,6 +219,7 @@ linters:
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/pointer
+            - github.com/pumalo/pumalo/internal/policy
             - github.com/pumalo/pumalo/internal/storage
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version

@@ -10,7 +10,7 @@ import (
 // Conflict is content that was not saved, or that may have been overwritten unread. Its bytes are kept for the
 // retention period.
 type Conflict struct {
-	// Reason is "stale", "lock_lost", "killed", "stopped", "failed" or "overwritten"; see `pumalo conflicts --help`.
+	// Reason is "stale", "lock_lost", "checked_out", "killed", "stopped", "failed" or "overwritten"; see `pumalo conflicts --help`.
 	Reason       string
 	Path         string
 	Time         time.Time

@@ -23,19 +23,22 @@ var (
 	ErrOverloaded error = errkind.Overloaded
 	// ErrExpired means that the time, commit index or version is past retention.
 	ErrExpired error = errkind.Expired
+	// ErrCheckedOut refuses a change to a path that another user has checked out. Its text names that user.
+	ErrCheckedOut error = errkind.CheckedOut
 	// ErrNoPeer means that the socket accepts no connection. Such an error is also ErrUnavailable.
 	ErrNoPeer = errors.New("cannot connect to a peer")
 
-	ErrNotFound     error = errkind.NotFound     // ENOENT
-	ErrExists       error = errkind.Exists       // EEXIST
-	ErrNotDirectory error = errkind.NotDirectory // ENOTDIR
-	ErrIsDirectory  error = errkind.IsDirectory  // EISDIR
-	ErrNotEmpty     error = errkind.NotEmpty     // ENOTEMPTY
-	ErrAccessDenied error = errkind.AccessDenied // EACCES
-	ErrNotPermitted error = errkind.NotPermitted // EPERM
-	ErrReadOnly     error = errkind.ReadOnly     // EROFS
-	ErrNoSpace      error = errkind.NoSpace      // ENOSPC
-	ErrInvalid      error = errkind.Invalid      // EINVAL
+	ErrNotFound      error = errkind.NotFound      // ENOENT
+	ErrExists        error = errkind.Exists        // EEXIST
+	ErrNotDirectory  error = errkind.NotDirectory  // ENOTDIR
+	ErrIsDirectory   error = errkind.IsDirectory   // EISDIR
+	ErrNotEmpty      error = errkind.NotEmpty      // ENOTEMPTY
+	ErrAccessDenied  error = errkind.AccessDenied  // EACCES
+	ErrNotPermitted  error = errkind.NotPermitted  // EPERM
+	ErrReadOnly      error = errkind.ReadOnly      // EROFS
+	ErrNoSpace       error = errkind.NoSpace       // ENOSPC
+	ErrQuotaExceeded error = errkind.QuotaExceeded // EDQUOT
+	ErrInvalid       error = errkind.Invalid       // EINVAL
 )
 
 // peerError is an error that a request returned.

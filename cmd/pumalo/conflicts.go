@@ -40,6 +40,7 @@ that at or below that path. Root sees every user's. The reasons are:
 
   stale        Someone else had saved or deleted the file first.
   lock_lost    The program held a lock that had expired.
+  checked_out  Another user checked the file out while the program had it open.
   killed       The program died of a signal while it saved.
   stopped      The peer was stopped while the program saved.
   failed       The cluster did not confirm the save. It may have arrived all the same.
@@ -88,6 +89,7 @@ func newConflictJSON(conflict client.Conflict) conflictJSON {
 // conflictDescriptions has each reason but "stale".
 var conflictDescriptions = map[string]struct{ label, cause string }{
 	"lock_lost":   {"Refused", "the program held a lock that had expired"},
+	"checked_out": {"Refused", "another user had checked it out"},
 	"killed":      {"Unsaved", "the program died of a signal"},
 	"stopped":     {"Unsaved", "the peer was stopped"},
 	"failed":      {"Unsaved", "the cluster did not confirm the save"},

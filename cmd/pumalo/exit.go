@@ -32,7 +32,7 @@ const exitCodeHelp = `Exit codes:
   0    success
   1    other failure
   2    usage error
-  3    stale update, refused
+  3    refused: a stale update, or a path that another user has checked out
   4    unavailable; nothing was changed
   5    not found
   6    timeout or lost connection with unknown outcome
@@ -44,6 +44,8 @@ var outcomes = map[errkind.Kind]struct {
 	hint     string
 }{
 	errkind.Stale:          {exitStale, "Read the current version, apply the change to it, and save again. `pumalo log PATH` shows who saved it."},
+	errkind.CheckedOut:     {exitStale, "Ask that user to run `pumalo checkin PATH`. Root can add --force."},
+	errkind.QuotaExceeded:  {exitFailure, "`pumalo du DIRECTORY` shows what takes the space. Deleted files count until they expire, or root purges them."},
 	errkind.Unavailable:    {exitUnavailable, "Run `pumalo status` for the cause, then try again."},
 	errkind.Overloaded:     {exitUnavailable, "Try again with fewer concurrent requests. `pumalo top` shows the load."},
 	errkind.NotFound:       {exitNotFound, ""},

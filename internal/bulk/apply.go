@@ -155,6 +155,7 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 		return nil
 	}
 	if a.canSaveInPlace(template, current) {
+		a.change.SetDirectory(target.Parent.Identity)
 		err = a.change.Modify(ctx, current, func(_ *namespace.Credentials, root *version.Root) error {
 			root.Content = template.Content
 			a.setFileAttributes(root, target.Parent, template)

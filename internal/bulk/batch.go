@@ -115,7 +115,7 @@ func (b *Batch) getPath(entryIndex int) string {
 // isRefusal reports whether err concerns one entry, as opposed to the cluster.
 func isRefusal(err error) bool {
 	return slices.Contains([]errkind.Kind{errkind.Stale, errkind.Exists, errkind.NotDirectory, errkind.IsDirectory, errkind.AccessDenied,
-		errkind.NotPermitted, errkind.NameTooLong, errkind.ReadOnly, errkind.Invalid, errkind.TooLarge}, errkind.Of(err))
+		errkind.NotPermitted, errkind.CheckedOut, errkind.NameTooLong, errkind.ReadOnly, errkind.Invalid, errkind.TooLarge}, errkind.Of(err))
 }
 
 // Commit applies the batch as one transaction.

@@ -43,6 +43,8 @@ const (
 	LockLost // the lock session on which the operation depends has expired, and nothing was changed
 	TooManyLocks
 	Deadlock
+	CheckedOut // another user has checked the path out
+	QuotaExceeded
 )
 
 var descriptions = [...]struct {
@@ -77,6 +79,8 @@ var descriptions = [...]struct {
 	LockLost:       {"the lock has expired", syscall.EIO},
 	TooManyLocks:   {"too many locks", syscall.ENOLCK},
 	Deadlock:       {"waiting for the lock would deadlock", syscall.EDEADLK},
+	CheckedOut:     {"another user has checked it out", syscall.EACCES},
+	QuotaExceeded:  {"quota exceeded", syscall.EDQUOT},
 }
 
 // normalize maps a kind from a later release to Internal.

@@ -36,3 +36,12 @@ func (i Identity) IsZero() bool { return i == Identity{} }
 func (i Identity) InodeNumber() uint64 { return binary.BigEndian.Uint64(i[:8]) }
 
 func (i Identity) String() string { return hex.EncodeToString(i[:]) }
+
+// ParseIdentity is the inverse of Identity.String.
+func ParseIdentity(text string) (Identity, error) {
+	data, err := hex.DecodeString(text)
+	if err != nil {
+		return Identity{}, errkind.Invalid.Errorf("identity %q is not hexadecimal", text)
+	}
+	return IdentityFromBytes(data)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/purge"
+	"github.com/pumalo/pumalo/internal/quota"
 )
 
 // Config holds the parts of a peer that the local API exposes.
@@ -28,6 +29,7 @@ type Config struct {
 	Collector *gc.Collector
 	Checker   *fsck.Checker
 	Purger    *purge.Purger
+	Quotas    *quota.Service
 	// CheckUpgraded fails while some node may be of a release that ignores checkouts, quotas and purges.
 	CheckUpgraded func(context.Context) error
 

@@ -1,14 +1,17 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -24,6 +27,9 @@ func init() {
 // contentUpload is the content of one new version, whose blocks stream to their holders as they arrive.
 type contentUpload struct {
 	upload storage.Upload
+	// directory is where the content will be saved, if that is known before it is sent.
+	directory id.Identity
+	byteCount atomic.Int64
 
 	// mu serializes the pipelined writes and the final put, and is held across network calls.
 	mu     sync.Mutex
@@ -60,10 +66,15 @@ func (s *Server) handleOpenUpload(ctx context.Context, caller *rpc.Caller, desti
 	if err == nil && location.Node.Pointer.Version != replaces {
 		err = newStaleError(location.Node, replaces)
 	}
+	if err == nil {
+		err = s.Namespace.Policy.CheckOpen(ctx, caller.UID, policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node, !location.Node.Exists())
+	}
 	if err != nil {
 		return nil, err
 	}
-	handle, err := s.handles.add(caller, s.newContentUpload())
+	upload := s.newContentUpload()
+	upload.directory = location.Parent.Identity
+	handle, err := s.handles.add(caller, upload)
 	return &localapipb.OpenUploadResponse{Handle: handle}, err
 }
 
@@ -73,6 +84,11 @@ func (s *Server) handleWrite(ctx context.Context, caller *rpc.Caller, request *l
 		return nil, err
 	}
 	s.recordActivity(activity.Write, nil, int64(len(request.Data)))
+	if err := s.Namespace.Policy.CheckWrite(ctx, caller.UID, upload.directory, upload.byteCount.Add(int64(len(request.Data)))); err != nil {
+		upload.mu.Lock()
+		upload.failure = cmp.Or(upload.failure, err)
+		upload.mu.Unlock()
+	}
 	return &localapipb.Empty{}, upload.write(ctx, request.Data, request.Offset)
 }
 
@@ -104,7 +120,8 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 
 	var saved tree.Node
 	credentials := s.getCredentials(caller)
-	save := namespace.SaveRequest{Replaces: location.Node, RequireExactVersion: true, Content: content, Upload: upload.upload, Path: string(request.Destination.GetPath())}
+	save := namespace.SaveRequest{Replaces: location.Node, RequireExactVersion: true, Content: content, Upload: upload.upload,
+		Directory: location.Parent.Identity, Path: string(request.Destination.GetPath())}
 	switch {
 	case replaces.IsZero():
 		node := namespace.NewNode{Kind: version.KindFile, Mode: decodeMode(request.Destination.GetMode()), Content: content, Upload: upload.upload}

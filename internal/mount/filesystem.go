@@ -104,6 +104,8 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	if errno == syscall.EIO || errno == syscall.ENOSPC || errno == syscall.ESTALE {
 		fs.failures.WithLabelValues(unix.ErrnoName(errno)).Inc()
 		fs.Logger.Warn("a call on the mount failed", "operation", operation, "path", fs.inodes.getPath(r.inode), "uid", header.Uid, "error", err)
+	} else if errno == syscall.EDQUOT || errno == syscall.EACCES && errkind.Of(err) == errkind.CheckedOut {
+		fs.Logger.Info("a call on the mount was refused", "operation", operation, "uid", header.Uid, "error", err)
 	}
 	return fuse.Status(errno)
 }

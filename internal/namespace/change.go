@@ -22,6 +22,7 @@ type Change struct {
 	author      tree.Author
 	// isPrepared states that the permissions of a create were checked when its file was opened.
 	isPrepared bool
+	directory  id.Identity // see SetDirectory
 }
 
 // Update runs build on the current tree and commits what it drafts, as tree.Tree.Update does. The commit is conditional

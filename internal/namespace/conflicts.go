@@ -31,6 +31,7 @@ type ConflictReason string
 const (
 	ConflictStale       ConflictReason = "stale"       // someone else saved or deleted the file first
 	ConflictLockLost    ConflictReason = "lock_lost"   // a lock of the writer had expired
+	ConflictCheckedOut  ConflictReason = "checked_out" // another user checked the file out while it was open
 	ConflictKilled      ConflictReason = "killed"      // the writer died of a signal
 	ConflictStopped     ConflictReason = "stopped"     // the peer stopped while the file was open
 	ConflictFailed      ConflictReason = "failed"      // the cluster did not confirm the save

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -33,6 +35,7 @@ type Config struct {
 	// DefersCreates reports whether every peer knows deferred creates and delegations. Nil means true.
 	DefersCreates func() bool
 	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Namespace is one peer's POSIX view of the tree. It is safe for concurrent use.
@@ -40,6 +43,8 @@ type Namespace struct {
 	Config
 	// Locks has this peer's flock and fcntl locks.
 	Locks *filelock.Client
+	// Policy enforces checkouts and quotas.
+	Policy *policy.Enforcer
 
 	host string
 	// lifetime ends at Close, and with it all background work.
@@ -70,6 +75,7 @@ func New(config Config) *Namespace {
 	}
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
+	n.Policy = policy.New(config.Tree, config.Metrics)
 	n.batches.initialize()
 	n.delegations.held, n.delegations.recalls = map[id.Identity]*heldDelegation{}, map[uint64]*recall{}
 	n.recallTimes, n.createTimes = newDirectoryTimes(), newDirectoryTimes()

@@ -15,6 +15,8 @@ import (
 // ContentUpdate gives a file new content.
 type ContentUpdate struct {
 	Identity id.Identity
+	// Directory is as in Change.SetDirectory.
+	Directory id.Identity
 	// GetContent returns the content that replaces current, which exists, or the refusal. It runs for each attempt.
 	GetContent func(change *Change, current tree.Node) (version.Content, error)
 	// Upload, which may be nil, holds new blocks of that content.
@@ -46,6 +48,7 @@ func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials,
 		if err != nil {
 			return err
 		}
+		change.SetDirectory(update.Directory)
 		change.RequireUpload(update.Upload)
 		change.RequireSource(update.SourceIndex)
 		if update.RequestID != (pointer.RequestID{}) {
@@ -101,6 +104,8 @@ type SaveRequest struct {
 	SourceIndex      id.CommitIndex
 	SourceIdentities []id.Identity
 
+	// Directory is as in Change.SetDirectory.
+	Directory id.Identity
 	// Path names the file in the list of conflicts.
 	Path string
 }
@@ -109,7 +114,7 @@ type SaveRequest struct {
 // errkind.Stale, and its content is kept as a conflict.
 func (n *Namespace) Save(ctx context.Context, credentials *Credentials, request SaveRequest) (tree.Node, error) {
 	saved, current, err := n.UpdateContent(ctx, credentials, ContentUpdate{
-		Identity: request.Replaces.Identity, Upload: request.Upload, SourceIndex: request.SourceIndex,
+		Identity: request.Replaces.Identity, Directory: request.Directory, Upload: request.Upload, SourceIndex: request.SourceIndex,
 		GetContent: func(_ *Change, current tree.Node) (version.Content, error) {
 			if request.RequireExactVersion && current.Pointer.Version != request.Replaces.Pointer.Version {
 				return version.Content{}, NewStaleError(current)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,13 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/quota"
 )
 
 // clusterMetricsLifetime limits how often a scrape, which is not authenticated, causes a multicast to every peer.
 const clusterMetricsLifetime = 10 * time.Second
 
+const quotaMetricsTimeout = 4 * time.Second
+
 // newClusterMetricsHandler serves the figures of `pumalo status` as gauges.
-func newClusterMetricsHandler(getStatus func(context.Context) (*health.Report, error)) http.Handler {
+func newClusterMetricsHandler(getStatus func(context.Context) (*health.Report, error), quotas *quota.Service) http.Handler {
 	var mutex sync.Mutex
 	var registry *prometheus.Registry
 	var err error
@@ -29,6 +34,7 @@ func newClusterMetricsHandler(getStatus func(context.Context) (*health.Report, e
 			var report *health.Report
 			if report, err = getStatus(context.WithoutCancel(request.Context())); err == nil {
 				registry = newClusterRegistry(report)
+				addQuotaGauges(context.WithoutCancel(request.Context()), registry, quotas)
 			}
 			refreshTime = time.Now()
 		}
@@ -38,6 +44,23 @@ func newClusterMetricsHandler(getStatus func(context.Context) (*health.Report, e
 		}
 		promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(response, request)
 	})
+}
+
+// addQuotaGauges adds none while the ring does not answer, which other gauges report.
+func addQuotaGauges(ctx context.Context, registry *prometheus.Registry, quotas *quota.Service) {
+	ctx, cancel := context.WithTimeout(ctx, quotaMetricsTimeout)
+	defer cancel()
+	list, _ := quotas.ListQuotas(ctx, &namespace.Credentials{})
+	newGauges := func(name, help string) *prometheus.GaugeVec {
+		return promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"directory"})
+	}
+	used := newGauges("pumalo_cluster_quota_used_bytes", "Bytes below a directory with a quota, history and snapshots included.")
+	limits := newGauges("pumalo_cluster_quota_limit_bytes", "The quota of a directory.")
+	for _, status := range list.GetQuotas() {
+		directory := strings.ToValidUTF8(string(status.Path), "?")
+		used.WithLabelValues(directory).Set(float64(status.UsedBytes))
+		limits.WithLabelValues(directory).Set(float64(status.LimitBytes))
+	}
 }
 
 func newClusterRegistry(report *health.Report) *prometheus.Registry {

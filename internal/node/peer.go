@@ -25,6 +25,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/purge"
+	"github.com/pumalo/pumalo/internal/quota"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/taskview"
@@ -64,9 +65,10 @@ func (p *peer) start(ctx context.Context) error {
 		MountDirectory: p.config.Peer.Mount,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions,
-			RecordsFileParents: func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches }}),
-		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger,
+			RecordsFileParents: p.recordsFileParents}),
+		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,
 	})
+	quotas := quota.New(quota.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Logger: p.logger})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics,
 		ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
@@ -79,7 +81,8 @@ func (p *peer) start(ctx context.Context) error {
 		Activity:      activity.NewRecorder(p.overlay),
 		Collector:     p.collector,
 		Checker:       fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
-		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached}),
+		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
+		Quotas:        quotas,
 		CheckUpgraded: p.checkUpgraded,
 		Node:          p,
 		Logger:        p.logger,
@@ -97,8 +100,9 @@ func (p *peer) start(ctx context.Context) error {
 	p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
+	p.addCleanup(quotas.Close)
 	p.addCleanup(func() error { p.namespace.Close(); return nil })
-	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus))
+	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus, quotas))
 	return p.serveWorkstation(apiConfig)
 }
 
@@ -178,6 +182,11 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	}
 	p.addCleanup(mounted.Close)
 	return nil
+}
+
+// recordsFileParents also knows the level from a checkout, which may precede this peer's next check-in.
+func (p *peer) recordsFileParents() bool {
+	return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches || p.namespace.Policy.IsInUse()
 }
 
 func (p *peer) checkUpgraded(ctx context.Context) error {

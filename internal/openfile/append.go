@@ -77,6 +77,9 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	if err := f.group.commitEmptyLocked(ctx); err != nil || h.failure != nil {
 		return cmp.Or(err, h.failure)
 	}
+	if err := h.checkQuota(ctx, int64(len(data))); err != nil {
+		return err
+	}
 	var guards []*heldLock
 	if h.rule != namespace.RuleLog { // A job that has lost a lock can still log that.
 		if _, err := t.findLockSession(writer, nil); err != nil {

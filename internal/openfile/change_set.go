@@ -27,6 +27,8 @@ type changeSet struct {
 	guards []*heldLock
 
 	written rangeSet
+	// writtenBytes counts a byte as often as it was written.
+	writtenBytes int64
 	// The file is cut to truncatedSize, and then extended to at least size.
 	truncatedSize, size int64
 	sourceIndex         id.CommitIndex

@@ -38,6 +38,7 @@ func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, e
 	}
 	state, _ := f.getView()
 	s.update.Identity, s.update.ChangeTimeVersion = f.GetIdentity(), state.Node.Pointer.Version
+	s.update.Directory = s.handle.directory
 	s.update.AccessTime, s.update.ModifyTime, s.update.ChangeTime = state.AccessTime, state.ModifyTime, state.ChangeTime
 	f.group.commitCount.Add(1)
 	defer f.group.commitCount.Add(1)

@@ -51,6 +51,8 @@ func getReason(err error) namespace.ConflictReason {
 		return namespace.ConflictStale
 	case errkind.LockLost:
 		return namespace.ConflictLockLost
+	case errkind.CheckedOut:
+		return namespace.ConflictCheckedOut
 	}
 	return namespace.ConflictFailed
 }
@@ -92,7 +94,7 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 
 // keepContent lists unsaved, in the background if the cluster does not answer. It returns cause with the outcome.
 func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause error) error {
-	if unsaved.content.Size == 0 {
+	if unsaved.content.Size == 0 || errkind.Of(cause) == errkind.QuotaExceeded { // A conflict would take the space that was refused.
 		return cause
 	}
 	t, upload := f.table, f.upload

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -55,6 +56,7 @@ type Handle struct {
 	opener      *process
 	credentials *namespace.Credentials
 	getName     func() Name
+	directory   id.Identity // that had the name at the open
 	openTime    time.Time
 	// initialBase is the opener's base for the name, from before the open read the current version.
 	initialBase base

@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -73,7 +74,7 @@ type opening struct {
 // that the file has at any later time.
 func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName func() Name, readCurrent func() (tree.Node, error)) (*Handle, error) {
 	t, name := f.table, getName()
-	o := opening{threadID: caller.ThreadID, Handle: &Handle{file: f, intent: intent, credentials: caller.Credentials, getName: getName, openTime: time.Now()}}
+	o := opening{threadID: caller.ThreadID, Handle: &Handle{file: f, intent: intent, credentials: caller.Credentials, getName: getName, directory: name.Directory, openTime: time.Now()}}
 	if o.opener = t.findProcess(caller, intent.Writes); intent.Writes {
 		t.waitForLostLocks(o.opener)
 	}
@@ -91,6 +92,8 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	}
 	if !intent.Writes {
 		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
+	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials.UID, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current, false); err != nil {
+		return nil, err
 	} else if err := o.checkBase(ctx, name); err != nil {
 		return nil, err
 	}

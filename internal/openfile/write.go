@@ -30,9 +30,11 @@ type edit struct {
 	// writer is nil for a change that no process is known to have written.
 	writer   *process
 	affected byteRange
-	isMapped bool
-	apply    func(*version.FileEditor) error
-	record   func(*changeSet)
+	// byteCount is how much data it writes.
+	byteCount int64
+	isMapped  bool
+	apply     func(*version.FileEditor) error
+	record    func(*changeSet)
 }
 
 // beginWrite returns the calling process, with editMu locked.
@@ -108,7 +110,7 @@ func (h *Handle) isDiscardingWrites() bool {
 func newWrite(ctx context.Context, writer *process, data []byte, offset int64) edit {
 	end := offset + int64(len(data))
 	return edit{
-		writer: writer, affected: byteRange{offset, end},
+		writer: writer, affected: byteRange{offset, end}, byteCount: int64(len(data)),
 		apply:  func(editor *version.FileEditor) error { return editor.WriteAt(ctx, data, offset) },
 		record: func(changes *changeSet) { changes.recordWrite(offset, end) },
 	}
@@ -201,7 +203,7 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 func (h *Handle) CopyRange(ctx context.Context, caller Caller, source tree.Node, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
 	writer := h.beginWrite(caller)
 	err := h.modify(ctx, edit{
-		writer: writer, affected: byteRange{offset, offset + length},
+		writer: writer, affected: byteRange{offset, offset + length}, byteCount: length,
 		apply: func(editor *version.FileEditor) error {
 			return editor.CopyRange(ctx, source.Root.Content, sourceOffset, offset, length)
 		},
@@ -239,6 +241,11 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if changes.author.process == nil || !change.isMapped {
 		changes.author = writer
 	}
+	if changes.writtenBytes += change.byteCount; change.byteCount > 0 && !change.isMapped {
+		if err := h.checkQuota(ctx, min(changes.writtenBytes, max(changes.size, change.affected.end))); err != nil {
+			return f.failChanges(ctx, changes, err, tree.Node{})
+		}
+	}
 	err := change.apply(f.editor)
 	if err == nil && changes.editor != nil {
 		err = change.apply(changes.editor)
@@ -258,6 +265,11 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	}
 	f.recordModification(h.credentials)
 	return nil
+}
+
+// checkQuota fails if a save of byteCount new bytes would, which keeps an endless write from filling the cluster.
+func (h *Handle) checkQuota(ctx context.Context, byteCount int64) error {
+	return h.file.table.Namespace.Policy.CheckWrite(ctx, h.credentials.UID, h.directory, byteCount)
 }
 
 func appendMissing[Value comparable](values []Value, added ...Value) []Value {

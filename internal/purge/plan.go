@@ -117,10 +117,10 @@ func (b *planner) readClusterState(ctx context.Context) (err error) {
 	if b.now, err = b.tree.Ring.GetClock(ctx); err != nil {
 		return err
 	}
-	if b.snapshots, err = history.New(history.Config{Namespace: b.Namespace}).ListSnapshots(ctx, ""); err != nil || b.ListPermanentDirectories == nil {
+	if b.snapshots, err = history.New(history.Config{Namespace: b.Namespace}).ListSnapshots(ctx, ""); err != nil {
 		return err
 	}
-	b.permanent, err = b.ListPermanentDirectories(ctx)
+	b.permanent, err = b.Quotas.ListDirectories(ctx)
 	return err
 }
 

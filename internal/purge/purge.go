@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/audit"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -18,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/purge/purgepb"
+	"github.com/pumalo/pumalo/internal/quota"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -34,8 +36,8 @@ type Config struct {
 	Namespace *namespace.Namespace
 	Collector *gc.Collector
 	Fetch     retention.FetchFunc
-	// ListPermanentDirectories returns the directories that a purge only empties. Nil means none.
-	ListPermanentDirectories func(context.Context) ([]id.Identity, error)
+	// Quotas has the directories that a purge only empties, and counts the usage afterwards.
+	Quotas *quota.Service
 }
 
 // Purger has no state of its own, and is safe for concurrent use. Its callers check that the user is an administrator.
@@ -92,6 +94,8 @@ func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, er
 func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, error) {
 	var found *plan
 	var erasure *gc.Erasure
+	var recount errgroup.Group
+	purgeContext := ctx
 	// Under the hold no other cycle marks, so none can miss a block that a version shares with a purged one.
 	err := retention.RunWithHold(ctx, p.tree.Ring, func(ctx context.Context, hold *retention.Hold) (err error) {
 		if found, err = p.removeCurrentNames(ctx, request); err != nil {
@@ -100,6 +104,7 @@ func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, e
 		if err := p.commitTombstones(ctx, hold, request, found); err != nil {
 			return fmt.Errorf("the current names are removed, and their history may be; repeat the purge: %w", err)
 		}
+		recount.Go(func() error { return p.Quotas.Recount(purgeContext) })
 		if erasure, err = p.Collector.Erase(ctx, hold, found.watched); err != nil {
 			return errkind.OutcomeUnknown.Errorf("the versions are removed, and the peers will keep trying to erase their blocks: %w", err)
 		}
@@ -107,6 +112,9 @@ func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, e
 	})
 	if err == nil {
 		err = erasure.Wait(ctx)
+	}
+	if recountErr := recount.Wait(); err == nil && recountErr != nil {
+		err = errkind.OutcomeUnknown.Errorf("the purge is complete, but quotas count its bytes until `pumalo du --recount`: %w", recountErr)
 	}
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -19,13 +19,8 @@ import (
 // superuser reads the tree for a plan, which must be complete.
 var superuser = &namespace.Credentials{}
 
-var blenderSuffixPattern = regexp.MustCompile(`^(@|[1-9][0-9]?)$`)
-
-// isBackupPath reports whether an editor keeps the content of the file at original under candidate: NAME~ or, for
-// Blender, NAME.blend@ and NAME.blend1.
 func isBackupPath(original, candidate string) bool {
-	suffix, hasPrefix := strings.CutPrefix(candidate, original)
-	return hasPrefix && (suffix == "~" || strings.HasSuffix(original, ".blend") && blenderSuffixPattern.MatchString(suffix))
+	return candidate != original && policy.GetOriginalName(candidate) == original
 }
 
 // targets are the identities that have held a path or one of its backup names.

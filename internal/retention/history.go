@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -84,6 +85,19 @@ func (r *HistoryReader) VisitRevisions(ctx context.Context, identity id.Identity
 		}
 	}
 	return nil
+}
+
+// ReadNewestRoot returns the root of the last retained version of identity, or nil if there is none or it is unreadable.
+func (r *HistoryReader) ReadNewestRoot(ctx context.Context, identity id.Identity) (*version.Root, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	pointers, err := r.ring.ReadHistory(ctx, identity, r.Index, 2)
+	position := slices.IndexFunc(pointers, func(listed pointer.Pointer) bool { return !listed.Version.IsZero() })
+	if err != nil || position < 0 {
+		return nil, err
+	}
+	roots, err := r.LoadRoots(ctx, pointers[position:position+1])
+	return roots[0], err
 }
 
 // PastEntry is an entry that some retained version of a directory has.

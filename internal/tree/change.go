@@ -28,6 +28,8 @@ type Change struct {
 	Time time.Time
 	// Transaction accepts RecordWrites, Operations, extra Conditions, a SourceIndex and an older Epoch.
 	Transaction pointer.Transaction
+	// Supervisor may be nil.
+	Supervisor Supervisor
 
 	snapshot *Snapshot
 	drafts   map[id.Identity]*draft

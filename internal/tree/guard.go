@@ -40,7 +40,7 @@ func (t *Tree) commitGuarded(ctx context.Context, change *Change) (pointer.Commi
 			}
 			transaction.RecordWrites = append(transaction.RecordWrites, check)
 		}
-		commit, err := t.Ring.Commit(ctx, &transaction)
+		commit, err := t.commitSupervised(ctx, change, transaction)
 		conflict, isConflict := errors.AsType[*pointer.ConflictError](err)
 		if !isConflict || !slices.ContainsFunc(conflict.RecordKeys, func(key string) bool { return change.guards[key] != nil }) {
 			return commit, err

@@ -57,6 +57,15 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Less than 20% of the peers' space is free, and repair needs room."}
+      - alert: PumaloQuotaNearlyFull
+        expr: max by (directory) (pumalo_cluster_quota_used_bytes / (pumalo_cluster_quota_limit_bytes > 0)) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.directory }} uses over 90% of its quota. `pumalo du` shows who and what takes the space."}
+      - alert: PumaloQuotaRefusesWrites
+        expr: increase(pumalo_policy_refusals_total{reason="quota"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A quota refuses writes on {{ $labels.instance }}. Its log names the directory and the user."}
       - alert: PumaloPeerDiskFailing
         expr: increase(pumalo_blockstore_corrupt_blocks_total[1d]) + increase(pumalo_blockstore_disk_errors_total[1d]) > 0
         labels: {severity: warning}

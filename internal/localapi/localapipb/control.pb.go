@@ -203,6 +203,298 @@ func (x *AuditLog) GetEvents() []*AuditEvent {
 	return nil
 }
 
+type CheckoutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"` // exactly one for a listing
+	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	IsForced      bool                   `protobuf:"varint,3,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckoutRequest) Reset() {
+	*x = CheckoutRequest{}
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckoutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckoutRequest) ProtoMessage() {}
+
+func (x *CheckoutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckoutRequest.ProtoReflect.Descriptor instead.
+func (*CheckoutRequest) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CheckoutRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *CheckoutRequest) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *CheckoutRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
+type CheckoutInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	User          []byte                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Host          string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	UnixNano      int64                  `protobuf:"varint,5,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
+	Message       string                 `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckoutInfo) Reset() {
+	*x = CheckoutInfo{}
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckoutInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckoutInfo) ProtoMessage() {}
+
+func (x *CheckoutInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckoutInfo.ProtoReflect.Descriptor instead.
+func (*CheckoutInfo) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckoutInfo) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *CheckoutInfo) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *CheckoutInfo) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *CheckoutInfo) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *CheckoutInfo) GetUnixNano() int64 {
+	if x != nil {
+		return x.UnixNano
+	}
+	return 0
+}
+
+func (x *CheckoutInfo) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type CheckoutList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkouts     []*CheckoutInfo        `protobuf:"bytes,1,rep,name=checkouts,proto3" json:"checkouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckoutList) Reset() {
+	*x = CheckoutList{}
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckoutList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckoutList) ProtoMessage() {}
+
+func (x *CheckoutList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckoutList.ProtoReflect.Descriptor instead.
+func (*CheckoutList) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckoutList) GetCheckouts() []*CheckoutInfo {
+	if x != nil {
+		return x.Checkouts
+	}
+	return nil
+}
+
+type QuotaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	LimitBytes    int64                  `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaRequest) Reset() {
+	*x = QuotaRequest{}
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaRequest) ProtoMessage() {}
+
+func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
+func (*QuotaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QuotaRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *QuotaRequest) GetLimitBytes() int64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+type DiskUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Recounts      bool                   `protobuf:"varint,2,opt,name=recounts,proto3" json:"recounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskUsageRequest) Reset() {
+	*x = DiskUsageRequest{}
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskUsageRequest) ProtoMessage() {}
+
+func (x *DiskUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskUsageRequest.ProtoReflect.Descriptor instead.
+func (*DiskUsageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DiskUsageRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *DiskUsageRequest) GetRecounts() bool {
+	if x != nil {
+		return x.Recounts
+	}
+	return false
+}
+
 var File_internal_localapi_localapipb_control_proto protoreflect.FileDescriptor
 
 const file_internal_localapi_localapipb_control_proto_rawDesc = "" +
@@ -220,7 +512,27 @@ const file_internal_localapi_localapipb_control_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\fR\x06detail\"?\n" +
 	"\bAuditLog\x123\n" +
-	"\x06events\x18\x01 \x03(\v2\x1b.pumalo.localapi.AuditEventR\x06eventsB7Z5github.com/pumalo/pumalo/internal/localapi/localapipbb\x06proto3"
+	"\x06events\x18\x01 \x03(\v2\x1b.pumalo.localapi.AuditEventR\x06events\"^\n" +
+	"\x0fCheckoutRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1b\n" +
+	"\tis_forced\x18\x03 \x01(\bR\bisForced\"\x93\x01\n" +
+	"\fCheckoutInfo\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\fR\x04user\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1b\n" +
+	"\tunix_nano\x18\x05 \x01(\x03R\bunixNano\x12\x18\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\"K\n" +
+	"\fCheckoutList\x12;\n" +
+	"\tcheckouts\x18\x01 \x03(\v2\x1d.pumalo.localapi.CheckoutInfoR\tcheckouts\"C\n" +
+	"\fQuotaRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
+	"\vlimit_bytes\x18\x02 \x01(\x03R\n" +
+	"limitBytes\"B\n" +
+	"\x10DiskUsageRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1a\n" +
+	"\brecounts\x18\x02 \x01(\bR\brecountsB7Z5github.com/pumalo/pumalo/internal/localapi/localapipbb\x06proto3"
 
 var (
 	file_internal_localapi_localapipb_control_proto_rawDescOnce sync.Once
@@ -234,19 +546,25 @@ func file_internal_localapi_localapipb_control_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_control_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_localapi_localapipb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_localapi_localapipb_control_proto_goTypes = []any{
-	(*PurgeRequest)(nil), // 0: pumalo.localapi.PurgeRequest
-	(*AuditEvent)(nil),   // 1: pumalo.localapi.AuditEvent
-	(*AuditLog)(nil),     // 2: pumalo.localapi.AuditLog
+	(*PurgeRequest)(nil),     // 0: pumalo.localapi.PurgeRequest
+	(*AuditEvent)(nil),       // 1: pumalo.localapi.AuditEvent
+	(*AuditLog)(nil),         // 2: pumalo.localapi.AuditLog
+	(*CheckoutRequest)(nil),  // 3: pumalo.localapi.CheckoutRequest
+	(*CheckoutInfo)(nil),     // 4: pumalo.localapi.CheckoutInfo
+	(*CheckoutList)(nil),     // 5: pumalo.localapi.CheckoutList
+	(*QuotaRequest)(nil),     // 6: pumalo.localapi.QuotaRequest
+	(*DiskUsageRequest)(nil), // 7: pumalo.localapi.DiskUsageRequest
 }
 var file_internal_localapi_localapipb_control_proto_depIdxs = []int32{
 	1, // 0: pumalo.localapi.AuditLog.events:type_name -> pumalo.localapi.AuditEvent
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: pumalo.localapi.CheckoutList.checkouts:type_name -> pumalo.localapi.CheckoutInfo
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_control_proto_init() }
@@ -260,7 +578,7 @@ func file_internal_localapi_localapipb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_control_proto_rawDesc), len(file_internal_localapi_localapipb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

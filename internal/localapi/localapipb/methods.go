@@ -1,8 +1,8 @@
 // Package localapipb is the protocol of a peer's Unix socket: its messages and methods. Both package client and
 // package localapi import it, so that a client program does not link the peer.
 //
-// Method IDs: files 700-749, status and settings 750-799, history and transfers 800-849, garbage collection and
-// checking 850-869, node administration 870-899.
+// Method IDs: files 700-749, status and settings 750-799, history and transfers 800-849, garbage collection,
+// checking, checkouts, quotas and purge 850-869, node administration 870-899.
 package localapipb
 
 import "github.com/pumalo/pumalo/internal/rpc"

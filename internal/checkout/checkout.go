@@ -1,0 +1,243 @@
+// Package checkout reserves paths for one user. Package policy enforces the reservations.
+package checkout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pumalo/pumalo/internal/audit"
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/policy"
+	"github.com/pumalo/pumalo/internal/policy/policypb"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// Every peer that saves keeps all checkouts in memory.
+const (
+	maxCheckoutCount = 20_000
+	maxMessageBytes  = 1024
+	maxPathCount     = 1000 // of one request
+)
+
+const modeSticky = 0o1000
+
+// Registry has no state of its own, and is safe for concurrent use.
+type Registry struct{ namespace *namespace.Namespace }
+
+// New returns the Registry of a namespace.
+func New(source *namespace.Namespace) *Registry { return &Registry{source} }
+
+// isWithin reports whether inner is outer, or below it.
+func isWithin(inner, outer string) bool {
+	rest, hasPrefix := strings.CutPrefix(inner, outer)
+	return hasPrefix && (rest == "" || rest[0] == '/' || outer == "/")
+}
+
+// overlaps reports whether two checkouts would cover a common path.
+func overlaps(first, second string) bool {
+	return isWithin(first, second) || isWithin(second, first) || policy.GetOriginalName(first) == second || policy.GetOriginalName(second) == first
+}
+
+// findPaths returns the canonical forms of paths, without repetitions. check may be nil.
+func (r *Registry) findPaths(ctx context.Context, credentials *namespace.Credentials, paths []string, check func(namespace.Location) error) ([]string, error) {
+	if len(paths) > maxPathCount {
+		return nil, errkind.TooLarge.Errorf("%d paths were given, and the limit is %d; name their directory instead", len(paths), maxPathCount)
+	}
+	snapshot, err := r.namespace.Tree.Pin(ctx)
+	canonical := make([]string, len(paths))
+	for index := 0; err == nil && index < len(paths); index++ {
+		if canonical[index], err = r.namespace.FindCanonicalPath(ctx, snapshot, credentials, paths[index], true); err != nil || check == nil {
+			continue
+		}
+		var location namespace.Location
+		if location, err = r.namespace.ResolveAt(ctx, snapshot, credentials, paths[index], true); err == nil {
+			if err = check(location); err != nil {
+				err = fmt.Errorf("%q: %w", paths[index], err)
+			}
+		}
+	}
+	slices.Sort(canonical)
+	return slices.Compact(canonical), err
+}
+
+// checkMayChange fails unless the user may save the file, in place or by a rename, or change every name in the directory.
+func checkMayChange(credentials *namespace.Credentials, location namespace.Location) error {
+	node := location.Node
+	switch {
+	case !node.Exists():
+		return errkind.NotFound
+	case !node.IsDirectory() && (credentials.CheckAccess(node.Root, namespace.AccessWrite) == nil || credentials.CheckRemoval(location.Parent, node) == nil):
+	case node.IsDirectory() && credentials.CheckAccess(node.Root, namespace.AccessWrite|namespace.AccessExecute) == nil &&
+		(node.Root.Mode&modeSticky == 0 || credentials.IsOwnerOrRoot(node.Root)):
+	default:
+		return errkind.AccessDenied.Errorf("permission denied: only a user who may change it can check it out")
+	}
+	return nil
+}
+
+// CheckOut reserves all of paths for the user, or none. A path that the user has already keeps its time, and its message
+// unless a new one is given. It reads the root block of every file below a directory.
+func (r *Registry) CheckOut(ctx context.Context, credentials *namespace.Credentials, paths []string, message string) ([]*policypb.Checkout, error) {
+	if len(message) > maxMessageBytes || !utf8.ValidString(message) {
+		return nil, errkind.Invalid.Errorf("the message has %d bytes, expected at most %d of UTF-8 text", len(message), maxMessageBytes)
+	}
+	paths, err := r.findPaths(ctx, credentials, paths, func(location namespace.Location) error { return checkMayChange(credentials, location) })
+	if err != nil {
+		return nil, err
+	}
+	author, now := r.namespace.GetAuthor(credentials), r.namespace.Tree.Now()
+	var checkouts []*policypb.Checkout
+	var newPaths []string
+	err = r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		for other := range table.ListCheckouts() {
+			otherPath := string(other.Path)
+			if other.Uid != credentials.UID && slices.ContainsFunc(paths, func(path string) bool { return overlaps(path, otherPath) }) {
+				return policy.NewCheckedOutError(other)
+			}
+		}
+		checkouts, newPaths = nil, nil
+		for _, path := range paths {
+			checkout := &policypb.Checkout{Path: []byte(path), Uid: credentials.UID, User: []byte(author.User), Host: author.Host, UnixNano: now.UnixNano(), Message: message}
+			if held := table.GetCheckout(path); held == nil {
+				newPaths = append(newPaths, path)
+			} else if checkout = proto.CloneOf(held); message != "" {
+				checkout.Message = message
+			}
+			checkouts = append(checkouts, checkout)
+			edit.SetCheckout(path, checkout)
+		}
+		if count := table.CountCheckouts() + len(newPaths); count > maxCheckoutCount {
+			return errkind.TooLarge.Errorf("the cluster would have %d checkouts, and the limit is %d; check out directories instead of their files", count, maxCheckoutCount)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// No other user can link a file there any more, so a later tree has every file that needs listing.
+	if err := r.listParentlessFiles(ctx, credentials.UID, paths); err != nil {
+		return nil, r.undoCheckouts(ctx, credentials.UID, newPaths, err)
+	}
+	policy.WaitForPeers(ctx)
+	return checkouts, nil
+}
+
+// undoCheckouts returns cause, which is errkind.OutcomeUnknown if the checkouts may remain.
+func (r *Registry) undoCheckouts(ctx context.Context, uid uint32, paths []string, cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), namespace.DefaultTimeout)
+	defer cancel()
+	err := r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		for _, path := range paths {
+			if held := table.GetCheckout(path); held != nil && held.Uid == uid {
+				edit.SetCheckout(path, nil)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return errkind.OutcomeUnknown.Errorf("the checkout may not protect every file, and must be repeated: %w", cause)
+	}
+	return cause
+}
+
+// CheckIn ends the checkouts of all of paths, or of none. isForced, which the caller allows only to an administrator,
+// also ends other users', and records that.
+func (r *Registry) CheckIn(ctx context.Context, credentials *namespace.Credentials, paths []string, isForced bool) (ended []*policypb.Checkout, err error) {
+	author := r.namespace.GetAuthor(credentials)
+	err = r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		// A path that has become unreachable or a symlink is still checked in by its name.
+		var literal, others []string
+		for _, given := range paths {
+			if cleaned := path.Clean("/" + given); table.GetCheckout(cleaned) != nil {
+				literal = append(literal, cleaned)
+			} else {
+				others = append(others, given)
+			}
+		}
+		others, err := r.findPaths(ctx, credentials, others, nil)
+		if err != nil {
+			return err
+		}
+		ended = nil
+		for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(literal, others)))) {
+			held := table.GetCheckout(path)
+			switch {
+			case held == nil:
+				return newNotCheckedOutError(table, path)
+			case held.Uid == credentials.UID:
+			case !isForced:
+				return policy.NewCheckedOutError(held)
+			default:
+				edit.OtherWrites = append(edit.OtherWrites, audit.NewWrite(audit.Event{
+					Action: audit.ForcedCheckin, Path: held.Path, User: author.User, Host: author.Host, Detail: policy.DescribeHolder(held),
+				}))
+			}
+			ended = append(ended, held)
+			edit.SetCheckout(path, nil)
+		}
+		return nil
+	})
+	return ended, err
+}
+
+func newNotCheckedOutError(table *policy.Table, given string) error {
+	for ancestor := given; ancestor != "/"; {
+		if ancestor = path.Dir(ancestor); table.GetCheckout(ancestor) != nil {
+			return errkind.NotFound.Errorf("%q has no checkout of its own: it is in the checked-out directory %q", given, ancestor)
+		}
+	}
+	return errkind.NotFound.Errorf("%q is not checked out", given)
+}
+
+// List returns, in path order, the checkouts at, above and below a path. It omits other users' in the directories that
+// the user cannot list.
+func (r *Registry) List(ctx context.Context, credentials *namespace.Credentials, given string) ([]*policypb.Checkout, error) {
+	paths, err := r.findPaths(ctx, credentials, []string{given}, nil)
+	if err != nil {
+		return nil, err
+	}
+	table, err := r.namespace.Policy.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var checkouts []*policypb.Checkout
+	isHidden := map[string]bool{}
+	for checkout := range table.ListCheckouts() {
+		checkedOut := string(checkout.Path)
+		if !overlaps(paths[0], checkedOut) {
+			continue
+		}
+		directory := path.Dir(checkedOut)
+		isOpen := credentials.IsRoot() || checkout.Uid == credentials.UID || isWithin(paths[0], checkedOut)
+		if _, isKnown := isHidden[directory]; !isKnown && !isOpen {
+			if isHidden[directory], err = r.isHidden(ctx, credentials, directory); err != nil {
+				return nil, err
+			}
+		}
+		if isOpen || !isHidden[directory] {
+			checkouts = append(checkouts, checkout)
+		}
+	}
+	slices.SortFunc(checkouts, func(a, b *policypb.Checkout) int { return bytes.Compare(a.Path, b.Path) })
+	return checkouts, nil
+}
+
+func (r *Registry) isHidden(ctx context.Context, credentials *namespace.Credentials, directory string) (bool, error) {
+	location, err := r.namespace.Resolve(ctx, credentials, directory, true)
+	if err == nil && tree.RequireDirectory(location.Node) == nil {
+		err = credentials.CheckAccess(location.Node.Root, namespace.AccessRead)
+	}
+	if isDenied := errors.Is(err, errkind.AccessDenied); isDenied || errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.NotDirectory) {
+		return isDenied, nil
+	}
+	return false, err
+}

@@ -1,0 +1,287 @@
+package quota
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/policy"
+	"github.com/pumalo/pumalo/internal/quota/quotapb"
+	"github.com/pumalo/pumalo/internal/retention"
+)
+
+const (
+	leaseTimeToLive = 6 * time.Second
+	renewalInterval = 2 * time.Second
+	publishInterval = 500 * time.Millisecond
+	orphansPerRound = 1024
+
+	// A count notices expired history. It runs countsPerRetention times in a retention period, and for at most a tenth of the time.
+	countsPerRetention = 48
+	minCountInterval   = time.Second
+	countRetryDelay    = 2 * time.Second
+)
+
+// accountant is the role of the one peer that holds the lease record accountantKey.
+type accountant struct {
+	*Service
+	// leaseRevision belongs to the goroutine that renews the lease.
+	leaseRevision id.CommitIndex
+	ended         chan struct{}
+	countSignal   goroutine.Signal
+	// publishLock orders the rounds that read the ledger and write the records of quotas.
+	publishLock sync.Mutex
+
+	mu sync.Mutex
+	// active answers. Until the first count has finished, it has only the deltas since the accountant's start, and
+	// baselines has the usage that each quota's record had then.
+	active    *ledger
+	baselines map[id.Identity]int64
+	// counting is the ledger of the running count, or nil. While its index is being read, earlyDeltas collects for it.
+	counting    *ledger
+	earlyDeltas []*quotapb.Delta
+	isStarting  bool
+	// countIndex and countTime describe the last count whose results are published. counted is closed after the next.
+	countIndex id.CommitIndex
+	countTime  time.Time
+	countErr   error
+	counted    chan struct{}
+}
+
+func newAccountant(s *Service) *accountant {
+	return &accountant{Service: s, ended: make(chan struct{}), countSignal: goroutine.NewSignal(), active: newLedger(0),
+		baselines: map[id.Identity]int64{}, counted: make(chan struct{})}
+}
+
+func (a *accountant) renewLease(ctx context.Context) error {
+	value, _ := (&quotapb.Accountant{FormatVersion: formatVersion, Address: a.Namespace.Transport.Address()}).MarshalVT() // a string always encodes
+	commit, err := a.Namespace.Tree.CommitRecords(ctx, pointer.RecordWrite{Key: accountantKey, ExpectedRevision: a.leaseRevision, Value: value, TimeToLive: leaseTimeToLive})
+	if errkind.Of(err) == errkind.Stale && a.leaseRevision != 0 {
+		a.leaseRevision = 0 // The lease has lapsed, and another peer may have received reports meanwhile.
+		a.countSignal.Notify()
+		return a.renewLease(ctx)
+	}
+	if err == nil {
+		a.leaseRevision = commit.Index
+	}
+	return err
+}
+
+// run returns once another peer has taken the lease, or this one stops.
+func (a *accountant) run() {
+	a.Logger.Info("this peer is now the accountant of usage")
+	ctx, cancel := context.WithCancel(a.lifetime)
+	var loops sync.WaitGroup
+	loops.Go(func() { a.runCounts(ctx) })
+	loops.Go(func() {
+		for goroutine.Sleep(ctx, publishInterval) {
+			_ = a.publishUsage(ctx, false) // The next round repeats it.
+		}
+	})
+	for goroutine.Sleep(ctx, renewalInterval) {
+		renewalContext, cancelRenewal := context.WithTimeout(ctx, retention.RequestTimeout)
+		err := a.renewLease(renewalContext)
+		if cancelRenewal(); errkind.Of(err) == errkind.Stale {
+			break
+		}
+	}
+	cancel()
+	close(a.ended)
+	loops.Wait()
+	releaseContext, cancelRelease := context.WithTimeout(context.Background(), time.Second)
+	defer cancelRelease()
+	// A record that is not deleted expires.
+	_, _ = a.Namespace.Tree.CommitRecords(releaseContext, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: accountantKey, ExpectedRevision: a.leaseRevision})
+}
+
+func (a *accountant) applyReport(report *quotapb.Report) error {
+	const identitySize = len(id.Identity{})
+	if slices.ContainsFunc(report.Deltas, func(delta *quotapb.Delta) bool {
+		return len(delta.Directory) != identitySize || len(delta.Parent) != 0 && len(delta.Parent) != identitySize
+	}) {
+		return errkind.Invalid.Errorf("a delta has a malformed directory identity")
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, delta := range report.Deltas {
+		if a.active.applyDelta(delta); a.counting != nil {
+			a.counting.applyDelta(delta)
+		} else if a.isStarting {
+			a.earlyDeltas = append(a.earlyDeltas, proto.CloneOf(delta))
+		}
+	}
+	return nil
+}
+
+func (a *accountant) runCounts(ctx context.Context) {
+	for delay := time.Duration(0); a.countSignal.WaitWithTimeout(ctx, delay); {
+		startTime := time.Now()
+		index, err := a.replaceLedger(ctx)
+		if err == nil {
+			err = a.publishUsage(ctx, true)
+		}
+		period, _ := a.Namespace.GetRetention(ctx)
+		if delay = max(period/countsPerRetention, 9*time.Since(startTime), minCountInterval); err != nil && ctx.Err() == nil {
+			a.Logger.Warn("counting the usage failed and will be retried", "error", err)
+			delay = max(countRetryDelay, time.Since(startTime))
+		}
+		a.mu.Lock()
+		if a.countErr = err; err == nil {
+			a.countIndex, a.countTime = index, startTime
+		}
+		close(a.counted)
+		a.counted = make(chan struct{})
+		a.mu.Unlock()
+	}
+}
+
+// replaceLedger counts the current tree, and returns its commit index.
+func (a *accountant) replaceLedger(ctx context.Context) (id.CommitIndex, error) {
+	a.mu.Lock()
+	a.isStarting = true
+	a.mu.Unlock()
+	readContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	_, index, err := a.ring.Read(readContext, nil)
+	cancel()
+	counting := newLedger(index)
+	a.mu.Lock()
+	for _, delta := range a.earlyDeltas {
+		counting.applyDelta(delta)
+	}
+	a.counting, a.earlyDeltas, a.isStarting = counting, nil, false
+	a.mu.Unlock()
+	if err == nil {
+		err = a.countTree(ctx, counting)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.counting = nil; err == nil {
+		a.active, a.baselines = counting, nil
+	}
+	return index, err
+}
+
+// findParents reads the parents of the directories that no count or report has placed.
+func (a *accountant) findParents(ctx context.Context, target *ledger) error {
+	for range 64 { // Each round climbs one level.
+		orphans := target.takeOrphans(orphansPerRound)
+		if len(orphans) == 0 {
+			break
+		}
+		_, index, err := a.ring.Read(ctx, nil)
+		if err != nil {
+			return err
+		}
+		reader := retention.NewHistoryReader(a.ring, a.Fetch, index)
+		var group errgroup.Group
+		group.SetLimit(countConcurrency)
+		for _, directory := range orphans {
+			group.Go(func() error {
+				root, err := reader.ReadNewestRoot(ctx, directory)
+				if root != nil {
+					target.setParent(directory, root.ParentDirectory, index)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishUsage rewrites the record of each quota whose usage has changed by a quarter of what remains, or with isExact
+// at all. Each rewrite costs every saving peer one refused commit, and they become frequent only near the limit.
+func (a *accountant) publishUsage(ctx context.Context, isExact bool) error {
+	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+	defer cancel()
+	a.publishLock.Lock()
+	defer a.publishLock.Unlock()
+	a.mu.Lock()
+	active, baselines := a.active, a.baselines
+	a.mu.Unlock()
+	return errors.Join(a.findParents(ctx, active), a.Namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		for directory, quota := range table.ListQuotas() {
+			usedBytes := sumUsage(active.getTotal(directory).encode(""))
+			if baselines != nil {
+				if _, isKnown := baselines[directory]; !isKnown {
+					baselines[directory] = quota.UsedBytes
+				}
+				total := active.getTotal(directory)
+				usedBytes = max(baselines[directory]+total.current+total.history, 0)
+			}
+			change := max(usedBytes-quota.UsedBytes, quota.UsedBytes-usedBytes)
+			if change > 0 && (isExact || change > (quota.LimitBytes-quota.UsedBytes)/4) {
+				quota = proto.CloneOf(quota)
+				quota.UsedBytes = usedBytes
+				edit.SetQuota(directory, quota)
+			}
+		}
+		return nil
+	}))
+}
+
+func sumUsage(usage *quotapb.Usage) int64 {
+	return usage.CurrentBytes + usage.HistoryBytes + usage.SnapshotBytes
+}
+
+// waitForCount returns the active ledger once it rests on a count at minIndex or later.
+func (a *accountant) waitForCount(ctx context.Context, minIndex id.CommitIndex) (*ledger, time.Time, error) {
+	for hasWaited := false; ; hasWaited = true {
+		a.mu.Lock()
+		active, countIndex, countTime, countErr, counted := a.active, a.countIndex, a.countTime, a.countErr, a.counted
+		isCovered := a.counting != nil && a.counting.index >= minIndex
+		a.mu.Unlock()
+		switch {
+		case countIndex >= minIndex:
+			return active, countTime, nil
+		case countErr != nil && hasWaited:
+			return nil, countTime, errkind.Unavailable.Errorf("count the usage: %v", countErr) // The cause must not pass for a transport error.
+		case !isCovered && (countIndex != 0 || hasWaited):
+			a.countSignal.Notify()
+		}
+		select {
+		case <-counted:
+		case <-a.ended:
+			return nil, countTime, errNotAccountant
+		case <-ctx.Done():
+			return nil, countTime, ctx.Err()
+		}
+	}
+}
+
+func (a *accountant) answerQuery(ctx context.Context, query *quotapb.Query) (*quotapb.Answer, error) {
+	active, countTime, err := a.waitForCount(ctx, id.CommitIndex(query.MinCountIndex))
+	if err != nil {
+		return nil, err
+	}
+	answer := &quotapb.Answer{}
+	if !countTime.IsZero() {
+		answer.CountUnixNano = countTime.UnixNano()
+	}
+	for position, field := range query.Directories {
+		directory, err := id.IdentityFromBytes(field)
+		if err != nil {
+			return nil, err
+		}
+		if answer.Directories = append(answer.Directories, active.getTotal(directory).encode("")); position > 0 || !query.ListsUsers {
+			continue
+		}
+		for _, usage := range active.listUsers(directory) {
+			if encoded := usage.encode(usage.user.Value()); sumUsage(encoded) > 0 {
+				answer.Users = append(answer.Users, encoded)
+			}
+		}
+	}
+	return answer, nil
+}
