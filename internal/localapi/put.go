@@ -67,7 +67,7 @@ func (s *Server) handleOpenUpload(ctx context.Context, caller *rpc.Caller, desti
 		err = newStaleError(location.Node, replaces)
 	}
 	if err == nil {
-		err = s.Namespace.Policy.CheckOpen(ctx, caller.UID, policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node, !location.Node.Exists())
+		err = s.Namespace.Policy.CheckOpen(ctx, caller.UID, policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node)
 	}
 	if err != nil {
 		return nil, err

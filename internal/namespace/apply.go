@@ -64,6 +64,9 @@ func (c *Change) applyCreate(ctx context.Context, target Location, pending *pend
 		return node, err
 	}
 	c.RequireSource(id.CommitIndex(pending.operation.SourceIndex))
+	for sources := pending.operation.SourceIdentities; len(sources) >= len(id.Identity{}); sources = sources[len(id.Identity{}):] {
+		c.RequireUnpurged(id.Identity(sources))
+	}
 	if pending.requestsDelegation && node.IsDirectory() {
 		c.draftDelegation(node)
 	} else if pending.requestsDelegation {

@@ -230,6 +230,12 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 				continue
 			}
 		}
+		if errkind.Of(err) == errkind.Expired && len(batch) > 1 { // The source of one operation has expired or been purged.
+			for _, pending := range batch {
+				n.runBatch(ctx, directory, []*pendingOperation{pending})
+			}
+			return
+		}
 		if errors.Is(err, tree.ErrRetry) {
 			if err = tree.WaitBeforeRetry(ctx, attempt); err == nil {
 				continue

@@ -15,8 +15,9 @@ type DeferredFile struct {
 	// Root comes from PrepareFile, and has the content and attributes to commit. Upload, which may be nil, holds its new blocks.
 	Root   version.Root
 	Upload storage.Upload
-	// SourceIndex is as in pointer.Transaction.
-	SourceIndex id.CommitIndex
+	// SourceIndex and SourceIdentities are as in pointer.Transaction.
+	SourceIndex      id.CommitIndex
+	SourceIdentities []id.Identity
 	// IsReserved states that the name has a Reservation.
 	IsReserved bool
 }
@@ -40,6 +41,9 @@ func (n *Namespace) CommitFile(ctx context.Context, credentials *Credentials, en
 	pending := n.newPendingOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
 	operation := pending.operation
 	operation.NewRoot, operation.SourceIndex, operation.IsPrepared = file.Root.Encode(), uint64(file.SourceIndex), true
+	for _, source := range file.SourceIdentities {
+		operation.SourceIdentities = append(operation.SourceIdentities, source[:]...)
+	}
 	// A batcher would recall the delegation, and so wait for this very commit.
 	pending.upload, pending.mayForward = file.Upload, !file.IsReserved
 	outcome, err := n.execute(ctx, pending)

@@ -74,7 +74,7 @@ func (d *deferredCreate) commitFile(ctx context.Context, a author, guards []*hel
 			d.adopt(current)
 		}
 		return tree.Node{}, err
-	case errkind.LockLost:
+	case errkind.LockLost, errkind.CheckedOut, errkind.QuotaExceeded:
 		d.discard(err)
 	}
 	return created, err
@@ -198,7 +198,7 @@ func (f *File) saveDeferred(ctx context.Context, changes *changeSet, content ver
 		return false, f.group.commitEmptyLocked(ctx)
 	}
 	state, _ := f.getView()
-	file := namespace.DeferredFile{Root: *state.Node.Root, Upload: f.upload, SourceIndex: changes.sourceIndex}
+	file := namespace.DeferredFile{Root: *state.Node.Root, Upload: f.upload, SourceIndex: changes.sourceIndex, SourceIdentities: changes.sourceIdentities}
 	file.Root.Content, file.Root.ModifyTime, file.Root.AccessTime = content, state.ModifyTime, cmp.Or(state.AccessTime, file.Root.AccessTime)
 	saved, err := d.commitFile(ctx, changes.author, changes.guards, file)
 	switch {

@@ -92,7 +92,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	}
 	if !intent.Writes {
 		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
-	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials.UID, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current, false); err != nil {
+	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials.UID, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current); err != nil {
 		return nil, err
 	} else if err := o.checkBase(ctx, name); err != nil {
 		return nil, err

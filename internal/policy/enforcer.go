@@ -187,8 +187,8 @@ func (e *Enforcer) countRefusal(err error) {
 	}
 }
 
-// CheckOpen fails if a commit by uid to a file, which may not exist yet, would be refused for a checkout, or a new file for a quota.
-func (e *Enforcer) CheckOpen(ctx context.Context, uid uint32, entry Entry, file tree.Node, isNew bool) error {
+// CheckOpen fails if a commit by uid to file would be refused for a checkout or, if file is not committed yet, for a quota.
+func (e *Enforcer) CheckOpen(ctx context.Context, uid uint32, entry Entry, file tree.Node) error {
 	check := func(table *Table) error {
 		if len(table.checkouts)+len(table.quotas) == 0 || entry.Directory.IsZero() {
 			return nil
@@ -200,7 +200,7 @@ func (e *Enforcer) CheckOpen(ctx context.Context, uid uint32, entry Entry, file 
 		if err == nil && file.Exists() && file.Root.ParentDirectory.IsZero() {
 			err = checkHolder(uid, table.layout.parentlessFiles[file.Identity])
 		}
-		if err == nil && isNew {
+		if err == nil && file.Pointer.Version.IsZero() {
 			err = table.checkSpace(uid, parent, 1)
 		}
 		return err

@@ -229,7 +229,7 @@ func (s *Service) sendQuery(ctx context.Context, query *quotapb.Query) (*quotapb
 			return answer, nil
 		}
 		if time.Now().After(deadline) || !goroutine.Sleep(ctx, queryRetryDelay) {
-			return nil, errkind.Unavailable.Errorf("read the usage: %w", cmp.Or(err, ctx.Err(), error(errNotAccountant)))
+			return nil, errkind.Unavailable.Errorf("read the usage: %w", cmp.Or(err, ctx.Err(), errNotAccountant))
 		}
 	}
 }

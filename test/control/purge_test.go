@@ -174,9 +174,9 @@ def fails(call):
 reader, writer, past = os.open(b + "/leak", os.O_RDONLY), os.open(b + "/leak", os.O_RDWR), os.open(b + "/.pumalo/at/now/leak", os.O_RDONLY)
 os.pread(reader, 1 << 22, 0)
 os.pwrite(writer, b"edit", 10)
-copy = os.open(b + "/copy", os.O_WRONLY | os.O_CREAT)
-os.copy_file_range(past, copy, 1 << 22)
-print(run("`+purgeCommand+`/leak"), fails(lambda: os.pread(past, 100, 1 << 20)), fails(lambda: os.close(writer)), fails(lambda: os.close(copy)))
+copies = [os.open(b + "/copy", os.O_WRONLY | os.O_CREAT), os.open(b + "/deferred-copy", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)]
+for copy in copies: os.copy_file_range(past, copy, 1 << 22, 0)
+print(run("`+purgeCommand+`/leak"), fails(lambda: os.pread(past, 100, 1 << 20)), fails(lambda: os.close(writer)), [fails(lambda: os.close(copy)) for copy in copies])
 print(run("pumalo gc"))
 
 # An unsaved file with the same blocks survives, and the purge says that those remain.
@@ -185,7 +185,7 @@ os.write(same, open("unsaved", "rb").read())
 print(run("`+purgeCommand+`/shared"))
 os.close(same)
 END
-		cmp unsaved $A/same; pumalo conflicts --json; pumalo fsck >/dev/null`, "0 True True True\n0\n1\n[]")
+		cmp unsaved $A/same; pumalo conflicts --json; pumalo fsck >/dev/null`, "0 True True [True, True]\n0\n1\n[]")
 	assert.Empty(t, findMarker(t, cluster, "OPEN 1", listNodeNames(cluster)...))
 }
 

@@ -87,23 +87,24 @@ func (Operation_Kind) EnumDescriptor() ([]byte, []int) {
 
 // Operation is one change to the entries of a directory, in the form in which any peer can apply it.
 type Operation struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Kind            Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=pumalo.namespace.Operation_Kind" json:"kind,omitempty"`
-	Directory       []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name            []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Uid             uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid             uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
-	Groups          []uint32               `protobuf:"varint,6,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	User            string                 `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
-	Host            string                 `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
-	NewRoot         []byte                 `protobuf:"bytes,9,opt,name=new_root,json=newRoot,proto3" json:"new_root,omitempty"` // create: the encoded root, without its inherited fields
-	Identity        []byte                 `protobuf:"bytes,10,opt,name=identity,proto3" json:"identity,omitempty"`             // link: the existing file
-	SourceDirectory []byte                 `protobuf:"bytes,11,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
-	SourceName      []byte                 `protobuf:"bytes,12,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
-	TargetBase      *Base                  `protobuf:"bytes,13,opt,name=target_base,json=targetBase,proto3" json:"target_base,omitempty"` // if set, an existing target must have this content
-	SourceBase      *Base                  `protobuf:"bytes,14,opt,name=source_base,json=sourceBase,proto3" json:"source_base,omitempty"`
-	Epoch           uint32                 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"` // the stamp of the content blocks of new_root
-	SourceIndex     uint64                 `protobuf:"varint,16,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Kind             Operation_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=pumalo.namespace.Operation_Kind" json:"kind,omitempty"`
+	Directory        []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name             []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Uid              uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid              uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	Groups           []uint32               `protobuf:"varint,6,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	User             string                 `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
+	Host             string                 `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	NewRoot          []byte                 `protobuf:"bytes,9,opt,name=new_root,json=newRoot,proto3" json:"new_root,omitempty"` // create: the encoded root, without its inherited fields
+	Identity         []byte                 `protobuf:"bytes,10,opt,name=identity,proto3" json:"identity,omitempty"`             // link: the existing file
+	SourceDirectory  []byte                 `protobuf:"bytes,11,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	SourceName       []byte                 `protobuf:"bytes,12,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	TargetBase       *Base                  `protobuf:"bytes,13,opt,name=target_base,json=targetBase,proto3" json:"target_base,omitempty"` // if set, an existing target must have this content
+	SourceBase       *Base                  `protobuf:"bytes,14,opt,name=source_base,json=sourceBase,proto3" json:"source_base,omitempty"`
+	Epoch            uint32                 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"` // the stamp of the content blocks of new_root
+	SourceIndex      uint64                 `protobuf:"varint,16,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	SourceIdentities []byte                 `protobuf:"bytes,21,opt,name=source_identities,json=sourceIdentities,proto3" json:"source_identities,omitempty"` // packed
 	// Set once the operation has been sent to another peer.
 	RequestSession  []byte `protobuf:"bytes,17,opt,name=request_session,json=requestSession,proto3" json:"request_session,omitempty"`
 	RequestSequence uint64 `protobuf:"varint,18,opt,name=request_sequence,json=requestSequence,proto3" json:"request_sequence,omitempty"`
@@ -255,6 +256,13 @@ func (x *Operation) GetSourceIndex() uint64 {
 		return x.SourceIndex
 	}
 	return 0
+}
+
+func (x *Operation) GetSourceIdentities() []byte {
+	if x != nil {
+		return x.SourceIdentities
+	}
+	return nil
 }
 
 func (x *Operation) GetRequestSession() []byte {
@@ -792,7 +800,7 @@ var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescrip
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\n" +
-	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xfc\x06\n" +
+	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xa9\a\n" +
 	"\tOperation\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .pumalo.namespace.Operation.KindR\x04kind\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x12\n" +
@@ -813,7 +821,8 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\vsource_base\x18\x0e \x01(\v2\x16.pumalo.namespace.BaseR\n" +
 	"sourceBase\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\rR\x05epoch\x12!\n" +
-	"\fsource_index\x18\x10 \x01(\x04R\vsourceIndex\x12'\n" +
+	"\fsource_index\x18\x10 \x01(\x04R\vsourceIndex\x12+\n" +
+	"\x11source_identities\x18\x15 \x01(\fR\x10sourceIdentities\x12'\n" +
 	"\x0frequest_session\x18\x11 \x01(\fR\x0erequestSession\x12)\n" +
 	"\x10request_sequence\x18\x12 \x01(\x04R\x0frequestSequence\x12!\n" +
 	"\flock_session\x18\x13 \x01(\tR\vlockSession\x122\n" +
