@@ -58,7 +58,7 @@ type decisions struct {
 	newDirectories map[id.Identity]scope
 	fileCheckouts  map[id.Identity]*policypb.Checkout // for layout.files
 	deltas         []Delta
-	growth         map[id.Identity]int64 // by quota
+	growth         growthList
 }
 
 // Admit is the last check of a mutation. It makes the commit of change conditional on its decision, and records
@@ -160,9 +160,7 @@ func (a *admission) record(effect *Effect, v *verdict) {
 	}
 	if a.table.IsAccounting() {
 		a.deltas = v.appendDeltas(a.deltas, effect)
-		v.visitGrowth(func(quota id.Identity, byteCount int64) {
-			a.growth = setValue(a.growth, quota, a.growth[quota]+byteCount)
-		})
+		a.growth = v.addGrowth(a.growth)
 	}
 }
 
@@ -209,8 +207,8 @@ func (a *admission) ObserveCommit(change *tree.Change, commit pointer.Commit) {
 			a.table.layout.files.Set(saved.Pointer.Version, checkout)
 		}
 	}
-	for quota, byteCount := range a.growth {
-		a.table.quotas[quota].addOwnBytes(byteCount)
+	for _, grown := range a.growth {
+		a.table.quotas[grown.quota].addOwnBytes(grown.byteCount)
 	}
 	if len(a.deltas) > 0 {
 		a.enforcer.report(commit.Index, a.deltas)

@@ -186,33 +186,55 @@ func (v *verdict) appendDeltas(deltas []Delta, effect *Effect) []Delta {
 	return deltas
 }
 
-func (v *verdict) visitGrowth(visit func(quota id.Identity, byteCount int64)) {
-	for _, quota := range v.source.quotas {
-		visit(quota, v.historyBytes-v.beforeBytes)
+// growthList has the growth of each quota that a transaction touches, which are few.
+type growthList []quotaGrowth
+
+type quotaGrowth struct {
+	quota     id.Identity
+	byteCount int64
+}
+
+func (l growthList) find(quota id.Identity) int {
+	return slices.IndexFunc(l, func(grown quotaGrowth) bool { return grown.quota == quota })
+}
+
+func (l growthList) get(quota id.Identity) int64 {
+	if position := l.find(quota); position >= 0 {
+		return l[position].byteCount
 	}
-	for _, quota := range v.destination.quotas {
-		visit(quota, v.afterBytes)
+	return 0
+}
+
+func (l growthList) add(quotas []id.Identity, byteCount int64) growthList {
+	for _, quota := range quotas {
+		if position := l.find(quota); position >= 0 {
+			l[position].byteCount += byteCount
+		} else {
+			l = append(l, quotaGrowth{quota, byteCount})
+		}
 	}
+	return l
+}
+
+func (v *verdict) addGrowth(growth growthList) growthList {
+	return growth.add(v.source.quotas, v.historyBytes-v.beforeBytes).add(v.destination.quotas, v.afterBytes)
 }
 
 // checkGrowth refuses a mutation that adds data to a quota, or moves a node into one, unless that fits. The size of a
 // directory is not known here, so it moves into any quota that is not full.
 func (a *admission) checkGrowth(uid uint32, verdicts []verdict) error {
+	growth := make(growthList, 0, 8)
+	for index := range verdicts {
+		growth = verdicts[index].addGrowth(growth)
+	}
 	for index := range verdicts {
 		v := &verdicts[index]
 		for _, quota := range v.destination.quotas {
 			if !v.addsData && slices.Contains(v.source.quotas, quota) {
 				continue
 			}
-			var byteCount int64
-			for other := range verdicts {
-				verdicts[other].visitGrowth(func(grown id.Identity, growth int64) {
-					if grown == quota {
-						byteCount += growth
-					}
-				})
-			}
-			if err := a.table.quotas[quota].checkSpace(uid, a.growth[quota]+max(byteCount, 1)); err != nil {
+			byteCount := growth.get(quota)
+			if err := a.table.quotas[quota].checkSpace(uid, a.growth.get(quota)+max(byteCount, 1)); err != nil {
 				if a.isConfirmed {
 					a.table.recordRefusal(uid, v.destination, byteCount)
 				}
