@@ -19,6 +19,9 @@ import (
 func TestAlertsAndManualNameExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3, Mounts: 1})
+	cluster.WaitForFormatLevel()
+	_, err := cluster.Connect("peer1").SetQuota(t.Context(), "/", 1<<30)
+	require.NoError(t, err)
 	var exposition strings.Builder
 	peerAddress := cluster.GetNode("peer1").MetricsAddress
 	for _, location := range []string{cluster.GetNode("ring1").MetricsAddress + "/metrics", peerAddress + "/metrics", peerAddress + "/metrics/cluster"} {
