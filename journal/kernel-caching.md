@@ -120,4 +120,5 @@ and thawing its processes, such an answer can be stale for the rest of that time
 ## Serving the last known tree
 
 Without a ring majority a peer cannot tell a dead majority from one that commits elsewhere, so reads of the current tree
-fail. `serve_last_known` answers them from the newest reachable index instead. It is off because those answers can be stale.
+failed. `serve_last_known` answered them from the newest reachable index instead, and was off because those answers can be stale.
+[Witnesses](witnesses.md) replaced it; d22556c is the last commit that has it.

@@ -27,7 +27,7 @@ In a local cluster, pass --config DIR/ring1/node.toml.`,
 	}
 	command.AddCommand(newRunCommand(env, rpc.RoleRing), newRingStatusCommand(env), newRingRemoveCommand(env), newRingRetentionCommand(env),
 		newRingTokenCommand(env), newRingNodesCommand(env), newRingRevokeCommand(env),
-		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustCommand(env))
+		newRingBackupCommand(env), newRingRestoreCommand(env), newRingRecoverCommand(env), newRingTrustCommand(env), newRingConfirmStoppedCommand(env))
 	return command
 }
 
@@ -91,6 +91,24 @@ the ring when it starts. To replace only a disk, start the member with an empty 
 	})
 }
 
+func newRingConfirmStoppedCommand(env *environment) *cobra.Command {
+	return env.administer(&cobra.Command{
+		Use:   "confirm-stopped NAME",
+		Short: "Resume writes after a member and most witnesses have failed together",
+		Long: `The ring cannot tell such a failure from a partition in which that member still answers reads, so it waits for the
+member or the witnesses. Start them if you can. Otherwise make sure that the member is not running, and run this command.
+If it is running after all, the peers that reach only it can read outdated files.`,
+		Example: "  pumalo ring confirm-stopped ring3",
+		Args:    requireArguments(1, 1),
+	}, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
+		if err := administrator.Ring.ConfirmStopped(ctx, arguments[0]); err != nil {
+			return err
+		}
+		printLine(env.stdout, "The ring no longer waits for %s. It can be started again at any time.", arguments[0])
+		return nil
+	})
+}
+
 func newRingRetentionCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "retention [DURATION]",
@@ -110,7 +128,7 @@ func newRingRetentionCommand(env *environment) *cobra.Command {
 				return err
 			}
 		}
-		if _, _, err := administrator.Ring.Read(ctx, nil); err != nil {
+		if err := administrator.Ring.CheckMajority(ctx); err != nil {
 			return err
 		}
 		retention := administrator.Ring.GetRetention()

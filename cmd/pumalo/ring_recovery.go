@@ -28,7 +28,7 @@ certificate authority's key, so keep it secret. It holds no file content: "pumal
 	}
 	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
 		// --timeout limits the wait for a majority, and not the transfer.
-		if _, _, err := administrator.Ring.Read(ctx, nil); err != nil {
+		if err := administrator.Ring.CheckMajority(ctx); err != nil {
 			return err
 		}
 		progress := env.startProgress("Saving")

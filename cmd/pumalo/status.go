@@ -70,6 +70,13 @@ func printRingStatus(output io.Writer, ring health.Ring) {
 			printLine(output, "  %s\t%s\t%s\t-\t-", cmp.Or(member.Name, "-"), formatName(member.Address), member.State)
 		}
 	}
+	if reads := ring.MinorityReads; ring.HasReachableMember() {
+		verdict := "continue"
+		if !reads.IsAvailable {
+			verdict = "fail, because " + sanitizeText(reads.Reason)
+		}
+		printLine(output, "Witnesses: %d of %d answer. Without a majority, current reads %s", ring.CountReachableWitnesses(), len(ring.Witnesses), verdict)
+	}
 	printLine(output, "")
 }
 

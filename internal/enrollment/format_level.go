@@ -15,6 +15,8 @@ import (
 const (
 	// FormatLevelPatches allows format version 2 of internal/version, and a parent directory in the root of a file.
 	FormatLevelPatches = 2
+	// FormatLevelWitnesses allows in-sync sets in the ring's log, which a leader of an earlier release would ignore.
+	FormatLevelWitnesses = 2
 	// FormatLevelControl allows checkouts, quotas and purges.
 	FormatLevelControl = 2
 

@@ -62,14 +62,18 @@ func NewServer(registry rpc.Registry, config ServerConfig) *Server {
 // Run keeps the member's revocations, its own certificate and the format level current until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	credentials := s.config.Identity.Credentials
-	for {
+	for levelInterval := firstLevelInterval; ; {
 		// Renewal comes first, because a member with an expired certificate cannot reach the ring.
 		s.config.Identity.update(nil, s.renewIfDue(credentials.GetCertificate().Leaf, rpc.RoleRing))
 		if s.refreshRevocations(ctx) == nil {
 			s.ensureRegistered(ctx, credentials.GetCertificate().Leaf, rpc.RoleRing, pki.MaxFormatLevel)
 			s.refreshFormatLevel(ctx)
 		}
-		if !goroutine.Sleep(ctx, refreshInterval) {
+		interval := refreshInterval
+		if credentials.GetFormatLevel() < pki.MaxFormatLevel && levelInterval < interval {
+			interval, levelInterval = levelInterval, 2*levelInterval
+		}
+		if !goroutine.Sleep(ctx, interval) {
 			return
 		}
 	}

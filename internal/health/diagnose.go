@@ -57,7 +57,7 @@ func (r *Ring) FindProblems() []Problem {
 			}
 		}
 	}
-	const outageEffect = "Writes and reads of the current tree fail; reads by version ID and under .pumalo/at/ continue."
+	outageEffect := r.describeOutageEffect()
 	reachableCount, majority := voterCount-len(unreachableVoters), voterCount/2+1
 	switch {
 	case !r.HasReachableMember():

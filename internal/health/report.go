@@ -17,11 +17,13 @@ type Report struct {
 
 // Ring is the consensus ring as its reachable members describe it.
 type Ring struct {
-	Leader           string       `json:"leader"` // empty if there is none
-	CommitIndex      uint64       `json:"commit_index"`
-	RetentionSeconds float64      `json:"retention_seconds"`
-	PointerCount     uint64       `json:"pointer_count"`
-	Members          []RingMember `json:"members"`
+	Leader           string        `json:"leader"` // empty if there is none
+	CommitIndex      uint64        `json:"commit_index"`
+	RetentionSeconds float64       `json:"retention_seconds"`
+	PointerCount     uint64        `json:"pointer_count"`
+	Members          []RingMember  `json:"members"`
+	Witnesses        []Witness     `json:"witnesses"`
+	MinorityReads    MinorityReads `json:"minority_reads"`
 }
 
 // RingMember describes one member of the ring.
@@ -34,6 +36,11 @@ type RingMember struct {
 	CommitIndex uint64 `json:"commit_index"`
 	DiskBytes   int64  `json:"disk_bytes"`
 	Problem     string `json:"problem,omitempty"` // a clause whose subject is the member
+
+	IsInSync       bool   `json:"is_in_sync"`                // it has every commit, and can prove that through the witnesses
+	IsStandby      bool   `json:"is_standby"`                // it answers current reads without a leader
+	HasUndecided   bool   `json:"has_undecided"`             // as a standby, it does not know the outcome of some changes
+	StandbyProblem string `json:"standby_problem,omitempty"` // a clause like Problem: why it is no standby
 }
 
 // Storage describes the peers and their buckets. Byte counts include every copy of a block.

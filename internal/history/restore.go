@@ -38,6 +38,9 @@ func (h *History) Restore(ctx context.Context, request Request, options RestoreO
 			Leave: r.leaveDirectory,
 		})
 	}
+	if err == nil { // Without a ring majority, even a restore that changes nothing is refused.
+		err = request.runStep(ctx, h.tree.Ring.CheckWritable)
+	}
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 // ResolveWhen returns the commit index that when names: "now", "last-known", "@" and a commit index, a duration ago,
-// a time that parseTime accepts, or a snapshot name. Only "now" needs a ring majority.
+// a time that parseTime accepts, or a snapshot name. Only "now" needs a ring majority or a standby.
 //
 // The error is errkind.Invalid if when is ambiguous or in the future, errkind.Expired if it is past retention, and
 // errkind.NotFound if it names nothing.
@@ -112,10 +112,7 @@ func (h *History) getClusterTime(ctx context.Context) (time.Time, error) {
 	if err != nil || now.Sub(ringTime).Abs() <= maxClockLag {
 		return now, err
 	}
-	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) error {
-		_, _, err := h.tree.Ring.Read(ctx, nil)
-		return err
-	})
+	hasMajority, err := tryWithMajority(ctx, h.tree.Ring.CheckMajority)
 	if err != nil || (!hasMajority && now.After(ringTime)) {
 		return now, err
 	}

@@ -32,7 +32,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 	return c.waitForStorage(ctx)
 }
 
-// waitForStorage returns once all peers are in one overlay and, in a new cluster, every bucket has its holders.
+// waitForStorage returns once all peers are in one overlay and, in a new cluster, every bucket has its holders and
+// the ring its witnesses.
 func (c *Cluster) waitForStorage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -60,6 +61,9 @@ func (c *Cluster) waitForStorage(ctx context.Context) error {
 			return errkind.Unavailable.Errorf("%s reaches %d of %d peers, and %d of %d buckets lack holders",
 				peers[0].Name, report.PeerCount, len(peers), report.UnderReplicatedBuckets, report.BucketCount)
 		}
+		if c.isNew && len(c.GetRingMembers()) >= 3 && !report.Ring.MinorityReads.IsAvailable {
+			return errkind.Unavailable.Errorf("reads would not continue without a ring majority: %s", report.Ring.MinorityReads.Reason)
+		}
 		c.isNew = false
 		return nil
 	})
@@ -77,10 +81,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 // WaitForRing returns once a ring majority answers.
 func (c *Cluster) WaitForRing(ctx context.Context) error {
 	return c.administerRing(ctx, func(ctx context.Context, administrator *node.Administrator) error {
-		return retryUntilSuccess(ctx, func() error {
-			_, _, err := administrator.Ring.Read(ctx, nil)
-			return err
-		})
+		return retryUntilSuccess(ctx, func() error { return administrator.Ring.CheckMajority(ctx) })
 	})
 }
 

@@ -134,16 +134,7 @@ func (r *request) readTree(read func(*tree.Snapshot) error) error {
 	if r.inode.kind == pastDirectory {
 		return r.readPast(func(snapshot *tree.Snapshot) ([]tree.Node, error) { return nil, read(snapshot) })
 	}
-	err := r.fs.tree.Read(r, read)
-	if !r.fs.ServeLastKnown || errkind.Of(err) != errkind.Unavailable {
-		return err
-	}
-	lastKnown, err := r.fs.tree.Ring.GetLastKnown(r)
-	snapshot, err := r.fs.tree.OpenResolved(lastKnown.Index, err)
-	if err != nil {
-		return err
-	}
-	return read(snapshot)
+	return r.fs.tree.Read(r, read)
 }
 
 // checkDirectory checks the caller's access to directory. On a pinned mount the kernel has done that.

@@ -103,6 +103,12 @@ func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tre
 }
 
 func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func() (tree.Node, error), out *fuse.OpenOut) error {
+	// Without a ring majority the save would fail only at the close, whose result shells and many programs ignore.
+	if intent.Writes {
+		if err := r.fs.tree.Ring.CheckWritable(r); err != nil {
+			return err
+		}
+	}
 	handle, err := opened.file.Open(r, r.getCaller(), intent, r.fs.inodes.newNameGetter(opened), readCurrent)
 	if errors.Is(err, openfile.ErrRepeatOpen) {
 		return syscall.ESTALE

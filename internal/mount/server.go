@@ -61,10 +61,6 @@ type Config struct {
 	PinnedIndex id.CommitIndex
 	// Timeout is how long a call waits through a failover. The default is namespace.DefaultTimeout.
 	Timeout time.Duration
-	// ServeLastKnown answers reads of the current tree from the last known one while no ring majority is reachable.
-	// It keeps renders running through an outage. It is off because those answers can be stale; turn it on only for
-	// a mount whose readers accept that. See journal/kernel-caching.md.
-	ServeLastKnown bool
 
 	Activity *activity.Recorder
 	Logger   *slog.Logger

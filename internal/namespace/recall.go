@@ -61,9 +61,9 @@ func (n *Namespace) recallIfDelegated(ctx context.Context, attemptErr error) (is
 }
 
 // RecallForLookup follows a lookup that has not found a name in directory, and reports whether to repeat it. A reserved
-// name is not acknowledged, so a lookup need not wait for a holder that is silent.
+// name is not acknowledged, so a lookup need not wait for a holder that is silent, or for a ring without a majority.
 func (n *Namespace) RecallForLookup(ctx context.Context, directory tree.Node, isMount bool) bool {
-	if !directory.Exists() || directory.Root.Delegation == nil || (isMount && n.isOwnDelegation(directory.Root.Delegation)) {
+	if !directory.Exists() || directory.Root.Delegation == nil || (isMount && n.isOwnDelegation(directory.Root.Delegation)) || !n.Tree.Ring.KnowsLeader() {
 		return false
 	}
 	n.recallTimes.Set(directory.Identity, time.Now())

@@ -64,17 +64,15 @@ type PeerConfig struct {
 	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
 	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second
 
-	// HotBlocks is ignored. Earlier releases had this setting, and their files must load.
-	HotBlocks string `toml:"hot_blocks,omitempty"`
+	// HotBlocks and ServeLastKnown are ignored. Earlier releases had these settings, and their files must load.
+	HotBlocks      string `toml:"hot_blocks,omitempty"`
+	ServeLastKnown bool   `toml:"serve_last_known,omitempty"`
 
 	Timeout Duration `toml:"timeout,omitempty"`
 	// DisableReadLeases makes every lookup ask the ring, which removes the assumption that this machine's clock keeps
 	// running. It is off because a warm shot load then takes several times as long; turn it on for a virtual machine
 	// whose clock stops while it is paused (journal/read-leases.md).
 	DisableReadLeases bool `toml:"disable_read_leases,omitempty"`
-	// ServeLastKnown keeps the current tree readable without a ring majority. It is off because such a read can be
-	// stale, which breaks P1; turn it on where old data is better than none (journal/kernel-caching.md).
-	ServeLastKnown bool `toml:"serve_last_known,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file. Relative paths in it start at the file's directory.

@@ -32,6 +32,7 @@ func (p *process) startMember() error {
 	}
 	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
 	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = p.endpoint, p.logger, p.metrics, p.readWallClock
+	ringConfig.AllowsInSyncSets = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelWitnesses }
 	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/loglimit"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
@@ -118,8 +120,12 @@ func (p *process) start(ctx context.Context) (err error) {
 	if p.config.Peer != nil && !p.config.Peer.DisableReadLeases {
 		leaseClock = lease.ReadBootTime
 	}
+	var outageTimeout time.Duration
+	if p.config.Peer != nil {
+		outageTimeout = cmp.Or(time.Duration(p.config.Peer.Timeout), namespace.DefaultTimeout)
+	}
 	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(),
-		OnMembersChanged: p.addresses.setRingAddresses, LeaseClock: leaseClock, Logger: p.logger, Metrics: p.metrics})
+		OnMembersChanged: p.addresses.setRingAddresses, LeaseClock: leaseClock, OutageTimeout: outageTimeout, Logger: p.logger, Metrics: p.metrics})
 	p.addCleanup(func() error { p.ring.Close(); return nil })
 
 	if p.config.Ring != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/pumalo/pumalo/internal/purge"
 	"github.com/pumalo/pumalo/internal/quota"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -54,6 +55,7 @@ type peer struct {
 // start never waits for a ring majority.
 func (p *peer) start(ctx context.Context) error {
 	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
+	witnessService := witness.NewService(p.credentials.Name, p.endpoint) // first, because the ring may be waiting for it
 	p.createOverlayNode()
 	_, storeErr := os.Stat(filepath.Join(p.config.DataDirectory, "blocks"))
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
@@ -97,6 +99,10 @@ func (p *peer) start(ctx context.Context) error {
 		return err
 	}
 	p.archive.Start()
+	p.startTask(func(ctx context.Context) {
+		witnessService.RunAnnouncements(ctx, witness.Candidacy{Zone: p.config.Peer.Zone, IsAlwaysOn: p.blocks.IsAlwaysOn, GetRingAddresses: p.addresses.getRingAddresses})
+		witnessService.Withdraw(p.addresses.getRingAddresses())
+	})
 	p.blocks.StartVerification(apiConfig.Checker.CheckBlocksAreReadable)
 	p.collector.Start()
 	p.addCleanup(p.collector.Close)
@@ -125,7 +131,7 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate),
-		CheckRing:           p.checkRing, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		CheckRing:           p.ring.CheckMajority, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
@@ -148,7 +154,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	settings := p.config.Peer
 	mountConfig := mount.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
 		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
-		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), ServeLastKnown: settings.ServeLastKnown, Activity: apiConfig.Activity, Logger: p.logger}
+		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
 		return err
 	}
@@ -202,14 +208,9 @@ func (p *peer) checkUpgraded(ctx context.Context) error {
 	return nil
 }
 
-func (p *peer) checkRing(ctx context.Context) error {
-	_, _, err := p.ring.Read(ctx, nil)
-	return err
-}
-
 func (p *peer) getRetention(ctx context.Context) (time.Duration, error) {
 	if p.ring.GetRetention() == 0 {
-		if err := p.checkRing(ctx); err != nil {
+		if _, _, err := p.ring.Read(ctx, nil); err != nil {
 			return 0, err
 		}
 	}

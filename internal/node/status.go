@@ -106,7 +106,13 @@ func describeRing(ctx context.Context, client *ringclient.Client) health.Ring {
 	for _, member := range status.Members {
 		described.Members = append(described.Members, health.RingMember{Name: member.Name, Address: member.Address, State: member.State,
 			IsVoter: member.IsVoter, IsReachable: member.State != ringpb.StateUnreachable, CommitIndex: uint64(member.CommitIndex),
-			DiskBytes: int64(member.DiskBytes), Problem: member.Problem})
+			DiskBytes: int64(member.DiskBytes), Problem: member.Problem,
+			IsInSync: member.IsInSync, IsStandby: member.IsStandby, HasUndecided: member.HasUndecided, StandbyProblem: member.StandbyProblem})
 	}
+	described.Witnesses = make([]health.Witness, len(status.Witnesses))
+	for i, witness := range status.Witnesses {
+		described.Witnesses[i] = health.Witness(witness)
+	}
+	described.MinorityReads = described.AssessMinorityReads()
 	return described
 }

@@ -26,12 +26,20 @@ type Retained struct {
 
 // Ring is a peer's view of the consensus ring. It is safe for concurrent use.
 //
-// Calls wait through a failover until ctx ends. A call that needs a majority fails with errkind.Unavailable,
-// at once when the outage is already known.
+// Calls wait through a failover until ctx ends. A call that needs a majority fails with errkind.Unavailable: within
+// seconds of the start of an outage if current reads continue, and otherwise once that has lasted for the peer's timeout.
 type Ring interface {
 	// Read returns the current pointers of identities, all as of the returned index. It is linearizable: it
-	// reflects every commit that was acknowledged before the call. identities may be empty.
+	// reflects every commit that was acknowledged before the call. identities may be empty. It needs a majority, or a
+	// member that the witnesses confirm to have every commit.
 	Read(ctx context.Context, identities []id.Identity) ([]Pointer, id.CommitIndex, error)
+
+	// CheckMajority fails unless the ring has a leader that a majority follows.
+	CheckMajority(ctx context.Context) error
+	// KnowsLeader reports, without a network call, whether a leader has answered since the last outage began.
+	KnowsLeader() bool
+	// CheckWritable is CheckMajority unless KnowsLeader.
+	CheckWritable(ctx context.Context) error
 
 	// ReadAt returns the pointers as of index. It needs one member that has applied index, and no majority.
 	// It fails with errkind.Expired if index is not retained, and with errkind.NotFound if index is in the future.

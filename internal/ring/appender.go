@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
 
 // appender is the queue of the goroutine that owns the log. Everything queued during one sync shares the next.
@@ -19,6 +20,7 @@ type appender struct {
 	callbacks    []func()
 	isWriting    bool
 	writingTicks int // since the current write began
+	synced       recovery.Position
 }
 
 func (a *appender) enqueue(message *raftpb.Message) {
@@ -99,6 +101,10 @@ func (r *replica) finishAppend(messages []*raftpb.Message) {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
 	r.appender.isWriting, r.appender.writingTicks = false, 0
+	if synced := r.log.GetLast(); synced != r.appender.synced {
+		r.appender.synced = synced
+		r.announceSyncLocked()
+	}
 	if r.isDamaged && r.isVerified && !r.log.GetLast().IsBefore(r.fence.Floor) {
 		r.isDamaged = false
 		r.appender.wakeup.Notify()
@@ -106,7 +112,7 @@ func (r *replica) finishAppend(messages []*raftpb.Message) {
 	for _, message := range messages {
 		for _, response := range message.Responses {
 			if response.GetTo() == r.memberID {
-				_ = r.node.Step(response) // fails only after this member's removal
+				r.stepLocked(response)
 			} else {
 				r.enqueueOutgoingLocked(response)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -36,6 +37,11 @@ type Config struct {
 	// directory asks for admission.
 	InitialMembers []Member
 
+	// AllowsInSyncSets reports whether no release that ignores in-sync sets can run on this member again. Nil means true.
+	AllowsInSyncSets func() bool
+	// LeaseClock times the leases of a standby. Nil means lease.ReadBootTime.
+	LeaseClock lease.Clock
+
 	Retention time.Duration    // for Initialize; zero: DefaultRetention
 	Now       func() time.Time // the wall clock; nil: time.Now
 	Logger    *slog.Logger
@@ -46,6 +52,12 @@ func (c *Config) applyDefaults() {
 	c.FS, c.RuntimeFS = cmp.Or(c.FS, vfs.Default), cmp.Or(c.RuntimeFS, vfs.Default)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.AllowsInSyncSets == nil {
+		c.AllowsInSyncSets = func() bool { return true }
+	}
+	if c.LeaseClock == nil {
+		c.LeaseClock = lease.ReadBootTime
+	}
 	if c.Now == nil {
 		c.Now = time.Now
 	}

@@ -1,6 +1,8 @@
 package ring
 
 import (
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,7 +23,7 @@ const (
 )
 
 var electionLimits = election.Limits{
-	SilentTicks: electionTicks, FirstDelay: 2 * time.Millisecond, Stagger: 10 * time.Millisecond, MinBackoff: 50 * time.Millisecond, MaxBackoffDoubling: 4,
+	SilentTicks: electionTicks, MinorityTicks: 4, FirstDelay: 2 * time.Millisecond, Stagger: 10 * time.Millisecond, MinBackoff: 50 * time.Millisecond, MaxBackoffDoubling: 4,
 }
 
 func (r *replica) startElectionLocked() {
@@ -37,8 +39,10 @@ func (r *replica) startElectionLocked() {
 }
 
 func (r *replica) getElectionViewLocked() election.View {
+	voters := r.store.GetMembership().ListVoters()
+	activeVoters := slices.DeleteFunc(slices.Clone(voters), func(voterID uint64) bool { return !r.isActiveLocked(voterID) })
 	return election.View{
-		Term: r.status.term, LeaderID: r.status.leaderID, Last: r.status.last, Voters: r.store.GetMembership().ListVoters(),
+		Term: r.status.term, LeaderID: r.status.leaderID, Last: r.status.last, Voters: voters, ActiveVoterCount: len(activeVoters),
 		Fence: r.fence, IsVerified: r.isVerified, IsDamaged: r.isDamaged, IsLogSlow: r.appender.writingTicks > 0,
 	}
 }
@@ -47,6 +51,10 @@ func (r *replica) runElectionActionLocked(action election.Action) {
 	switch action {
 	case election.TickLeader:
 		r.tickLeaderLocked()
+	case election.StepDown:
+		for range 2 { // the first check marks every follower as inactive
+			_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		}
 	case election.ForgetLeader:
 		_ = r.node.ForgetLeader() // never fails
 	case election.Campaign:
@@ -71,12 +79,23 @@ func (r *replica) tickLeaderLocked() {
 	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.messenger.replicatedIndex = min(r.messenger.replicatedIndex, progress.Match)
 	})
-	if syncedIndex, _ := r.log.Entries.LastIndex(); r.appender.writingTicks >= stalledWriteTicks && r.status.commit > syncedIndex {
-		r.transferLeadershipLocked(raft.None)
+	if r.appender.writingTicks >= stalledWriteTicks {
+		r.abandonSlowLogLocked()
 	}
+	r.planInSyncSetLocked()
 	if r.leadership != nil {
 		r.leadership.idleTicks++
 		r.promoteLearnerLocked()
+	}
+}
+
+// abandonSlowLogLocked has a follower take over, if a majority has synced the whole log and this leader has not. The Raft
+// library's own transfer would wait for acknowledgements that the gate holds until this leader has synced.
+func (r *replica) abandonSlowLogLocked() {
+	membership := r.store.GetMembership()
+	complete := slices.DeleteFunc(membership.ListVoters(), func(voterID uint64) bool { return r.gate.acknowledgements[voterID].index < r.status.last.Index })
+	if len(complete) >= membership.GetMajority() && !slices.Contains(complete, r.memberID) {
+		r.enqueueOutgoingLocked(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.memberID, To: &complete[rand.N(len(complete))], Term: new(r.status.term)})
 	}
 }
 
@@ -115,6 +134,9 @@ func (r *replica) watchConnectionLocked(remote *remoteMember, disconnected <-cha
 		}
 		remote.disconnected = nil
 		r.countConnectedVotersLocked()
+		if r.gate != nil {
+			r.gate.tracker.HandleDisconnection(remote.memberID)
+		}
 		r.runElectionActionLocked(r.election.HandleDisconnection(remote.memberID, r.getElectionViewLocked()))
 	}()
 }

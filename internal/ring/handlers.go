@@ -16,6 +16,7 @@ func (s *Server) registerHandlers() {
 
 	for method, handle := range map[*rpc.Method]queryHandler{
 		ringpb.MethodRead:         (*replica).readCurrent,
+		ringpb.MethodReadStandby:  (*replica).readStandby,
 		ringpb.MethodReadAt:       (*replica).readAt,
 		ringpb.MethodReadHistory:  (*replica).readHistory,
 		ringpb.MethodResolveTime:  (*replica).resolveTime,
@@ -30,6 +31,8 @@ func (s *Server) registerHandlers() {
 	registerHandler(s, ringpb.MethodAddMember, (*replica).addMember)
 	registerHandler(s, ringpb.MethodRemoveMember, (*replica).removeMember)
 	registerHandler(s, ringpb.MethodTrustDisk, (*replica).trustDisk)
+	registerHandler(s, ringpb.MethodConfirmStopped, (*replica).confirmStopped)
+	registerHandler(s, ringpb.MethodWithdrawWitness, (*replica).withdrawWitness)
 	registerHandler(s, ringpb.MethodOpenCheckpoint, (*replica).openCheckpoint)
 	registerHandler(s, ringpb.MethodReadCheckpoint, (*replica).readCheckpoint)
 	registerHandler(s, ringpb.MethodCloseCheckpoint, (*replica).closeCheckpoint)

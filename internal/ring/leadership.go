@@ -19,6 +19,9 @@ type leadership struct {
 	proposed    map[uint64][]*proposal // by log index
 	idleTicks   int                    // since the last entry
 
+	witnesses []*ringpb.Participant // for the next in-sync set
+	nextSet   *ringpb.InSyncSet     // for the next entry, if one is due
+
 	activeConfirmation, nextConfirmation *confirmation
 }
 
@@ -50,6 +53,7 @@ func (r *replica) updateLeadershipLocked() {
 	if r.leadership == nil && isLeader && r.applier.applied.Term == r.status.term {
 		r.leadership = &leadership{
 			term: r.status.term, clock: newCommitClock(r.store.GetSummary()), proposed: map[uint64][]*proposal{}, idleTicks: ticksPerIdleEntry,
+			witnesses: r.tail.GetNewestSet().GetWitnesses(),
 			leases: lease.NewTable(r.lifetime, lease.TableConfig{
 				Term: r.status.term, Roster: r.store.GetLeaseRoster(), ReplicateRoster: r.replicateRoster, Transport: r.config.Transport, Metrics: r.metrics.leases,
 			}),

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -22,18 +23,21 @@ type remoteMember struct {
 	memberID     uint64
 	address      string
 	outbox       []*raftpb.Message
+	isRecipient  bool
 	disconnected <-chan struct{} // of the connection that carried its last message; nil once that has closed
 
 	clockSample clockSample
+	synced      recovery.Position // the last entry that it has reported synced as a leader
 }
 
 // messenger orders outgoing messages. One goroutine at a time sends, without the replica's mutex.
 type messenger struct {
 	remotes    map[uint64]*remoteMember // by Raft ID
-	recipients []*remoteMember          // those whose outbox is not empty
+	recipients []*remoteMember          // those to which an envelope is due
 	isSending  bool
 
-	hasLostMajority bool // the connections of so many voters have closed that the rest are no majority
+	lastLeaderID    uint64 // other than this member
+	hasLostMajority bool   // the connections of so many voters have closed that the rest are no majority
 
 	// replicatedIndex is a log index that every member has reached, according to the leader.
 	replicatedIndex uint64
@@ -55,13 +59,18 @@ func (r *replica) enqueueOutgoingLocked(message *raftpb.Message) {
 		r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	}
 	remote := r.getRemoteLocked(message.GetTo())
-	switch count := len(remote.outbox); {
-	case count == 0:
-		r.messenger.recipients = append(r.messenger.recipients, remote)
-	case isSuperseded(remote.outbox[count-1], message):
+	if count := len(remote.outbox); count > 0 && isSuperseded(remote.outbox[count-1], message) {
 		remote.outbox = remote.outbox[:count-1]
 	}
 	remote.outbox = append(remote.outbox, message)
+	r.scheduleEnvelopeLocked(remote)
+}
+
+// scheduleEnvelopeLocked sends remote an envelope, even if that has no Raft message.
+func (r *replica) scheduleEnvelopeLocked(remote *remoteMember) {
+	if !remote.isRecipient {
+		remote.isRecipient, r.messenger.recipients = true, append(r.messenger.recipients, remote)
+	}
 }
 
 // isSuperseded reports whether next tells its recipient everything that previous does.
@@ -79,10 +88,10 @@ func (r *replica) sendOutboxAndUnlock() {
 	r.messenger.isSending = true
 	for len(r.messenger.recipients) > 0 && r.lifetime.Err() == nil {
 		remote := r.messenger.recipients[0]
-		address, messages, replicatedIndex := remote.address, remote.outbox, r.messenger.replicatedIndex
-		r.messenger.recipients, remote.outbox = r.messenger.recipients[1:], nil
+		address, messages, envelope := remote.address, remote.outbox, r.newEnvelopeLocked()
+		r.messenger.recipients, remote.outbox, remote.isRecipient = r.messenger.recipients[1:], nil, false
 		r.mutex.Unlock()
-		err := r.sendMessages(address, messages, replicatedIndex)
+		err := r.sendMessages(address, envelope, messages)
 		r.mutex.Lock()
 		if err != nil {
 			r.node.ReportUnreachable(remote.memberID)
@@ -91,26 +100,36 @@ func (r *replica) sendOutboxAndUnlock() {
 	r.messenger.isSending = false
 }
 
-func (r *replica) sendMessages(address string, messages []*raftpb.Message, replicatedIndex uint64) error {
+func (r *replica) newEnvelopeLocked() *ringpb.RaftEnvelope {
+	confirmed := r.tail.GetConfirmed()
 	envelope := &ringpb.RaftEnvelope{
 		ClusterId: r.clusterID, SenderId: r.memberID, SenderAddress: r.config.Transport.Address(),
-		UnixNano: r.config.Now().UnixNano(), ReplicatedLogIndex: replicatedIndex,
+		UnixNano: r.config.Now().UnixNano(), ReplicatedLogIndex: r.messenger.replicatedIndex,
+		Incarnation: r.getIncarnationLocked(), ConfirmedTerm: confirmed.Term, ConfirmedIndex: confirmed.Index,
 	}
+	if synced := r.appender.synced; r.gate != nil && synced.Term == r.gate.term {
+		envelope.SyncedTerm, envelope.SyncedIndex = synced.Term, synced.Index
+	}
+	return envelope
+}
+
+// sendMessages sends envelope at least once, and as often as the size of messages requires.
+func (r *replica) sendMessages(address string, envelope *ringpb.RaftEnvelope, messages []*raftpb.Message) error {
 	size := 0
-	for i, message := range messages {
-		data, err := proto.Marshal(message)
-		if err != nil {
-			return err
-		}
-		envelope.Messages, size = append(envelope.Messages, data), size+len(data)
-		if size >= maxEntrySize || i == len(messages)-1 {
+	for _, message := range messages {
+		if size >= maxEntrySize {
 			if err := r.config.Transport.Send(address, ringpb.MethodRaft, envelope); err != nil {
 				return err
 			}
 			envelope.Messages, size = nil, 0
 		}
+		data, err := proto.Marshal(message)
+		if err != nil {
+			return err
+		}
+		envelope.Messages, size = append(envelope.Messages, data), size+len(data)
 	}
-	return nil
+	return r.config.Transport.Send(address, ringpb.MethodRaft, envelope)
 }
 
 func (r *replica) receiveMessages(_ context.Context, caller *rpc.Caller, data []byte) (rpc.Message, error) {
@@ -137,9 +156,16 @@ func (r *replica) receiveMessages(_ context.Context, caller *rpc.Caller, data []
 	if envelope.SenderId == r.status.leaderID {
 		r.messenger.replicatedIndex = envelope.ReplicatedLogIndex
 	}
+	remote.synced = recovery.SelectLater(remote.synced, recovery.Position{Term: envelope.SyncedTerm, Index: envelope.SyncedIndex})
+	if r.gate != nil {
+		if envelope.ConfirmedTerm != r.gate.term {
+			envelope.ConfirmedIndex = 0
+		}
+		r.recordConfirmationLocked(envelope.SenderId, envelope.Incarnation, envelope.ConfirmedIndex)
+	}
 	for _, message := range messages {
 		if r.isVerified && r.prepareMessageLocked(message) {
-			_ = r.node.Step(message) // fails only for a response from a removed member
+			r.stepLocked(message)
 		}
 	}
 	return nil, nil

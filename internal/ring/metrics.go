@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	isLeader, hasLeader, isCurrent, term, commitIndex, pointers, diskBytes prometheus.Gauge
+	isLeader, hasLeader, isCurrent, isStandby, term, commitIndex, pointers, diskBytes prometheus.Gauge
 
-	appliedEntries, pointerReads, refusedBatches, prunedRows, stateDownloads prometheus.Counter
+	appliedEntries, pointerReads, refusedBatches, prunedRows, stateDownloads, exclusions prometheus.Counter
 
 	syncSeconds prometheus.Histogram
 	leases      *lease.TableMetrics
@@ -29,6 +29,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		isLeader:       newGauge("is_leader", "1 if this member is the leader."),
 		hasLeader:      newGauge("has_leader", "1 if this member knows a leader."),
 		isCurrent:      newGauge("is_current", "1 if this member has proved that its disk is current, and so votes."),
+		isStandby:      newGauge("is_standby", "1 if this member answers current reads without a leader."),
+		exclusions:     newCounter("exclusions_total", "Members that this leader excluded from an in-sync set."),
 		term:           newGauge("term", "The Raft term, which each election increases."),
 		commitIndex:    newGauge("commit_index", "The last transaction that this member has applied."),
 		pointers:       newGauge("pointers", "Identities in memory."),

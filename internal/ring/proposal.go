@@ -111,12 +111,15 @@ func (r *replica) admitProposal(pending *proposal, leases *lease.Table) error {
 // proposeLocked packs waiting batches into one entry if the pipeline has space, and reports whether it did.
 func (r *replica) proposeLocked() bool {
 	current, lastIndex := r.leadership, r.status.last.Index
-	if current == nil || len(current.queue) == 0 && current.idleTicks < ticksPerIdleEntry ||
+	if current == nil || len(current.queue) == 0 && current.nextSet == nil && current.idleTicks < ticksPerIdleEntry ||
 		lastIndex-r.status.commit >= maxUncommittedProposals || lastIndex-r.applier.applied.Index >= maxUnappliedProposals {
 		return false
 	}
 	entry := &ringpb.Entry{}
 	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked())
+	if entry.InSyncSet, current.nextSet = current.nextSet, nil; entry.InSyncSet != nil {
+		entry.InSyncSet.LogTerm, entry.InSyncSet.LogIndex = current.term, lastIndex+1
+	}
 	count, size := 0, 0
 	for _, pending := range current.queue {
 		if size > 0 && size+len(pending.encodedBatch) > maxEntrySize {

@@ -7,6 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/insync"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -25,7 +26,7 @@ func (r *replica) newHeader() *ringpb.Header {
 		ClusterId: r.clusterID, MemberId: r.memberID, Term: current.term, IsLeader: current.isLeader, IsCurrent: current.isCurrent(),
 		MembershipVersion: r.store.GetMembership().Version, CommitIndex: uint64(summary.CommitIndex), CommitUnixNano: summary.CommitUnixNano,
 		ElapsedNanoseconds: int64(summary.Elapsed), Epoch: uint32(summary.Epoch), RetentionNanoseconds: int64(summary.Retention),
-		UnixNano: summary.UnixNano,
+		UnixNano: summary.UnixNano, IsStandby: current.isStandby, HasUndecided: current.hasUndecided,
 	}
 }
 
@@ -58,11 +59,28 @@ func (r *replica) readCurrent(_ context.Context, query *ringpb.Query, answer *ri
 	if err != nil {
 		return err
 	}
+	undecided, err := r.findUndecidedAsLeader(answer.Header.Term)
+	if err != nil {
+		return err
+	}
 	if leases := r.leases.Load(); leases != nil && query.Lease != nil {
 		answer.Lease = leases.Grant(answer.Header.Term, query.Lease, identities)
 	}
+	return r.readPointers(identities, undecided, answer)
+}
+
+// readPointers answers from the applied state, and marks what undecided, which may be nil, can have changed.
+func (r *replica) readPointers(identities []id.Identity, undecided *insync.Undecided, answer *ringpb.Answer) error {
 	pointers, index, err := r.store.Read(identities)
 	answer.Pointers, answer.Index = pointers, uint64(index)
+	if undecided != nil && undecided.HasTransactions {
+		answer.HasUndecided, answer.Index = true, 0
+		for i, identity := range identities {
+			if undecided.Keys[identity] {
+				answer.UndecidedIndexes = append(answer.UndecidedIndexes, uint32(i))
+			}
+		}
+	}
 	r.metrics.pointerReads.Add(float64(len(identities)))
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/election"
+	"github.com/pumalo/pumalo/internal/ring/insync"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 )
 
 // role is the part of a replica's Raft state that requests read without a lock.
@@ -23,6 +26,9 @@ type role struct {
 	isLeader       bool // and able to answer: it has applied an entry of its term, and a majority is connected
 	isVerified     bool // its term and fence cover everything that it ever promised
 	isDamaged      bool // see raftlog.State
+
+	isStandby, hasUndecided bool        // see ringpb.Header
+	gate                    *commitGate // of a leader
 }
 
 func (r *role) isCurrent() bool { return r.isVerified && !r.isDamaged }
@@ -34,6 +40,7 @@ type replica struct {
 	config              Config
 	metrics             *metrics
 	clusterID, memberID uint64
+	incarnation         uint64
 	poller              poller
 
 	lifetime context.Context
@@ -55,6 +62,9 @@ type replica struct {
 	appender   appender
 	applier    applier
 	messenger  messenger
+	tail       *insync.Tail
+	standby    standby
+	gate       *commitGate // nil unless the replica is the leader
 	leadership *leadership // nil unless the replica is the leader and has applied an entry of its term
 
 	election      *election.Machine
@@ -69,7 +79,7 @@ type raftStatus struct {
 }
 
 func openReplica(server *Server) (*replica, error) {
-	r := &replica{server: server, config: server.config, metrics: server.metrics}
+	r := &replica{server: server, config: server.config, metrics: server.metrics, incarnation: witness.NewIncarnation()}
 	r.lifetime, r.stop = context.WithCancelCause(server.lifetime)
 	var err error
 	if r.storage, err = openStorage(r.config, server.directory, r.stop); err != nil {
@@ -82,6 +92,7 @@ func openReplica(server *Server) (*replica, error) {
 	}
 	for _, task := range []func(){
 		r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.reviseFloor, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases,
+		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries,
 	} {
 		r.tasks.Go(task)
 	}
@@ -111,6 +122,14 @@ func (r *replica) initialize() (err error) {
 	r.status = raftStatus{
 		term: logState.Term, commit: max(logState.Commit, applied.Index), last: r.log.GetLast(),
 		membershipChangeIndex: r.log.GetMembershipChangeIndex(),
+	}
+	r.tail, r.standby.leaseExpiries = insync.NewTail(applied, r.store.GetInSyncSet()), map[recovery.Position]time.Duration{}
+	if applied.Index < r.status.last.Index {
+		entries, err := r.log.Entries.Entries(applied.Index+1, r.status.last.Index+1, math.MaxUint64)
+		if err != nil {
+			return err
+		}
+		r.tail.Append(entries)
 	}
 	r.appender = appender{wakeup: goroutine.NewSignal()}
 	r.applier = applier{wakeup: goroutine.NewSignal(), applied: applied}
@@ -163,21 +182,25 @@ func (r *replica) unlockAndSend() {
 			r.handleReadyLocked(r.node.Ready())
 		}
 		r.updateLeadershipLocked()
-		if !r.proposeLocked() {
+		if !r.updateGateLocked() && !r.proposeLocked() {
 			break
 		}
 	}
+	r.confirmEntriesLocked()
 	r.publishRoleLocked()
 	r.sendOutboxAndUnlock()
 }
 
 func (r *replica) handleReadyLocked(ready raft.Ready) {
 	if ready.SoftState != nil {
-		r.status.leaderID = ready.Lead
+		if r.status.leaderID = ready.Lead; ready.Lead != raft.None && ready.Lead != r.memberID {
+			r.messenger.lastLeaderID = ready.Lead
+		}
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.status.term, r.status.commit = ready.GetTerm(), ready.GetCommit()
 	}
+	r.tail.Append(ready.Entries)
 	for _, entry := range ready.Entries {
 		r.status.last = getPosition(entry)
 		if entry.GetType() != raftpb.EntryNormal {
@@ -202,7 +225,8 @@ func (r *replica) handleReadyLocked(ready raft.Ready) {
 func (r *replica) publishRoleLocked() {
 	next := role{
 		term: r.status.term, leaderID: r.status.leaderID, isVerified: r.isVerified, isDamaged: r.isDamaged,
-		isLeader: r.leadership != nil && !r.messenger.hasLostMajority,
+		isLeader:  r.leadership != nil && !r.messenger.hasLostMajority,
+		isStandby: r.standby.isActive && r.status.leaderID == raft.None, hasUndecided: r.standby.hasUndecided, gate: r.gate,
 	}
 	previous := r.role.Load()
 	if next == *previous {
@@ -212,6 +236,7 @@ func (r *replica) publishRoleLocked() {
 	setFlag(r.metrics.isLeader, next.isLeader)
 	setFlag(r.metrics.hasLeader, next.leaderID != raft.None)
 	setFlag(r.metrics.isCurrent, next.isCurrent())
+	setFlag(r.metrics.isStandby, next.isStandby)
 	r.metrics.term.Set(float64(next.term))
 	if next.leaderID != previous.leaderID {
 		r.config.Logger.Info("ring leader changed", "leader", r.store.GetMembership().FindByID(next.leaderID).GetName(), "term", next.term)

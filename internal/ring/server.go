@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 )
 
 const (
@@ -33,6 +34,8 @@ type Server struct {
 	config    Config
 	directory *dataDirectory
 	metrics   *metrics
+	witness   *witness.Service // the member's own, through which a leader can exclude it without the peers
+	selector  *witness.Selector
 
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -62,6 +65,7 @@ func Start(config Config) (*Server, error) {
 	for _, member := range config.InitialMembers {
 		s.seedAddresses = append(s.seedAddresses, member.Address)
 	}
+	s.witness, s.selector = witness.NewService(config.Name, config.Transport), witness.NewSelector(config.Transport)
 	s.registerHandlers()
 	first, err := s.openReplica()
 	if err != nil && !errors.Is(err, errNoState) {

@@ -1,6 +1,8 @@
 package ring
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -30,7 +32,8 @@ func (r *replica) getStatus() *ringpb.MemberStatus {
 	default:
 		status.State = ringpb.StateFollower
 	}
-	switch {
+	r.describeStandbyLocked(status)
+	switch status.Problem = cmp.Or(status.Problem, r.describeBlockedGateLocked()); {
 	case status.Problem != "":
 	case r.messenger.isDownloading:
 		status.Problem = "is far behind, and downloads the leader's state"

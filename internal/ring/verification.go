@@ -29,7 +29,7 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 		r.raiseTermLocked(request.MinimumTerm)
 		r.election.ScheduleFirstCampaign(r.getElectionViewLocked())
 	}
-	isVerified, leaderTerm := r.isVerified, uint64(0)
+	isVerified, leaderTerm, confirmed := r.isVerified, uint64(0), r.tail.GetConfirmed()
 	if r.status.leaderID == r.memberID {
 		leaderTerm = r.status.term
 	}
@@ -50,6 +50,7 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 		FloorTerm: stored.Fence.Floor.Term, FloorIndex: stored.Fence.Floor.Index,
 		IsLeader: leaderTerm == stored.Term, IsVerified: isVerified, IsDamaged: r.isDamaged,
 		HasPendingMembershipChange: r.hasPendingMembershipChangeLocked(), Membership: r.store.GetMembership(),
+		Incarnation: r.incarnation, ConfirmedTerm: confirmed.Term, ConfirmedIndex: confirmed.Index,
 	}, nil
 }
 

@@ -59,6 +59,8 @@ func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Chang
 			err = confirmErr
 		case !isConfirmed:
 			err = ErrRetry
+		case err == nil: // Without a ring majority, even a change that has no effect is refused.
+			err = t.Ring.CheckWritable(ctx)
 		}
 		return change, pointer.Commit{}, err
 	}

@@ -70,6 +70,7 @@ func TestOpenFilesAndPinnedTreesNeedNoMajority(t *testing.T) {
 		}
 	}
 	c.AssertFailure(`mkdir $A/new`, 1, "Input/output error")
+	cluster.Restart(status.Ring.Leader) // It is then no standby.
 	c.AssertFailure(`while stat $A/shot/d/f; do sleep 0.1; done; cat $A/shot/d/f`, 1, "Input/output error")
 	assert.True(t, readFile(t, c.Directory+"/local/d/f") == readDescriptor(t, file), "content of the open file")
 	c.MustRun(`diff -r local pinned/shot; cd $A/.pumalo/at/last-known; diff -r ~/local shot`)

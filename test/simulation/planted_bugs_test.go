@@ -27,13 +27,22 @@ var plantedBugs = []plantedBug{
 		{"internal/ring/raftlog/log.go", "return l.file.SyncData()", "if l.GetLast().Index > 20 { return nil }\n$0"},
 	}},
 	{"reading from a deposed leader", []patch{
-		{"internal/ring/ringclient/linearizable.go", "if c.waitForWitnesses(", "if true || c.waitForWitnesses("},
+		{"internal/ring/ringclient/linearizable.go", "if c.waitForFollowers(", "if true || c.waitForFollowers("},
 	}},
 	{"reading under an expired lease", []patch{
 		{"internal/ring/lease/lease.go", "Duration + Duration/10", "Duration / 10"},
 	}},
 	{"voting on a rolled-back disk", []patch{
 		{"internal/ring/storage.go", "verifyWithMark(highWater mark) (isVerified bool, err error) {", "$0 return true, nil"},
+	}},
+	{"committing without the in-sync members", []patch{
+		{"internal/ring/gate.go", "return max(limit, r.status.commit)", "return max(limit, r.status.last.Index)"},
+	}},
+	{"excluding a standby before its lease has expired", []patch{
+		{"internal/ring/witness/service.go", "if delay > 0 &&", "if false &&"},
+	}},
+	{"granting a lease to an excluded member", []patch{
+		{"internal/ring/witness/service.go", "if !member.excludedSet.IsBefore(", "if false && !member.excludedSet.IsBefore("},
 	}},
 	{"committing under an expired lock", []patch{
 		{"internal/filelock/session.go", "change.RequireGuard(s)", "_ = change"},

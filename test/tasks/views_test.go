@@ -128,11 +128,11 @@ func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 3, Mounts: 1})
 	sh.MustRun(`echo scene >$A/scene; pumalo snapshot create saved; pumalo run -- cat $A/scene`)
 	task := startTask(t, sh, ``)
-	cluster.Kill("ring2", "ring3")
+	cluster.Kill("ring1", "ring2", "ring3") // With a standby, new tasks would start too.
 	task.assertOutput(`cat $A/scene`, "scene")
 	task.finish()
 	sh.AssertFailure(`pumalo run --timeout 3s -- echo started`, 4, "")
-	cluster.Restart("ring2")
+	cluster.Restart("ring1", "ring2")
 	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
 }
 

@@ -16,12 +16,31 @@ import (
 
 // LocalRing is the System of a local cluster's ring members.
 type LocalRing struct {
-	cluster *localcluster.Cluster
-	clients []*node.Administrator
+	cluster      *localcluster.Cluster
+	clients      []*node.Administrator
+	hasWitnesses bool
 }
 
-// NewLocalRing returns the System of cluster, whose ring is running.
+// NewLocalRing returns the System of cluster, which is not running yet.
 func NewLocalRing(cluster *localcluster.Cluster) *LocalRing { return &LocalRing{cluster: cluster} }
+
+// Start starts the members, and witnessCount idle peers. It returns once every member is in sync, if there are any.
+func (l *LocalRing) Start(ctx context.Context, witnessCount int) error {
+	peers := l.cluster.GetPeers()[:witnessCount]
+	l.hasWitnesses = witnessCount > 0
+	for _, stage := range [][]*localcluster.Node{l.cluster.GetRingMembers(), peers[:min(1, witnessCount)], peers} {
+		if err := l.cluster.Start(ctx, stage...); err != nil {
+			return err
+		}
+	}
+	if _, err := l.Connect(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	_, err := l.WaitUntilHealthy(ctx)
+	return err
+}
 
 // Close closes the clients.
 func (l *LocalRing) Close() (err error) {
@@ -49,7 +68,7 @@ func (l *LocalRing) Connect() (Client, error) {
 	return client.Ring, nil
 }
 
-// WaitUntilHealthy implements System. It needs an earlier Connect.
+// WaitUntilHealthy implements System.
 func (l *LocalRing) WaitUntilHealthy(ctx context.Context) (leaderIndex int, err error) {
 	var targetIndex id.CommitIndex
 	for {
@@ -59,7 +78,7 @@ func (l *LocalRing) WaitUntilHealthy(ctx context.Context) (leaderIndex int, err 
 		}
 		leaderIndex = slices.IndexFunc(l.cluster.GetRingMembers(), func(member *localcluster.Node) bool { return member.Name == status.Leader })
 		if leaderIndex >= 0 && !slices.ContainsFunc(status.Members, func(member ringclient.MemberStatus) bool {
-			return member.CommitIndex < targetIndex || member.State != ringpb.StateLeader && member.State != ringpb.StateFollower
+			return member.CommitIndex < targetIndex || l.hasWitnesses && !member.IsInSync || member.State != ringpb.StateLeader && member.State != ringpb.StateFollower
 		}) {
 			return leaderIndex, nil
 		}

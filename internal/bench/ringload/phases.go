@@ -19,11 +19,13 @@ const (
 )
 
 var phases = map[string]func(*runner, context.Context) error{
-	"single":       (*runner).measureSingleCaller,
-	"commits":      (*runner).measureCommits,
-	"reads":        (*runner).measureReads,
-	"kill-leader":  (*runner).measureLeaderKill,
-	"pause-leader": (*runner).measureLeaderPause,
+	"single":         (*runner).measureSingleCaller,
+	"commits":        (*runner).measureCommits,
+	"reads":          (*runner).measureReads,
+	"kill-leader":    func(r *runner, ctx context.Context) error { return r.measureKill(ctx, "leader", 0) },
+	"pause-leader":   func(r *runner, ctx context.Context) error { return r.measurePause(ctx, "leader", 0) },
+	"kill-follower":  func(r *runner, ctx context.Context) error { return r.measureKill(ctx, "follower", 1) },
+	"pause-follower": func(r *runner, ctx context.Context) error { return r.measurePause(ctx, "follower", 1) },
 	"restart": func(r *runner, ctx context.Context) error {
 		return r.measureRecovery(ctx, "restart", func(string) error { return nil })
 	},
@@ -56,12 +58,12 @@ func (r *runner) measureThroughput(ctx context.Context, measured, background loa
 	return err
 }
 
-func (r *runner) measureLeaderKill(ctx context.Context) error {
-	return r.measureFailover(ctx, "commit_after_leader_kill", r.system.KillMember, r.system.StartMember)
+func (r *runner) measureKill(ctx context.Context, role string, victimOffset int) error {
+	return r.measureFailover(ctx, "commit_after_"+role+"_kill", victimOffset, r.system.KillMember, r.system.StartMember)
 }
 
-// measureLeaderPause shows what a partition costs: a stopped process is silent, and its connections stay open.
-func (r *runner) measureLeaderPause(ctx context.Context) error {
+// measurePause shows what a partition costs: a stopped process is silent, and its connections stay open.
+func (r *runner) measurePause(ctx context.Context, role string, victimOffset int) error {
 	newSignalAction := func(signal syscall.Signal) func(context.Context, int) error {
 		return func(_ context.Context, memberIndex int) error {
 			processID := r.system.GetPID(memberIndex)
@@ -71,23 +73,25 @@ func (r *runner) measureLeaderPause(ctx context.Context) error {
 			return syscall.Kill(processID, signal)
 		}
 	}
-	return r.measureFailover(ctx, "commit_after_leader_pause", newSignalAction(syscall.SIGSTOP), newSignalAction(syscall.SIGCONT))
+	return r.measureFailover(ctx, "commit_after_"+role+"_pause", victimOffset, newSignalAction(syscall.SIGSTOP), newSignalAction(syscall.SIGCONT))
 }
 
-// measureFailover records, for each failure of the leader, the slowest commit of one caller that commits throughout.
-func (r *runner) measureFailover(ctx context.Context, name string, fail, repair func(context.Context, int) error) error {
+// measureFailover records, for each failure of the member at victimOffset from the leader, the slowest commit of one
+// caller that commits throughout.
+func (r *runner) measureFailover(ctx context.Context, name string, victimOffset int, fail, repair func(context.Context, int) error) error {
 	for range r.FailoverCount {
 		leaderIndex, err := r.waitUntilHealthy(ctx)
 		if err != nil {
 			return err
 		}
+		victimIndex := (leaderIndex + victimOffset) % r.MemberCount
 		measurement, err := r.runLoad(ctx, load{call: r.keys.swapKey, callerCount: 1}, func(ctx context.Context) error {
 			wait := newSleepAction(200*time.Millisecond + rand.N(100*time.Millisecond))
-			return errors.Join(wait(ctx), fail(ctx, leaderIndex), wait(ctx))
+			return errors.Join(wait(ctx), fail(ctx, victimIndex), wait(ctx))
 		})
 		r.measurements = r.measurements[:len(r.measurements)-1]
 		r.recorder.AddLatencies(name, time.Duration(measurement.MaxMilliseconds*float64(time.Millisecond)))
-		if err := errors.Join(err, repair(ctx, leaderIndex)); err != nil {
+		if err := errors.Join(err, repair(ctx, victimIndex)); err != nil {
 			return err
 		}
 	}

@@ -63,7 +63,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CallerCount, "callers", 2048, "number of concurrent calls, over all clients")
 	flags.Float64Var(&o.Rate, "rate", 0, "calls per second, timed from their intended start (default: as many as possible)")
 	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "duration of the commits and reads phases")
-	flags.IntVar(&o.FailoverCount, "failovers", 5, "number of leader failures in the kill-leader and pause-leader phases")
+	flags.IntVar(&o.FailoverCount, "failovers", 5, "number of failures in each kill and pause phase")
 }
 
 // Validate returns errkind.Invalid for options that cannot run.

@@ -15,6 +15,8 @@ import (
 type Limits struct {
 	// SilentTicks is how long a follower waits for a message from its leader.
 	SilentTicks int
+	// MinorityTicks is how long a leader continues while no majority is active.
+	MinorityTicks int
 
 	// Members without a leader campaign one after another, Stagger apart, so that they do not split the vote.
 	FirstDelay, Stagger time.Duration
@@ -34,6 +36,8 @@ type View struct {
 	Term, LeaderID uint64 // LeaderID is zero without a leader
 	Last           recovery.Position
 	Voters         []uint64
+	// ActiveVoterCount counts this member, and the voters that are connected and have sent a message recently.
+	ActiveVoterCount int
 
 	Fence                 recovery.Fence
 	IsVerified, IsDamaged bool
@@ -47,6 +51,7 @@ type Action int
 const (
 	NoAction Action = iota
 	TickLeader
+	StepDown
 	// ForgetLeader lets the member grant pre-votes. If the leader is alive, the other members refuse theirs, and its
 	// next heartbeat ends the campaign.
 	ForgetLeader
@@ -59,9 +64,9 @@ type Machine struct {
 	limits   Limits
 	timer    Timer
 
-	isScheduled  bool
-	attemptCount int
-	silentTicks  int
+	isScheduled                                 bool
+	attemptCount                                int
+	silentTicks, minorityTicks, leaderlessTicks int
 }
 
 // NewMachine returns a machine that has scheduled no campaign.
@@ -71,8 +76,16 @@ func NewMachine(memberID uint64, limits Limits, timer Timer) *Machine {
 
 // HandleTick advances the machine by one tick.
 func (m *Machine) HandleTick(view View) Action {
+	if m.leaderlessTicks++; view.LeaderID != 0 {
+		m.leaderlessTicks = 0
+	}
+	if m.minorityTicks++; view.LeaderID != m.memberID || view.ActiveVoterCount > len(view.Voters)/2 {
+		m.minorityTicks = 0
+	}
 	if view.LeaderID == m.memberID {
-		m.silentTicks = 0
+		if m.silentTicks = 0; m.minorityTicks >= m.limits.MinorityTicks {
+			return StepDown
+		}
 		return TickLeader
 	}
 	if m.silentTicks++; m.silentTicks >= m.limits.SilentTicks || view.LeaderID == 0 {
@@ -80,6 +93,9 @@ func (m *Machine) HandleTick(view View) Action {
 	}
 	return NoAction
 }
+
+// CountLeaderlessTicks returns the number of consecutive ticks at which the member had no leader.
+func (m *Machine) CountLeaderlessTicks() int { return m.leaderlessTicks }
 
 // HandleLeaderMessage records a heartbeat or append of the current or a later term.
 func (m *Machine) HandleLeaderMessage() { m.silentTicks = 0 }

@@ -9,7 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
 
-var testLimits = Limits{SilentTicks: 3, FirstDelay: time.Second, Stagger: time.Minute, MinBackoff: time.Hour, MaxBackoffDoubling: 2}
+var testLimits = Limits{SilentTicks: 3, MinorityTicks: 2, FirstDelay: time.Second, Stagger: time.Minute, MinBackoff: time.Hour, MaxBackoffDoubling: 2}
 
 type fakeTimer struct{ delay time.Duration }
 
@@ -33,6 +33,18 @@ func TestSilentLeaderIsForgotten(t *testing.T) {
 	}
 	require.Equal(t, ForgetLeader, machine.HandleTick(view))
 	require.Equal(t, time.Second+time.Minute, timer.delay, "member 2 campaigns first")
+}
+
+func TestLeaderWithoutAnActiveMajorityStepsDown(t *testing.T) {
+	machine, _, view := newFollower(3)
+	for _, view.ActiveVoterCount = range []int{2, 1, 2, 1} {
+		require.Equal(t, TickLeader, machine.HandleTick(view))
+	}
+	require.Equal(t, StepDown, machine.HandleTick(view))
+	require.Zero(t, machine.CountLeaderlessTicks())
+	view.LeaderID = 0
+	machine.HandleTick(view)
+	require.Equal(t, 1, machine.CountLeaderlessTicks())
 }
 
 func TestOnlyTheLeadersDisconnectionStartsAnElection(t *testing.T) {

@@ -11,6 +11,8 @@
 //     has confirmed is committed. Without a leader it is then a standby, and answers current reads.
 //   - An entry that a standby has confirmed, and does not know to be committed, is undecided. It blocks reads of the
 //     pointers that it changes, until the standby finds it on a majority of the disks and commits it.
+//   - The leader may still be answering reads. So a standby starts only some time after its last confirmation, by when
+//     the leader has applied that entry or treats it as undecided too.
 //   - A standby's read leases to peers end before its own, and it confirms nothing until they have.
 //
 // Each rule applies to a member's applied set and to every later one in its log.

@@ -42,6 +42,8 @@ const (
 	leaderIsNoStandby
 	confirmationFollowsLeaderSync
 	decisionWaitsForListedMembers
+	decisionWaitsForLeaderDeadline
+	overdueEntriesAreUndecided
 	ruleCount
 )
 
@@ -92,12 +94,14 @@ func (l modelLog) findLast(kind entryKind, end uint8) uint8 {
 
 type modelMember struct {
 	term, commit, confirmed uint8
+	isSettled               bool  // the leader's deadline for the confirmed entry has passed
 	confirmedTerm           uint8 // zero once the confirmed entry is replaced
 	log                     modelLog
 
 	// The state of a leader.
 	isLeader bool
 	synced   uint8
+	overdue  uint8 // the last index whose deadline has passed
 	match    [modelMemberCount]uint8
 	// The standby's last confirmation.
 	standbyIndex, standbyIncarnation uint8
@@ -218,6 +222,24 @@ func (m *model) findAnswer(s *modelState) (write uint8, canAnswer bool) {
 	return standby.log.findLast(writeEntry, standby.commit), !isUndecided && (!standby.isLeader || !m.has(leaderIsNoStandby))
 }
 
+// hasStaleLeader reports whether a leader that a majority still follows would answer with another write than newest.
+func (m *model) hasStaleLeader(s *modelState, newest uint8) bool {
+	for _, leader := range s.members {
+		followerCount := 0
+		for _, member := range s.members {
+			if member.term <= leader.term {
+				followerCount++
+			}
+		}
+		isServing := leader.isLeader && followerCount > modelMemberCount/2 && max(leader.log.getTerm(leader.commit), 1) == leader.term
+		isUndecided := leader.overdue > leader.commit && leader.log.findLast(writeEntry, leader.log.length) > leader.commit && m.has(overdueEntriesAreUndecided)
+		if isServing && !isUndecided && leader.log.findLast(writeEntry, leader.commit) != newest {
+			return true
+		}
+	}
+	return false
+}
+
 // findViolation returns the empty string if every answer that is possible in s is the newest revealed write.
 func (m *model) findViolation(s *modelState) string {
 	newest := s.revealed.findLast(writeEntry, s.revealed.length)
@@ -226,6 +248,8 @@ func (m *model) findViolation(s *modelState) string {
 		return "a new leader answers without a revealed entry"
 	case canAnswer && write != newest:
 		return "the standby's answer is stale"
+	case m.hasStaleLeader(s, newest):
+		return "a leader's answer is stale"
 	case s.hasPeerLease && s.leasedWrite != newest:
 		return "a peer's leased pointer is stale"
 	}
@@ -264,7 +288,7 @@ func (m *model) visitSuccessors(s *modelState, apply applyStep) {
 }
 
 func (m *modelMember) becomeFollower(term uint8) {
-	*m = modelMember{term: term, commit: m.commit, confirmed: m.confirmed, confirmedTerm: m.confirmedTerm, log: m.log}
+	*m = modelMember{term: term, commit: m.commit, confirmed: m.confirmed, confirmedTerm: m.confirmedTerm, isSettled: m.isSettled, log: m.log}
 }
 
 func (m *modelMember) appendEntry(kind entryKind) {
@@ -348,7 +372,7 @@ func (m *model) visitReplicationSteps(s *modelState, i, j int, apply applyStep) 
 	}
 	if leader.log.getTerm(index) == leader.term && m.mayConfirm(s, j) {
 		apply(step{"confirm", j, i}, func(s *modelState) {
-			if s.members[j].confirmed, s.members[j].confirmedTerm = index, leader.term; j == m.standby {
+			if s.members[j].confirmed, s.members[j].confirmedTerm, s.members[j].isSettled = index, leader.term, false; j == m.standby {
 				s.members[i].standbyIndex, s.members[i].standbyIncarnation = index, s.incarnation
 			}
 		})
@@ -375,7 +399,16 @@ func (m *model) visitFollowerSteps(s *modelState, i int, apply applyStep) {
 		if standby.confirmedTerm == member.confirmedTerm {
 			standbyIndex = standby.confirmed
 		}
-		if !m.has(decisionWaitsForListedMembers) || m.mayCommit(s, member, index, standbyIndex, s.incarnation) {
+		apply(step{"pass the leader's deadline", i, int(index)}, func(s *modelState) {
+			s.members[i].isSettled = true
+			for j := range s.members {
+				if leader := &s.members[j]; leader.isLeader && leader.term == member.confirmedTerm {
+					leader.overdue = max(leader.overdue, index)
+				}
+			}
+		})
+		isSettled := member.isSettled || !m.has(decisionWaitsForLeaderDeadline)
+		if isSettled && (!m.has(decisionWaitsForListedMembers) || m.mayCommit(s, member, index, standbyIndex, s.incarnation)) {
 			apply(step{"commit without a leader", i, int(index)}, func(s *modelState) { s.commitEntries(&s.members[i], index) })
 		}
 	}

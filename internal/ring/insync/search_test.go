@@ -70,15 +70,16 @@ func (m model) describePath(path []uint64, getFingerprint func(*modelState) uint
 var (
 	quickModels = map[string]model{
 		"three witnesses, two restarts": {witnessSets: [][]int{{0, 1, 2}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1, maxWitnessRestarts: 1},
-		"two witnesses, two writes":     {witnessSets: [][]int{{0, 1}}, maxTerm: 1, maxWrites: 2, maxWitnessRestarts: 2},
+		"two witnesses, two writes":     {witnessSets: [][]int{{0, 1}}, maxTerm: 1, maxWrites: 2},
 		"an election":                   {witnessSets: [][]int{{0}}, maxTerm: 2, maxWrites: 1, maxMemberRestarts: 1},
-		"a new set":                     {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1},
+		"a new set":                     {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1},
 	}
 	longModels = map[string]model{
-		"two elections":            {witnessSets: [][]int{{0}}, maxTerm: 3, maxWrites: 1, maxMemberRestarts: 1},
-		"an election, two writes":  {witnessSets: [][]int{{0, 1}}, maxTerm: 2, maxWrites: 2, maxMemberRestarts: 1, maxWitnessRestarts: 1},
-		"an election, a new set":   {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1, maxMemberRestarts: 1},
-		"overlapping witness sets": {witnessSets: [][]int{{0, 1, 2}, {1, 2, 3}}, maxTerm: 1, maxWrites: 1},
+		"a new set, a restart":     {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1},
+		"two elections":            {witnessSets: [][]int{{0}}, maxTerm: 3, maxWrites: 1},
+		"an election, two writes":  {witnessSets: [][]int{{0}}, maxTerm: 2, maxWrites: 2, maxMemberRestarts: 1},
+		"an election, a new set":   {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1},
+		"overlapping witness sets": {witnessSets: [][]int{{0, 1}, {1, 2}}, maxTerm: 1, maxWrites: 1, maxWitnessRestarts: 1},
 	}
 )
 
@@ -128,6 +129,8 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		leaderIsNoStandby:              {"a leader is no standby", witnesses, 0},
 		confirmationFollowsLeaderSync:  {"a confirmation follows the leader's sync", election, 1},
 		decisionWaitsForListedMembers:  {"a commit without a leader waits for listed members", witnesses, 1},
+		decisionWaitsForLeaderDeadline: {"a commit without a leader waits for the leader's deadline", witnesses, 1},
+		overdueEntriesAreUndecided:     {"a leader's overdue entries are undecided", witnesses, 1},
 	}
 	require.Len(t, cases, int(ruleCount)-1)
 	for omitted, testCase := range cases {

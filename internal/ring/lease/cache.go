@@ -35,13 +35,14 @@ type Cache struct {
 
 	mutex sync.Mutex
 	// token names this holder to the leader. Replacing it abandons every lease, granted or in flight.
-	token, clusterID uint64
-	term             uint64
-	sessionNumber    uint32
-	appliedCount     uint64 // of the session's revocations
-	expiry           time.Duration
-	isRenewing       bool
-	entries          map[id.Identity]*entry
+	token         uint64
+	grantor       grantor // of the session
+	term          uint64
+	sessionNumber uint32
+	appliedCount  uint64 // of the session's revocations
+	expiry        time.Duration
+	isRenewing    bool
+	entries       map[id.Identity]*entry
 	// commitCounts has the identities that this peer is swapping, whose entries are unusable meanwhile.
 	commitCounts map[id.Identity]int
 	reads        []*Read
@@ -50,6 +51,11 @@ type Cache struct {
 	// sessionHoldExpiry is when the last hold ends, and endedHoldExpiry the last of an earlier session.
 	sessionHoldExpiry, endedHoldExpiry time.Duration
 	requestedNames                     map[id.Identity]bool
+}
+
+// grantor is the leaders of one ring, or its standbys at one log entry. The sessions of different grantors are not ordered.
+type grantor struct {
+	clusterID, standbyLogTerm, standbyLogIndex uint64
 }
 
 type entry struct {
@@ -130,7 +136,7 @@ func (c *Cache) BeginRead(query *ringpb.Query) *Read {
 	return read
 }
 
-// EndRead takes the leases in answer, which a majority has confirmed and which gives pointers for identities. answer
+// EndRead takes the leases in answer, which is linearizable and which gives pointers for identities. answer
 // is nil if the read failed.
 func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []byte, pointers []pointer.Pointer) {
 	if c == nil {
@@ -143,9 +149,12 @@ func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []by
 	if grant == nil || read.request.Token != c.token {
 		return
 	}
-	previousClusterID := c.clusterID
-	if c.clusterID = answer.Header.ClusterId; previousClusterID != 0 && previousClusterID != c.clusterID {
-		c.abandonLeasesLocked() // The terms of a restored ring are not ordered with those of the old one.
+	previous := c.grantor
+	if c.grantor = (grantor{clusterID: answer.Header.ClusterId}); grant.StandbyLogIndex != 0 {
+		c.grantor.standbyLogTerm, c.grantor.standbyLogIndex = grant.Revocations.GetTerm(), grant.StandbyLogIndex
+	}
+	if previous.clusterID != 0 && previous != c.grantor {
+		c.abandonLeasesLocked()
 		return
 	}
 	if isCurrent, err := c.applyRevocationsLocked(grant.Revocations); err != nil || !isCurrent {

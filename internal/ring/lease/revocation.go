@@ -44,7 +44,8 @@ type revocation struct {
 	expiry time.Time
 }
 
-func listChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
+// ListChangedKeys yields the identities and names whose leases batch revokes.
+func ListChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
 	return func(yield func(id.Identity) bool) {
 		for _, transaction := range batch.Transactions {
 			for swap := range slices.Chunk(transaction.Swaps, ringpb.SwapSize) {
@@ -86,7 +87,7 @@ func (t *Table) BeginChange(batch *ringpb.Batch) error {
 func (t *Table) EndChange(batch *ringpb.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for identity := range listChangedKeys(batch) {
+	for identity := range ListChangedKeys(batch) {
 		if state := t.changing[identity]; state.batchCount > 1 {
 			state.batchCount--
 			t.changing[identity] = state
@@ -101,7 +102,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocationLists [][]revocation, has
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	for identity := range listChangedKeys(batch) {
+	for identity := range ListChangedKeys(batch) {
 		state := t.changing[identity]
 		state.revocations = skipCompleteLocked(state.revocations)
 		previousCount := len(state.revocations)

@@ -2,6 +2,7 @@ package ringclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,13 @@ type Status struct {
 	Epoch               id.Epoch
 	PointerCount        uint64 // identities, with deleted ones within the retention period
 	Members             []MemberStatus
+	Witnesses           []WitnessStatus // as the leader sees them, or else a member that is in sync
+}
+
+// WitnessStatus describes one witness.
+type WitnessStatus struct {
+	Name, Address string
+	IsReachable   bool
 }
 
 // MemberStatus describes one member.
@@ -32,6 +40,10 @@ type MemberStatus struct {
 	Term          uint64
 	CommitIndex   id.CommitIndex
 	DiskBytes     uint64
+
+	IsInSync                bool
+	IsStandby, HasUndecided bool
+	StandbyProblem          string // a clause like Problem: why it is no standby although it has no leader
 }
 
 // GetStatus asks every member, and needs neither a leader nor a majority. If no member answers, it returns their
@@ -79,6 +91,7 @@ func summarizeStatuses(members []*ringpb.Member, answers []*ringpb.MemberStatus)
 		status.Members = append(status.Members, MemberStatus{
 			Name: members[i].Name, Address: members[i].Address, State: answer.State, Problem: answer.Problem, IsVoter: !members[i].IsLearner,
 			Term: header.GetTerm(), CommitIndex: id.CommitIndex(header.GetCommitIndex()), DiskBytes: answer.DiskBytes,
+			IsInSync: answer.IsInSync, IsStandby: header.GetIsStandby(), HasUndecided: header.GetHasUndecided(), StandbyProblem: answer.StandbyProblem,
 		})
 		if answer.State != ringpb.StateUnreachable {
 			err = nil
@@ -91,7 +104,24 @@ func summarizeStatuses(members []*ringpb.Member, answers []*ringpb.MemberStatus)
 			status.Retention, status.Epoch, status.PointerCount = time.Duration(header.RetentionNanoseconds), id.Epoch(header.Epoch), answer.PointerCount
 		}
 	}
+	status.Witnesses = listWitnesses(answers)
 	return status, err
+}
+
+func listWitnesses(answers []*ringpb.MemberStatus) (witnesses []WitnessStatus) {
+	for _, isSource := range []func(*ringpb.MemberStatus) bool{
+		func(answer *ringpb.MemberStatus) bool { return answer.Header.GetIsLeader() },
+		(*ringpb.MemberStatus).GetIsInSync,
+		func(answer *ringpb.MemberStatus) bool { return len(answer.Witnesses) > 0 },
+	} {
+		if i := slices.IndexFunc(answers, isSource); i >= 0 {
+			for _, witness := range answers[i].Witnesses {
+				witnesses = append(witnesses, WitnessStatus{witness.Name, witness.Address, witness.IsReachable})
+			}
+			break
+		}
+	}
+	return witnesses
 }
 
 // SetRetention changes how long replaced versions stay readable. A longer period does not bring expired ones back.
@@ -116,7 +146,7 @@ func (c *Client) AddMember(ctx context.Context, name, address string) (leaderAdd
 // RemoveMember takes a member out of the ring. It fails with errkind.NotPermitted if the running members that remain
 // would be no majority.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
-	if _, _, err := c.Read(ctx, nil); err != nil { // learns the current membership
+	if err := c.CheckMajority(ctx); err != nil { // learns the current membership
 		return err
 	}
 	member, err := c.findMember(name)
@@ -143,6 +173,25 @@ func (c *Client) TrustDisk(ctx context.Context, name string) error {
 		return err
 	}
 	return c.config.Transport.Call(ctx, member.Address, ringpb.MethodTrustDisk, &ringpb.Empty{}, &ringpb.Empty{})
+}
+
+// ConfirmStopped tells the leader that a member is not running, so that it commits without that member although too few
+// witnesses answer. If the member is in fact running, it can answer reads with outdated pointers.
+func (c *Client) ConfirmStopped(ctx context.Context, name string) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	reachable := slices.DeleteFunc(status.Members, func(member MemberStatus) bool { return member.State == ringpb.StateUnreachable })
+	if slices.ContainsFunc(reachable, func(member MemberStatus) bool { return member.Name == name }) {
+		return errkind.NotPermitted.Errorf("ring member %s is running", name)
+	}
+	for _, member := range reachable { // A leader that has committed nothing yet does not report itself as one.
+		if err := c.config.Transport.Call(ctx, member.Address, ringpb.MethodConfirmStopped, &ringpb.Member{Name: name}, &ringpb.Empty{}); !isRetryable(err) {
+			return err
+		}
+	}
+	return errkind.Unavailable.Errorf("the ring has no leader; start a majority of its members")
 }
 
 func (c *Client) findMember(name string) (*ringpb.Member, error) {

@@ -33,6 +33,10 @@ type Config struct {
 	// LeaseClock, if not nil, lets ReadLeased hold read leases. The leader must be able to call Transport.
 	LeaseClock lease.Clock
 
+	// OutageTimeout is how long calls wait, from the start of an outage, for a leader or standby. Zero means that they fail
+	// as soon as the outage is known.
+	OutageTimeout time.Duration
+
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -52,8 +56,8 @@ type Client struct {
 	commits   commitQueue
 	leases    *lease.Cache
 
-	retries, leaderConfirmations, leasedReads prometheus.Counter
-	isUnavailable                             prometheus.Gauge
+	retries, leaderConfirmations, leasedReads, standbyReads prometheus.Counter
+	isUnavailable                                           prometheus.Gauge
 }
 
 var _ pointer.Ring = (*Client)(nil)
@@ -73,6 +77,9 @@ func New(config Config) *Client {
 		leasedReads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pumalo_ring_client_leased_reads_total", Help: "Reads that leases answered without a request.",
 		}),
+		standbyReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_ring_client_standby_reads_total", Help: "Read requests that a member answered without a leader.",
+		}),
 		isUnavailable: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "pumalo_ring_client_outage", Help: "1 while this node knows that the ring has no majority or no leader.",
 		}),
@@ -80,10 +87,10 @@ func New(config Config) *Client {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.discovery.initialize(slices.Clone(config.Addresses))
 	cryptorand.Read(c.commits.session[:])
-	c.reads.witnessOffset = rand.IntN(1 << 16)
+	c.reads.followerOffset = rand.IntN(1 << 16)
 	if config.LeaseClock != nil {
 		c.leases = lease.NewCache(config.LeaseClock, config.Transport, func(identities []id.Identity) {
-			_, _, _ = c.Read(c.lifetime, identities) // After a failure the lease expires.
+			_, _ = c.readCoalesced(c.lifetime, identities) // After a failure the lease expires.
 		})
 	}
 	return c

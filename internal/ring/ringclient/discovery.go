@@ -35,16 +35,21 @@ type discovery struct {
 
 	mutex         sync.Mutex
 	addresses     []string      // immutable; the first is tried first for reads that any member answers
-	changed       chan struct{} // closed and replaced when a leader is found or an outage begins
+	changed       chan struct{} // closed and replaced when the result of searchLeader changes
 	outage        error
+	isTimeout     bool    // see searchResult
+	standby       *leader // nil while there is a leader
+	hasUndecided  bool    // of standby
 	isRunning     bool
 	slowCallCount int
 	probeInterval time.Duration
 
 	// clock is the sum of the probe intervals. Unlike real time it does not jump when this process is paused.
-	clock      time.Duration
-	leaderTime time.Duration // when a leader last answered, or the search began
-	members    map[string]*probeTimes
+	clock       time.Duration
+	leaderTime  time.Duration // when a leader last answered, or the search began
+	outageStart time.Duration // as leaderTime, but a returning majority does not move it
+	standbyTime time.Duration // when standby last answered as one
+	members     map[string]*probeTimes
 }
 
 // probeTimes are readings of discovery.clock.
@@ -80,16 +85,27 @@ func (d *discovery) replaceLeaderLocked(next *leader, outage error) {
 	d.changed = make(chan struct{})
 }
 
-// searchLeader starts a search unless a leader is known. It returns a channel that is closed when the search has a
-// result, or the known outage.
-func (c *Client) searchLeader() (found *leader, changed <-chan struct{}, outage error) {
+// searchResult is what is known of the ring, until changed is closed.
+type searchResult struct {
+	leader, standby *leader // nil unless the last call to it succeeded
+	outage          error
+	isTimeout       bool // neither has answered for Config.OutageTimeout
+	changed         <-chan struct{}
+}
+
+// searchLeader starts a search unless a leader is known.
+func (c *Client) searchLeader() searchResult {
 	d := &c.discovery
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if found = d.getTrustedLeader(); found == nil {
+	result := searchResult{leader: d.getTrustedLeader(), outage: d.outage, isTimeout: d.isTimeout, changed: d.changed}
+	if result.leader == nil {
 		c.startProbingLocked()
 	}
-	return found, d.changed, d.outage
+	if d.standby != nil && !d.standby.isSuspected.Load() {
+		result.standby = d.standby
+	}
+	return result
 }
 
 func (c *Client) addSlowCalls(count int) {
@@ -102,7 +118,8 @@ func (c *Client) addSlowCalls(count int) {
 
 func (c *Client) startProbingLocked() {
 	if d := &c.discovery; !d.isRunning {
-		d.isRunning, d.probeInterval, d.leaderTime, d.members = true, minProbeInterval, d.clock, map[string]*probeTimes{}
+		d.isRunning, d.probeInterval, d.members = true, minProbeInterval, map[string]*probeTimes{}
+		d.leaderTime, d.outageStart = d.clock, d.clock
 		go func() {
 			for interval := c.probeMembers(); interval > 0 && c.sleep(c.lifetime, interval); {
 				interval = c.probeMembers()
@@ -158,9 +175,16 @@ func (c *Client) updateOutageLocked(answeringCount int) {
 	case leaderlessTime >= noLeaderTimeout:
 		outage = errkind.Unavailable.Errorf("the ring has had no leader for %s; `pumalo status` shows why", noLeaderTimeout)
 	}
+	if d.clock-d.standbyTime >= standbyTimeout {
+		d.replaceStandbyLocked(nil)
+	}
+	wasTimeout := d.isTimeout
+	d.isTimeout = d.clock-max(d.outageStart, d.standbyTime) >= c.config.OutageTimeout
 	if outage != nil && d.outage == nil {
-		c.config.Logger.Warn("the ring is unavailable", "error", outage)
+		c.config.Logger.Warn("the ring is unavailable", "error", outage, "has_standby", d.standby != nil)
 		c.isUnavailable.Set(1)
+	}
+	if outage != nil && (d.outage == nil || d.isTimeout != wasTimeout) {
 		d.replaceLeaderLocked(nil, outage)
 	}
 	d.outage = outage
@@ -192,6 +216,8 @@ func (c *Client) probeMember(ctx context.Context, address string) (*ringpb.Heade
 	if response.Header.GetIsLeader() {
 		c.observeHeader(response.Header)
 		c.observeLeader(address, response.Header)
+	} else if response.Header.GetIsStandby() {
+		c.observeStandby(address, response.Header)
 	}
 	return response.Header, nil
 }
@@ -209,11 +235,11 @@ func (c *Client) observeLeader(address string, header *ringpb.Header) {
 	case current != nil && current.term > header.Term:
 		return
 	default:
-		current = &leader{address: address, memberID: header.MemberId, term: header.Term}
-		current.lifetime, current.endLifetime = context.WithCancel(c.lifetime)
+		current = c.newLeader(address, header)
 		d.preferAddressLocked(address)
 	}
-	d.leaderTime = d.clock
+	d.leaderTime, d.outageStart = d.clock, d.clock
+	d.replaceStandbyLocked(nil)
 	c.isUnavailable.Set(0)
 	d.replaceLeaderLocked(current, nil)
 }

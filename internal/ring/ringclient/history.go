@@ -38,8 +38,8 @@ func (c *Client) queryAnyMember(ctx context.Context, method *rpc.Method, query *
 			return answer, err
 		}
 		if query.MinimumIndex > c.commitIndex.Load() && !errors.Is(err, context.DeadlineExceeded) {
-			if _, newest, err := c.Read(ctx, nil); err == nil && query.MinimumIndex > uint64(newest) {
-				return nil, errkind.NotFound.Errorf("commit index %d is in the future: the newest is %d", query.MinimumIndex, newest)
+			if err := c.checkNotFuture(ctx, query.MinimumIndex); err != nil {
+				return nil, err
 			}
 		}
 		if err := c.waitForNextPass(ctx, pass, err); err != nil {
@@ -48,11 +48,23 @@ func (c *Client) queryAnyMember(ctx context.Context, method *rpc.Method, query *
 	}
 }
 
-// waitForNextPass returns an error instead if no later pass over the members is likely to succeed.
+// checkNotFuture fails only if the ring shows that index is not committed yet.
+func (c *Client) checkNotFuture(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, noMajorityTimeout)
+	defer cancel()
+	if _, newest, err := c.Read(ctx, nil); err == nil && index > uint64(newest) {
+		return errkind.NotFound.Errorf("commit index %d is in the future: the newest is %d", index, newest)
+	}
+	return nil
+}
+
+// waitForNextPass returns an error instead if no later pass over the members is likely to succeed. While no member
+// answers at all, that is after Config.OutageTimeout.
 func (c *Client) waitForNextPass(ctx context.Context, pass int, passErr error) error {
 	const minPassCount = 3 // lets the timeout grow for a member that is only slow
-	if _, _, outage := c.searchLeader(); outage != nil && pass+1 >= minPassCount {
-		return errkind.Unavailable.Errorf("%w, and %w", outage, passErr)
+	result := c.searchLeader()
+	if result.outage != nil && pass+1 >= minPassCount && (result.isTimeout || !errors.Is(passErr, rpc.ErrTransport)) {
+		return errkind.Unavailable.Errorf("%w, and %w", result.outage, passErr)
 	}
 	if !c.sleep(ctx, passDelay) {
 		return newContextError(ctx.Err(), passErr)
@@ -171,7 +183,9 @@ func (c *Client) GetClock(ctx context.Context) (time.Time, error) {
 func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error) {
 	observedIndex := c.commitIndex.Load()
 	for pass := 0; ; pass++ {
-		header := c.findNewestHeader(ctx, observedIndex, memberTimeout<<min(pass, maxTimeoutDoubling))
+		// After a reboot a minority cannot verify its disks. What it has applied is still committed, only perhaps older.
+		acceptsUnverified := pass > 0 && c.searchLeader().outage != nil
+		header := c.findNewestHeader(ctx, observedIndex, acceptsUnverified, memberTimeout<<min(pass, maxTimeoutDoubling))
 		if header != nil && header.CommitIndex >= observedIndex {
 			c.observeHeader(header)
 			return header, nil
@@ -180,7 +194,7 @@ func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error)
 			c.addSlowCalls(1)
 			defer c.addSlowCalls(-1)
 		}
-		passErr := errkind.Unavailable.Errorf("no reachable ring member with a verified disk has applied commit index %d", observedIndex)
+		passErr := errkind.Unavailable.Errorf("no reachable ring member has applied commit index %d", observedIndex)
 		switch err := c.waitForNextPass(ctx, pass, passErr); {
 		case err != nil && header != nil:
 			return header, fmt.Errorf("%w; %w", err, &pointer.LaggingError{Index: id.CommitIndex(header.CommitIndex)})
@@ -190,8 +204,8 @@ func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error)
 	}
 }
 
-// findNewestHeader returns nil if no current member answers within timeout. It returns early once one has applied minimumIndex.
-func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, timeout time.Duration) (newest *ringpb.Header) {
+// findNewestHeader returns nil if no usable member answers within timeout. It returns early once one has applied minimumIndex.
+func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, acceptsUnverified bool, timeout time.Duration) (newest *ringpb.Header) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	addresses := c.discovery.getAddresses()
@@ -206,7 +220,8 @@ func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, time
 	for range addresses {
 		select {
 		case header := <-headers:
-			if !header.GetIsCurrent() || header.CommitIndex < newest.GetCommitIndex() || header.UnixNano < newest.GetUnixNano() {
+			isUsable := header.GetIsCurrent() || acceptsUnverified && header != nil && header.ClusterId == c.GetRingID()
+			if !isUsable || header.CommitIndex < newest.GetCommitIndex() || header.UnixNano < newest.GetUnixNano() {
 				continue
 			}
 			if newest = header; expiry == nil && header.CommitIndex >= minimumIndex {

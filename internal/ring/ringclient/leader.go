@@ -1,12 +1,14 @@
 package ringclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 const (
@@ -18,36 +20,45 @@ const (
 
 var errClientClosed = errkind.Unavailable.Errorf("the ring client is closed")
 
-// leader is one member during one term as the leader.
+// leader is one member during one term as the leader, or while it is a standby.
 type leader struct {
 	address        string
 	memberID, term uint64
+	isStandby      bool
 
 	lifetime    context.Context // ends, and with it every call, when another leader is found or an outage begins
 	endLifetime context.CancelFunc
 	isSuspected atomic.Bool // a call failed, and no probe has confirmed the leader since
 }
 
-func (c *Client) waitForLeader(ctx context.Context) (*leader, error) {
-	found := c.discovery.getTrustedLeader()
-	for found == nil {
-		var changed <-chan struct{}
-		var outage error
-		if found, changed, outage = c.searchLeader(); found != nil {
-			break
-		}
-		if outage != nil {
-			return nil, outage
+func (c *Client) newLeader(address string, header *ringpb.Header) *leader {
+	found := &leader{address: address, memberID: header.MemberId, term: header.Term, isStandby: !header.IsLeader}
+	found.lifetime, found.endLifetime = context.WithCancel(c.lifetime)
+	return found
+}
+
+func (c *Client) waitForLeader(ctx context.Context, acceptsStandby bool) (*leader, error) {
+	if found := c.discovery.getTrustedLeader(); found != nil {
+		return found, nil
+	}
+	for {
+		result := c.searchLeader()
+		switch {
+		case result.leader != nil:
+			return result.leader, nil
+		case result.standby != nil && acceptsStandby:
+			return result.standby, nil
+		case result.outage != nil && (result.standby != nil || result.isTimeout):
+			return nil, result.outage
 		}
 		select {
-		case <-changed:
+		case <-result.changed:
 		case <-ctx.Done():
-			return nil, newContextError(ctx.Err(), errors.New("no member answers as the leader"))
+			return nil, newContextError(ctx.Err(), cmp.Or(result.outage, errors.New("no member answers as the leader")))
 		case <-c.lifetime.Done():
 			return nil, errClientClosed
 		}
 	}
-	return found, nil
 }
 
 // newContextError reports that a call ended without effect because its context did. contextErr is nil if the client
@@ -65,9 +76,15 @@ func isRetryable(err error) bool {
 }
 
 // callLeader repeats attempt, which must be idempotent, until it has a definite result, ctx ends or an outage is known.
+// It waits through an outage without a standby for Config.OutageTimeout.
 func (c *Client) callLeader(ctx context.Context, attempt func(context.Context, *leader) error) error {
+	return c.callMember(ctx, false, attempt)
+}
+
+// callMember is callLeader, except that with acceptsStandby the target can be a standby.
+func (c *Client) callMember(ctx context.Context, acceptsStandby bool, attempt func(context.Context, *leader) error) error {
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, maxRetryDelay) {
-		target, err := c.waitForLeader(ctx)
+		target, err := c.waitForLeader(ctx, acceptsStandby)
 		if err != nil {
 			return err
 		}
@@ -96,7 +113,7 @@ func (c *Client) runAttempt(ctx context.Context, target *leader, attempt func(co
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		// Callers whose timeouts are short would otherwise never notice a silent leader.
 		target.isSuspected.Store(true)
-		c.searchLeader() //nolint:errcheck // only starts the search
+		c.searchLeader()
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package ringclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,29 +24,45 @@ var errAbandoned = errors.New("the request is still queued or in flight")
 
 // readQueue coalesces reads. A read only joins a request that has not been sent.
 type readQueue struct {
-	witnessOffset int
+	followerOffset int
 
-	mutex            sync.Mutex
-	activeCount      int
-	queue            []*sharedRead
-	failedWitnessIDs []uint64 // the most recent failure last
+	mutex             sync.Mutex
+	activeCount       int
+	queue             []*sharedRead
+	failedFollowerIDs []uint64 // the most recent failure last
 }
 
 type sharedRead struct {
 	identities []byte // packed
 	done       chan struct{}
-	pointers   []pointer.Pointer
-	index      id.CommitIndex
+	result     readResult
 	err        error
 }
 
-// ReadLeased is Read, except that it sends no request if every identity is leased. The index is then zero.
+type readResult struct {
+	pointers []pointer.Pointer
+	index    id.CommitIndex
+	// A member with undecided transactions knows no current index, nor the pointers at undecidedIndexes.
+	hasUndecided     bool
+	undecidedIndexes []uint32
+}
+
+// getPart returns the result for the identities from start to end, whose undecidedIndexes stay those in the whole request.
+func (r readResult) getPart(start, end int) readResult {
+	first, _ := slices.BinarySearch(r.undecidedIndexes, uint32(start))
+	last, _ := slices.BinarySearch(r.undecidedIndexes, uint32(end))
+	r.pointers, r.undecidedIndexes = r.pointers[start:end:end], r.undecidedIndexes[first:last]
+	return r
+}
+
+// ReadLeased is Read, except that the index can be zero. It sends no request if every identity is leased, and an
+// undecided transaction blocks it only if that changes one of identities.
 func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
 	if pointers := c.leases.Get(identities); pointers != nil {
 		c.leasedReads.Inc()
 		return pointers, 0, nil
 	}
-	return c.Read(ctx, identities)
+	return c.readDecided(ctx, identities, len(identities) > ringpb.MaxQueryIdentities)
 }
 
 // NeedsLease is lease.Cache.NeedsLease.
@@ -66,22 +83,31 @@ func (c *Client) WatchPointer(identity id.Identity, version id.Version, watcherI
 
 // Read implements pointer.Ring.
 func (c *Client) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
-	count := min(len(identities), ringpb.MaxQueryIdentities)
-	pointers, index, err := c.readCoalesced(ctx, identities[:count])
-	if err != nil || count == len(identities) {
-		return pointers, index, err
-	}
-	remainder, err := c.ReadAt(ctx, index, identities[count:])
-	if err != nil {
-		return nil, 0, err
-	}
-	return append(pointers, remainder...), index, nil
+	return c.readDecided(ctx, identities, true)
 }
 
-func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
-	shared, offset, err := c.reads.join(identities)
+func (c *Client) readDecided(ctx context.Context, identities []id.Identity, needsIndex bool) ([]pointer.Pointer, id.CommitIndex, error) {
+	count := min(len(identities), ringpb.MaxQueryIdentities)
+	result, err := c.readCoalesced(ctx, identities[:count])
+	for err == nil && (len(result.undecidedIndexes) > 0 || result.hasUndecided && needsIndex) {
+		if err = c.waitForDecision(ctx); err == nil {
+			result, err = c.readCoalesced(ctx, identities[:count])
+		}
+	}
+	var remainder []pointer.Pointer
+	if err == nil && count < len(identities) {
+		remainder, err = c.ReadAt(ctx, result.index, identities[count:])
+	}
 	if err != nil {
 		return nil, 0, err
+	}
+	return append(result.pointers, remainder...), result.index, nil
+}
+
+func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) (readResult, error) {
+	shared, offset, err := c.reads.join(identities)
+	if err != nil {
+		return readResult{}, err
 	}
 	if shared == nil {
 		defer func() {
@@ -94,13 +120,12 @@ func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) ([
 	select {
 	case <-shared.done:
 	case <-ctx.Done():
-		return nil, 0, newContextError(ctx.Err(), errAbandoned)
+		return readResult{}, newContextError(ctx.Err(), errAbandoned)
 	}
 	if shared.err != nil {
-		return nil, 0, shared.err
+		return readResult{}, shared.err
 	}
-	end := offset + len(identities)
-	return shared.pointers[offset:end:end], shared.index, nil
+	return shared.result.getPart(offset, offset+len(identities)), nil
 }
 
 // join adds identities to a queued request, at offset. If it returns none, the caller sends its own request and then
@@ -139,21 +164,21 @@ func (q *readQueue) takeNext() *sharedRead {
 
 func (c *Client) sendQueuedReads(shared *sharedRead) {
 	for ; shared != nil; shared = c.reads.takeNext() {
-		shared.pointers, shared.index, shared.err = c.sendRead(context.Background(), shared.identities)
+		shared.result, shared.err = c.sendRead(context.Background(), shared.identities)
 		close(shared.done)
 	}
 }
 
-func (c *Client) sendRead(ctx context.Context, identities []byte) ([]pointer.Pointer, id.CommitIndex, error) {
+func (c *Client) sendRead(ctx context.Context, identities []byte) (readResult, error) {
 	query := &ringpb.Query{Identities: identities}
 	leaseRead := c.leases.BeginRead(query)
 	var pointers []pointer.Pointer
-	answer, err := c.queryLeader(ctx, ringpb.MethodRead, query)
+	answer, err := c.queryCurrent(ctx, query)
 	if err == nil {
 		pointers, err = unpackAnswer(answer, len(identities)/ringpb.IdentitySize)
 	}
 	c.leases.EndRead(leaseRead, answer, identities, pointers)
-	return pointers, id.CommitIndex(answer.GetIndex()), err
+	return readResult{pointers, id.CommitIndex(answer.GetIndex()), answer.GetHasUndecided(), answer.GetUndecidedIndexes()}, err
 }
 
 func unpackAnswer(answer *ringpb.Answer, expectedCount int) ([]pointer.Pointer, error) {

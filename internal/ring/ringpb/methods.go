@@ -33,6 +33,7 @@ var (
 	MethodReadRecords  = &rpc.Method{ID: 124, Name: "ring.ReadRecords", Callers: anyNode, MaxRequestSize: maxQuerySize}
 	MethodListRecords  = &rpc.Method{ID: 125, Name: "ring.ListRecords", Callers: anyNode}
 	MethodScanRetained = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
+	MethodReadStandby  = &rpc.Method{ID: 127, Name: "ring.ReadStandby", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 
 	// MethodRevoke is served by peers.
 	MethodRevoke = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}
@@ -44,6 +45,15 @@ var (
 	MethodOpenCheckpoint  = &rpc.Method{ID: 144, Name: "ring.OpenCheckpoint", Callers: rpc.RoleRing}
 	MethodReadCheckpoint  = &rpc.Method{ID: 145, Name: "ring.ReadCheckpoint", Callers: rpc.RoleRing, Bulk: true}
 	MethodCloseCheckpoint = &rpc.Method{ID: 146, Name: "ring.CloseCheckpoint", Callers: rpc.RoleRing}
+	MethodConfirmStopped  = &rpc.Method{ID: 147, Name: "ring.ConfirmStopped", Callers: rpc.RoleRing}
+
+	MethodAnnounceWitness = &rpc.Method{ID: 150, Name: "ring.AnnounceWitness", Callers: rpc.RolePeer}
+	MethodWithdrawWitness = &rpc.Method{ID: 154, Name: "ring.WithdrawWitness", Callers: rpc.RolePeer}
+
+	// These are served by peers, and by members as their own witnesses.
+	MethodProbeWitness  = &rpc.Method{ID: 151, Name: "ring.ProbeWitness", Callers: rpc.RoleRing, Inline: true}
+	MethodGrantStandby  = &rpc.Method{ID: 152, Name: "ring.GrantStandby", Callers: rpc.RoleRing, Inline: true}
+	MethodExcludeMember = &rpc.Method{ID: 153, Name: "ring.ExcludeMember", Callers: rpc.RoleRing}
 )
 
 // The values of MemberStatus.State.

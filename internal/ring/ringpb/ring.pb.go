@@ -73,7 +73,9 @@ type Header struct {
 	ElapsedNanoseconds   int64                  `protobuf:"varint,9,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	Epoch                uint32                 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RetentionNanoseconds int64                  `protobuf:"varint,11,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
-	UnixNano             int64                  `protobuf:"varint,12,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"` // of the last applied entry, which may be a tick
+	UnixNano             int64                  `protobuf:"varint,12,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`             // of the last applied entry, which may be a tick
+	IsStandby            bool                   `protobuf:"varint,13,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`          // the member has no leader, and answers ReadStandby
+	HasUndecided         bool                   `protobuf:"varint,14,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"` // it is a standby that does not know whether some transactions are committed
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -190,6 +192,20 @@ func (x *Header) GetUnixNano() int64 {
 		return x.UnixNano
 	}
 	return 0
+}
+
+func (x *Header) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
+func (x *Header) GetHasUndecided() bool {
+	if x != nil {
+		return x.HasUndecided
+	}
+	return false
 }
 
 type Member struct {
@@ -328,6 +344,245 @@ func (x *Membership) GetMembers() []*Member {
 	return nil
 }
 
+// Participant is one run of a member or witness.
+type Participant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                  // random for each run
+	MemberId      uint64                 `protobuf:"varint,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`         // of a member
+	IsAlwaysOn    bool                   `protobuf:"varint,5,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"` // of a witness
+	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`                                  // of a witness
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Participant) Reset() {
+	*x = Participant{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Participant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Participant) ProtoMessage() {}
+
+func (x *Participant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Participant.ProtoReflect.Descriptor instead.
+func (*Participant) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Participant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Participant) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Participant) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Participant) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Participant) GetIsAlwaysOn() bool {
+	if x != nil {
+		return x.IsAlwaysOn
+	}
+	return false
+}
+
+func (x *Participant) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// InSyncSet lists the members without which no entry commits, and the witnesses that can exclude one.
+type InSyncSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogTerm       uint64                 `protobuf:"varint,1,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"` // with log_index, the position of its entry
+	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Members       []*Participant         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Witnesses     []*Participant         `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InSyncSet) Reset() {
+	*x = InSyncSet{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InSyncSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InSyncSet) ProtoMessage() {}
+
+func (x *InSyncSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InSyncSet.ProtoReflect.Descriptor instead.
+func (*InSyncSet) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InSyncSet) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *InSyncSet) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *InSyncSet) GetMembers() []*Participant {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *InSyncSet) GetWitnesses() []*Participant {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// WitnessRequest probes a witness, asks it for a lease under an in-sync set, or excludes a member from the sets up to one.
+type WitnessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                 // of the witness
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // of the witness, as the set lists it
+	ClusterId     uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId      uint64                 `protobuf:"varint,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"` // with log_index, the position of the set
+	LogIndex      uint64                 `protobuf:"varint,6,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRequest) Reset() {
+	*x = WitnessRequest{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRequest) ProtoMessage() {}
+
+func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
+func (*WitnessRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type ProbeRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	MembershipVersion uint64                 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -337,7 +592,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +604,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +617,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{4}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeRequest) GetMembershipVersion() uint64 {
@@ -382,7 +637,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[5]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +649,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[5]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +662,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{5}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeResponse) GetHeader() *Header {
@@ -439,7 +694,7 @@ type RecordWrite struct {
 
 func (x *RecordWrite) Reset() {
 	*x = RecordWrite{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[6]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +706,7 @@ func (x *RecordWrite) String() string {
 func (*RecordWrite) ProtoMessage() {}
 
 func (x *RecordWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[6]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +719,7 @@ func (x *RecordWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWrite.ProtoReflect.Descriptor instead.
 func (*RecordWrite) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{6}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordWrite) GetAction() uint32 {
@@ -530,7 +785,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +797,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +810,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{7}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operation) GetSession() []byte {
@@ -611,7 +866,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +878,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +891,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{8}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transaction) GetSwaps() []byte {
@@ -720,7 +975,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +987,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1000,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{9}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -778,7 +1033,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1045,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1058,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{10}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetSession() []byte {
@@ -871,7 +1126,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1138,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1151,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{11}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetTransactionIndex() uint32 {
@@ -968,7 +1223,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1235,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1248,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{12}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResult) GetSequence() uint64 {
@@ -1034,7 +1289,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1301,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1314,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{13}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetHeader() *Header {
@@ -1096,7 +1351,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1363,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1376,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{14}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Query) GetMinimumIndex() uint64 {
@@ -1216,7 +1471,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1483,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1496,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1295,21 +1550,23 @@ func (x *Record) GetExpiryElapsedNanoseconds() int64 {
 
 // Answer is the response of every read method.
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Pointers      []byte                 `protobuf:"bytes,3,opt,name=pointers,proto3" json:"pointers,omitempty"` // packed
-	Records       []*Record              `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	Versions      []byte                 `protobuf:"bytes,5,opt,name=versions,proto3" json:"versions,omitempty"` // packed
-	NextCursor    []byte                 `protobuf:"bytes,6,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Lease         *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Header           *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Index            uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Pointers         []byte                 `protobuf:"bytes,3,opt,name=pointers,proto3" json:"pointers,omitempty"` // packed
+	Records          []*Record              `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Versions         []byte                 `protobuf:"bytes,5,opt,name=versions,proto3" json:"versions,omitempty"` // packed
+	NextCursor       []byte                 `protobuf:"bytes,6,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	HasUndecided     bool                   `protobuf:"varint,7,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"`                    // the member does not know whether some transactions are committed; index is then zero
+	UndecidedIndexes []uint32               `protobuf:"varint,8,rep,packed,name=undecided_indexes,json=undecidedIndexes,proto3" json:"undecided_indexes,omitempty"` // ascending; these pointers may be outdated
+	Lease            *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1578,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1591,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetHeader() *Header {
@@ -1379,6 +1636,20 @@ func (x *Answer) GetNextCursor() []byte {
 	return nil
 }
 
+func (x *Answer) GetHasUndecided() bool {
+	if x != nil {
+		return x.HasUndecided
+	}
+	return false
+}
+
+func (x *Answer) GetUndecidedIndexes() []uint32 {
+	if x != nil {
+		return x.UndecidedIndexes
+	}
+	return nil
+}
+
 func (x *Answer) GetLease() *LeaseGrant {
 	if x != nil {
 		return x.Lease
@@ -1400,7 +1671,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1683,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1696,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseRequest) GetToken() uint64 {
@@ -1465,17 +1736,18 @@ func (x *LeaseRequest) GetAppliedCount() uint64 {
 
 // LeaseGrant leases every identity of a read except the refused ones.
 type LeaseGrant struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Revocations    *Revocations           `protobuf:"bytes,1,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	RefusedIndexes []uint32               `protobuf:"varint,2,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"` // ascending
-	IsRenewed      bool                   `protobuf:"varint,3,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`                       // otherwise the leases are usable only after a later renewal
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Revocations     *Revocations           `protobuf:"bytes,1,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	RefusedIndexes  []uint32               `protobuf:"varint,2,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"` // ascending
+	IsRenewed       bool                   `protobuf:"varint,3,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`                       // otherwise the leases are usable only after a later renewal
+	StandbyLogIndex uint64                 `protobuf:"varint,4,opt,name=standby_log_index,json=standbyLogIndex,proto3" json:"standby_log_index,omitempty"`   // from a standby: with the term in revocations, the entry as of which the pointers are
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1759,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1772,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseGrant) GetRevocations() *Revocations {
@@ -1524,6 +1796,13 @@ func (x *LeaseGrant) GetIsRenewed() bool {
 	return false
 }
 
+func (x *LeaseGrant) GetStandbyLogIndex() uint64 {
+	if x != nil {
+		return x.StandbyLogIndex
+	}
+	return 0
+}
+
 // Revocations are all those of a session that its holder has not acknowledged.
 type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1538,7 +1817,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1829,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1842,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Revocations) GetToken() uint64 {
@@ -1610,13 +1889,16 @@ type MemberStatus struct {
 	PointerCount        uint64                 `protobuf:"varint,5,opt,name=pointer_count,json=pointerCount,proto3" json:"pointer_count,omitempty"`
 	OldestRetainedIndex uint64                 `protobuf:"varint,6,opt,name=oldest_retained_index,json=oldestRetainedIndex,proto3" json:"oldest_retained_index,omitempty"`
 	DiskBytes           uint64                 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	IsInSync            bool                   `protobuf:"varint,8,opt,name=is_in_sync,json=isInSync,proto3" json:"is_in_sync,omitempty"`                 // its in-sync sets list this run of it
+	Witnesses           []*WitnessStatus       `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`                                  // of its newest set
+	StandbyProblem      string                 `protobuf:"bytes,10,opt,name=standby_problem,json=standbyProblem,proto3" json:"standby_problem,omitempty"` // why it is no standby although it has no leader
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1910,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1923,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -1693,6 +1975,87 @@ func (x *MemberStatus) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *MemberStatus) GetIsInSync() bool {
+	if x != nil {
+		return x.IsInSync
+	}
+	return false
+}
+
+func (x *MemberStatus) GetWitnesses() []*WitnessStatus {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetStandbyProblem() string {
+	if x != nil {
+		return x.StandbyProblem
+	}
+	return ""
+}
+
+type WitnessStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsReachable   bool                   `protobuf:"varint,3,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"` // the listed incarnation answered the member's last probe
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessStatus) Reset() {
+	*x = WitnessStatus{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessStatus) ProtoMessage() {}
+
+func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
+func (*WitnessStatus) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WitnessStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WitnessStatus) GetIsReachable() bool {
+	if x != nil {
+		return x.IsReachable
+	}
+	return false
+}
+
 // RaftEnvelope carries consecutive Raft messages to one member.
 type RaftEnvelope struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1702,13 +2065,18 @@ type RaftEnvelope struct {
 	UnixNano           int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`                                 // the sender's wall clock
 	ReplicatedLogIndex uint64                 `protobuf:"varint,5,opt,name=replicated_log_index,json=replicatedLogIndex,proto3" json:"replicated_log_index,omitempty"` // every member has the log up to here
 	Messages           [][]byte               `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
+	Incarnation        uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                         // of the sender; zero until its format level allows in-sync sets
+	ConfirmedTerm      uint64                 `protobuf:"varint,8,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"` // with confirmed_index, the last entry that a follower has confirmed
+	ConfirmedIndex     uint64                 `protobuf:"varint,9,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	SyncedTerm         uint64                 `protobuf:"varint,10,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"` // with synced_index, the last entry of its own term that a leader has synced
+	SyncedIndex        uint64                 `protobuf:"varint,11,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +2088,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2101,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -1778,6 +2146,41 @@ func (x *RaftEnvelope) GetMessages() [][]byte {
 	return nil
 }
 
+func (x *RaftEnvelope) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetSyncedTerm() uint64 {
+	if x != nil {
+		return x.SyncedTerm
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetSyncedIndex() uint64 {
+	if x != nil {
+		return x.SyncedIndex
+	}
+	return 0
+}
+
 type PollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1788,7 +2191,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2203,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2216,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -1843,13 +2246,16 @@ type PollResponse struct {
 	IsDamaged                  bool                   `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	HasPendingMembershipChange bool                   `protobuf:"varint,8,opt,name=has_pending_membership_change,json=hasPendingMembershipChange,proto3" json:"has_pending_membership_change,omitempty"`
 	Membership                 *Membership            `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
+	Incarnation                uint64                 `protobuf:"fixed64,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ConfirmedTerm              uint64                 `protobuf:"varint,13,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"` // as in RaftEnvelope; the entry is durable
+	ConfirmedIndex             uint64                 `protobuf:"varint,14,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2267,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2280,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -1954,6 +2360,27 @@ func (x *PollResponse) GetMembership() *Membership {
 	return nil
 }
 
+func (x *PollResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PollResponse) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
+func (x *PollResponse) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
 type CheckpointFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1964,7 +2391,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2403,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2416,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2016,7 +2443,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2455,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2468,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2069,7 +2496,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2508,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2521,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -2127,7 +2554,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2566,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2579,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2167,7 +2594,7 @@ var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/ring/ringpb/ring.proto\x12\vpumalo.ring\"\a\n" +
-	"\x05Empty\"\xa9\x03\n" +
+	"\x05Empty\"\xed\x03\n" +
 	"\x06Header\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -2183,7 +2610,10 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\rR\x05epoch\x123\n" +
 	"\x15retention_nanoseconds\x18\v \x01(\x03R\x14retentionNanoseconds\x12\x1b\n" +
-	"\tunix_nano\x18\f \x01(\x03R\bunixNano\"e\n" +
+	"\tunix_nano\x18\f \x01(\x03R\bunixNano\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\r \x01(\bR\tisStandby\x12#\n" +
+	"\rhas_undecided\x18\x0e \x01(\bR\fhasUndecided\"e\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2196,7 +2626,28 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0enext_member_id\x18\x03 \x01(\x04R\fnextMemberId\x12-\n" +
-	"\amembers\x18\x04 \x03(\v2\x13.pumalo.ring.MemberR\amembers\"=\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.pumalo.ring.MemberR\amembers\"\xb0\x01\n" +
+	"\vParticipant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\x04R\bmemberId\x12 \n" +
+	"\fis_always_on\x18\x05 \x01(\bR\n" +
+	"isAlwaysOn\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"\xaf\x01\n" +
+	"\tInSyncSet\x12\x19\n" +
+	"\blog_term\x18\x01 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x122\n" +
+	"\amembers\x18\x03 \x03(\v2\x18.pumalo.ring.ParticipantR\amembers\x126\n" +
+	"\twitnesses\x18\x04 \x03(\v2\x18.pumalo.ring.ParticipantR\twitnesses\"\xba\x01\n" +
+	"\x0eWitnessRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\x04R\bmemberId\x12\x19\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"=\n" +
 	"\fProbeRequest\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\"u\n" +
 	"\rProbeResponse\x12+\n" +
@@ -2286,7 +2737,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\x82\x02\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xd4\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -2294,20 +2745,23 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\v2\x13.pumalo.ring.RecordR\arecords\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\fR\bversions\x12\x1f\n" +
 	"\vnext_cursor\x18\x06 \x01(\fR\n" +
-	"nextCursor\x12-\n" +
+	"nextCursor\x12#\n" +
+	"\rhas_undecided\x18\a \x01(\bR\fhasUndecided\x12+\n" +
+	"\x11undecided_indexes\x18\b \x03(\rR\x10undecidedIndexes\x12-\n" +
 	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
 	"\x0esession_number\x18\x04 \x01(\rR\rsessionNumber\x12#\n" +
-	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"\x90\x01\n" +
+	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"\xbc\x01\n" +
 	"\n" +
 	"LeaseGrant\x12:\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x18.pumalo.ring.RevocationsR\vrevocations\x12'\n" +
 	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\x12\x1d\n" +
 	"\n" +
-	"is_renewed\x18\x03 \x01(\bR\tisRenewed\"\xa7\x01\n" +
+	"is_renewed\x18\x03 \x01(\bR\tisRenewed\x12*\n" +
+	"\x11standby_log_index\x18\x04 \x01(\x04R\x0fstandbyLogIndex\"\xa7\x01\n" +
 	"\vRevocations\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
@@ -2315,7 +2769,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x0fpreceding_count\x18\x04 \x01(\x04R\x0eprecedingCount\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x05 \x01(\fR\n" +
-	"identities\"\x9c\x02\n" +
+	"identities\"\x9d\x03\n" +
 	"\fMemberStatus\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x127\n" +
 	"\n" +
@@ -2326,7 +2780,16 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\rpointer_count\x18\x05 \x01(\x04R\fpointerCount\x122\n" +
 	"\x15oldest_retained_index\x18\x06 \x01(\x04R\x13oldestRetainedIndex\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\"\xdc\x01\n" +
+	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12\x1c\n" +
+	"\n" +
+	"is_in_sync\x18\b \x01(\bR\bisInSync\x128\n" +
+	"\twitnesses\x18\t \x03(\v2\x1a.pumalo.ring.WitnessStatusR\twitnesses\x12'\n" +
+	"\x0fstandby_problem\x18\n" +
+	" \x01(\tR\x0estandbyProblem\"`\n" +
+	"\rWitnessStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
+	"\fis_reachable\x18\x03 \x01(\bR\visReachable\"\x92\x03\n" +
 	"\fRaftEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -2334,11 +2797,18 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x0esender_address\x18\x03 \x01(\tR\rsenderAddress\x12\x1b\n" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x120\n" +
 	"\x14replicated_log_index\x18\x05 \x01(\x04R\x12replicatedLogIndex\x12\x1a\n" +
-	"\bmessages\x18\x06 \x03(\fR\bmessages\"O\n" +
+	"\bmessages\x18\x06 \x03(\fR\bmessages\x12 \n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12%\n" +
+	"\x0econfirmed_term\x18\b \x01(\x04R\rconfirmedTerm\x12'\n" +
+	"\x0fconfirmed_index\x18\t \x01(\x04R\x0econfirmedIndex\x12\x1f\n" +
+	"\vsynced_term\x18\n" +
+	" \x01(\x04R\n" +
+	"syncedTerm\x12!\n" +
+	"\fsynced_index\x18\v \x01(\x04R\vsyncedIndex\"O\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fminimum_term\x18\x02 \x01(\x04R\vminimumTerm\"\x90\x03\n" +
+	"\fminimum_term\x18\x02 \x01(\x04R\vminimumTerm\"\x82\x04\n" +
 	"\fPollResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2357,7 +2827,10 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x1dhas_pending_membership_change\x18\b \x01(\bR\x1ahasPendingMembershipChange\x127\n" +
 	"\n" +
 	"membership\x18\t \x01(\v2\x17.pumalo.ring.MembershipR\n" +
-	"membership\"8\n" +
+	"membership\x12 \n" +
+	"\vincarnation\x18\f \x01(\x06R\vincarnation\x12%\n" +
+	"\x0econfirmed_term\x18\r \x01(\x04R\rconfirmedTerm\x12'\n" +
+	"\x0fconfirmed_index\x18\x0e \x01(\x04R\x0econfirmedIndex\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"O\n" +
@@ -2385,64 +2858,71 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
 	(*Member)(nil),         // 2: pumalo.ring.Member
 	(*Membership)(nil),     // 3: pumalo.ring.Membership
-	(*ProbeRequest)(nil),   // 4: pumalo.ring.ProbeRequest
-	(*ProbeResponse)(nil),  // 5: pumalo.ring.ProbeResponse
-	(*RecordWrite)(nil),    // 6: pumalo.ring.RecordWrite
-	(*Operation)(nil),      // 7: pumalo.ring.Operation
-	(*Transaction)(nil),    // 8: pumalo.ring.Transaction
-	(*Window)(nil),         // 9: pumalo.ring.Window
-	(*Batch)(nil),          // 10: pumalo.ring.Batch
-	(*Refusal)(nil),        // 11: pumalo.ring.Refusal
-	(*BatchResult)(nil),    // 12: pumalo.ring.BatchResult
-	(*CommitResponse)(nil), // 13: pumalo.ring.CommitResponse
-	(*Query)(nil),          // 14: pumalo.ring.Query
-	(*Record)(nil),         // 15: pumalo.ring.Record
-	(*Answer)(nil),         // 16: pumalo.ring.Answer
-	(*LeaseRequest)(nil),   // 17: pumalo.ring.LeaseRequest
-	(*LeaseGrant)(nil),     // 18: pumalo.ring.LeaseGrant
-	(*Revocations)(nil),    // 19: pumalo.ring.Revocations
-	(*MemberStatus)(nil),   // 20: pumalo.ring.MemberStatus
-	(*RaftEnvelope)(nil),   // 21: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 22: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 23: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 24: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 25: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 26: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 27: pumalo.ring.Chunk
+	(*Participant)(nil),    // 4: pumalo.ring.Participant
+	(*InSyncSet)(nil),      // 5: pumalo.ring.InSyncSet
+	(*WitnessRequest)(nil), // 6: pumalo.ring.WitnessRequest
+	(*ProbeRequest)(nil),   // 7: pumalo.ring.ProbeRequest
+	(*ProbeResponse)(nil),  // 8: pumalo.ring.ProbeResponse
+	(*RecordWrite)(nil),    // 9: pumalo.ring.RecordWrite
+	(*Operation)(nil),      // 10: pumalo.ring.Operation
+	(*Transaction)(nil),    // 11: pumalo.ring.Transaction
+	(*Window)(nil),         // 12: pumalo.ring.Window
+	(*Batch)(nil),          // 13: pumalo.ring.Batch
+	(*Refusal)(nil),        // 14: pumalo.ring.Refusal
+	(*BatchResult)(nil),    // 15: pumalo.ring.BatchResult
+	(*CommitResponse)(nil), // 16: pumalo.ring.CommitResponse
+	(*Query)(nil),          // 17: pumalo.ring.Query
+	(*Record)(nil),         // 18: pumalo.ring.Record
+	(*Answer)(nil),         // 19: pumalo.ring.Answer
+	(*LeaseRequest)(nil),   // 20: pumalo.ring.LeaseRequest
+	(*LeaseGrant)(nil),     // 21: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 22: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 23: pumalo.ring.MemberStatus
+	(*WitnessStatus)(nil),  // 24: pumalo.ring.WitnessStatus
+	(*RaftEnvelope)(nil),   // 25: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 26: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 27: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 28: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 29: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 30: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 31: pumalo.ring.Chunk
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
-	1,  // 1: pumalo.ring.ProbeResponse.header:type_name -> pumalo.ring.Header
-	3,  // 2: pumalo.ring.ProbeResponse.membership:type_name -> pumalo.ring.Membership
-	6,  // 3: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
-	7,  // 4: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
-	9,  // 5: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
-	9,  // 6: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
-	8,  // 7: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
-	7,  // 8: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	11, // 9: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
-	1,  // 10: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	12, // 11: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	17, // 12: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 13: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	15, // 14: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	18, // 15: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	19, // 16: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	1,  // 17: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 18: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	3,  // 19: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	24, // 20: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 1: pumalo.ring.InSyncSet.members:type_name -> pumalo.ring.Participant
+	4,  // 2: pumalo.ring.InSyncSet.witnesses:type_name -> pumalo.ring.Participant
+	1,  // 3: pumalo.ring.ProbeResponse.header:type_name -> pumalo.ring.Header
+	3,  // 4: pumalo.ring.ProbeResponse.membership:type_name -> pumalo.ring.Membership
+	9,  // 5: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
+	10, // 6: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
+	12, // 7: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
+	12, // 8: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
+	11, // 9: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
+	10, // 10: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
+	14, // 11: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	1,  // 12: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
+	15, // 13: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	20, // 14: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 15: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	18, // 16: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	21, // 17: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	22, // 18: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	1,  // 19: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 20: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	24, // 21: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 22: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	28, // 23: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -2456,7 +2936,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

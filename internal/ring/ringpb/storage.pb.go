@@ -29,6 +29,7 @@ type Entry struct {
 	UnixNano           int64                  `protobuf:"varint,1,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
 	ElapsedNanoseconds int64                  `protobuf:"varint,2,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"` // how long the ring has had a leader; no clock step changes it
 	Batches            [][]byte               `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`                                                  // encoded Batch messages
+	InSyncSet          *InSyncSet             `protobuf:"bytes,4,opt,name=in_sync_set,json=inSyncSet,proto3" json:"in_sync_set,omitempty"`
 	RosterChanges      []*RosterChange        `protobuf:"bytes,15,rep,name=roster_changes,json=rosterChanges,proto3" json:"roster_changes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -81,6 +82,13 @@ func (x *Entry) GetElapsedNanoseconds() int64 {
 func (x *Entry) GetBatches() [][]byte {
 	if x != nil {
 		return x.Batches
+	}
+	return nil
+}
+
+func (x *Entry) GetInSyncSet() *InSyncSet {
+	if x != nil {
+		return x.InSyncSet
 	}
 	return nil
 }
@@ -272,8 +280,9 @@ type Metadata struct {
 	Epoch                uint32                 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RetentionNanoseconds int64                  `protobuf:"varint,9,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
 	Membership           *Membership            `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
-	Samples              []*TimeSample          `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`                                                                                                        // ascending; the first is the retention horizon
-	Hold                 *RetainedIndexes       `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`                                                                                                              // what was retained when the garbage collector last created its hold record
+	Samples              []*TimeSample          `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"` // ascending; the first is the retention horizon
+	Hold                 *RetainedIndexes       `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`       // what was retained when the garbage collector last created its hold record
+	InSyncSet            *InSyncSet             `protobuf:"bytes,13,opt,name=in_sync_set,json=inSyncSet,proto3" json:"in_sync_set,omitempty"`
 	LeaseRoster          map[uint64]string      `protobuf:"bytes,15,rep,name=lease_roster,json=leaseRoster,proto3" json:"lease_roster,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the address of each token whose read leases may be unexpired
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -393,6 +402,13 @@ func (x *Metadata) GetHold() *RetainedIndexes {
 	return nil
 }
 
+func (x *Metadata) GetInSyncSet() *InSyncSet {
+	if x != nil {
+		return x.InSyncSet
+	}
+	return nil
+}
+
 func (x *Metadata) GetLeaseRoster() map[uint64]string {
 	if x != nil {
 		return x.LeaseRoster
@@ -481,11 +497,12 @@ var File_internal_ring_ringpb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"\xb1\x01\n" +
+	"\"internal/ring/ringpb/storage.proto\x12\vpumalo.ring\x1a\x1finternal/ring/ringpb/ring.proto\"\xe9\x01\n" +
 	"\x05Entry\x12\x1b\n" +
 	"\tunix_nano\x18\x01 \x01(\x03R\bunixNano\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\x12\x18\n" +
-	"\abatches\x18\x03 \x03(\fR\abatches\x12@\n" +
+	"\abatches\x18\x03 \x03(\fR\abatches\x126\n" +
+	"\vin_sync_set\x18\x04 \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12@\n" +
 	"\x0eroster_changes\x18\x0f \x03(\v2\x19.pumalo.ring.RosterChangeR\rrosterChanges\">\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
@@ -497,7 +514,7 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\"C\n" +
 	"\x0fRetainedIndexes\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x16\n" +
-	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"\xf8\x04\n" +
+	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"\xb0\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x19\n" +
@@ -513,7 +530,8 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	" \x01(\v2\x17.pumalo.ring.MembershipR\n" +
 	"membership\x121\n" +
 	"\asamples\x18\v \x03(\v2\x17.pumalo.ring.TimeSampleR\asamples\x120\n" +
-	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\x12I\n" +
+	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\x126\n" +
+	"\vin_sync_set\x18\r \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12I\n" +
 	"\flease_roster\x18\x0f \x03(\v2&.pumalo.ring.Metadata.LeaseRosterEntryR\vleaseRoster\x1a>\n" +
 	"\x10LeaseRosterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -550,27 +568,30 @@ var file_internal_ring_ringpb_storage_proto_goTypes = []any{
 	(*Session)(nil),         // 5: pumalo.ring.Session
 	nil,                     // 6: pumalo.ring.Metadata.LeaseRosterEntry
 	nil,                     // 7: pumalo.ring.Session.SettlementsEntry
-	(*Membership)(nil),      // 8: pumalo.ring.Membership
-	(*Window)(nil),          // 9: pumalo.ring.Window
-	(*BatchResult)(nil),     // 10: pumalo.ring.BatchResult
-	(*Operation)(nil),       // 11: pumalo.ring.Operation
+	(*InSyncSet)(nil),       // 8: pumalo.ring.InSyncSet
+	(*Membership)(nil),      // 9: pumalo.ring.Membership
+	(*Window)(nil),          // 10: pumalo.ring.Window
+	(*BatchResult)(nil),     // 11: pumalo.ring.BatchResult
+	(*Operation)(nil),       // 12: pumalo.ring.Operation
 }
 var file_internal_ring_ringpb_storage_proto_depIdxs = []int32{
-	1,  // 0: pumalo.ring.Entry.roster_changes:type_name -> pumalo.ring.RosterChange
-	8,  // 1: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
-	2,  // 2: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
-	3,  // 3: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
-	6,  // 4: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
-	9,  // 5: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
-	9,  // 6: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
-	10, // 7: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
-	7,  // 8: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
-	11, // 9: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 0: pumalo.ring.Entry.in_sync_set:type_name -> pumalo.ring.InSyncSet
+	1,  // 1: pumalo.ring.Entry.roster_changes:type_name -> pumalo.ring.RosterChange
+	9,  // 2: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
+	2,  // 3: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
+	3,  // 4: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
+	8,  // 5: pumalo.ring.Metadata.in_sync_set:type_name -> pumalo.ring.InSyncSet
+	6,  // 6: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
+	10, // 7: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
+	10, // 8: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
+	11, // 9: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
+	7,  // 10: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
+	12, // 11: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_storage_proto_init() }

@@ -29,14 +29,18 @@ type Options struct {
 	Retention   time.Duration   // zero: ring.DefaultRetention
 	Logger      *slog.Logger
 
+	WitnessCount  int           // of the witnesses that Start adds
+	OutageTimeout time.Duration // of the clients
+
 	// WrapFS, if not nil, is applied to a member's disk at each start, to inject errors or delays.
 	WrapFS func(member *Member, disk vfs.FS) vfs.FS
 }
 
 // Cluster is a ring whose members stop when the test ends.
 type Cluster struct {
-	Network *simnet.Network
-	Members []*Member
+	Network   *simnet.Network
+	Members   []*Member
+	Witnesses []*Witness
 
 	t           testing.TB
 	options     Options
@@ -67,6 +71,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	for _, member := range c.Members {
 		member.Start()
+	}
+	for range options.WitnessCount {
+		c.AddWitness().Start()
 	}
 	return c
 }
@@ -105,7 +112,8 @@ func (c *Cluster) NewClient(transport rpc.Transport) *ringclient.Client {
 		c.t.Cleanup(func() { _ = endpoint.Close() })
 		transport = endpoint
 	}
-	client := ringclient.New(ringclient.Config{Transport: transport, Addresses: c.GetAddresses(), LeaseClock: lease.ReadWallTime, Logger: c.options.Logger})
+	client := ringclient.New(ringclient.Config{Transport: transport, Addresses: c.GetAddresses(), LeaseClock: lease.ReadWallTime,
+		OutageTimeout: c.options.OutageTimeout, Logger: c.options.Logger})
 	c.t.Cleanup(client.Close)
 	return client
 }
@@ -115,7 +123,8 @@ func (m *Member) NewConfig() ring.Config {
 	options := m.cluster.options
 	config := ring.Config{
 		Name: m.Name, FS: m.Disk, Directory: DataDirectory, RuntimeFS: m.RuntimeDisk, RuntimeDirectory: "/run", Retention: options.Retention,
-		Now: func() time.Time { return time.Now().Add(time.Duration(m.ClockOffset.Load())) },
+		LeaseClock: lease.ReadWallTime,
+		Now:        func() time.Time { return time.Now().Add(time.Duration(m.ClockOffset.Load())) },
 	}
 	for _, member := range m.cluster.Members {
 		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: member.Name, Address: member.Name})

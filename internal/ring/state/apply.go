@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,7 @@ func (s *Store) Apply(position recovery.Position, data []byte) ([]*ringpb.BatchR
 		s.advanceTimeLocked(&entry)
 	}
 	s.changeRosterLocked(entry.RosterChanges)
+	s.metadata.InSyncSet = cmp.Or(entry.InSyncSet, s.metadata.InSyncSet)
 	previousIndex := s.metadata.CommitIndex
 	for i, batch := range batches {
 		results[i] = s.applyBatchLocked(batch)

@@ -88,6 +88,13 @@ func (s *Store) GetSummary() Summary {
 // GetMembership returns the applied membership without blocking. The caller must not change it.
 func (s *Store) GetMembership() *ringpb.Membership { return s.membership.Load() }
 
+// GetInSyncSet returns the applied in-sync set, or nil before the first. The caller must not change it.
+func (s *Store) GetInSyncSet() *ringpb.InSyncSet {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.metadata.InSyncSet
+}
+
 // CountPointers returns the number of identities in memory, retained deletions included.
 func (s *Store) CountPointers() int {
 	s.mutex.RLock()

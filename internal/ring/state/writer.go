@@ -135,6 +135,7 @@ func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership) err
 	s.mutex.Lock()
 	s.metadata.CommitIndex += indexGap
 	s.metadata.Epoch += epochGap
+	s.metadata.InSyncSet = nil
 	s.mutex.Unlock()
 	s.ApplyMembership(s.GetSummary().Applied, membership)
 	return s.Flush(ctx)

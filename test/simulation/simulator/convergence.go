@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -73,6 +74,17 @@ func (c *cluster) checkMembers(ctx context.Context, p *peer) error {
 	}
 	if len(status.Members) != c.memberCount || slices.ContainsFunc(status.Members, isUnhealthy) {
 		return fmt.Errorf("the members are %+v", status.Members)
+	}
+	return nil
+}
+
+// checkInSync requires that every member is in sync, and that the witnesses are as many as the peers allow and all answer.
+func (c *cluster) checkInSync() error {
+	status, _ := c.administrator.GetStatus(context.Background())
+	if len(status.Witnesses) != min(witness.MaxCount, len(c.listMachines(rpc.RolePeer))) ||
+		slices.ContainsFunc(status.Witnesses, func(listed ringclient.WitnessStatus) bool { return !listed.IsReachable }) ||
+		slices.ContainsFunc(status.Members, func(member ringclient.MemberStatus) bool { return !member.IsInSync }) {
+		return fmt.Errorf("the members are %+v, and the witnesses %+v", status.Members, status.Witnesses)
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ var faults = []fault{
 	{"one-way partition", anyRole, 4, injectOneWayPartition},
 	{"partial partition", anyRole, 4, injectPartialPartition},
 	{"isolated leader", 0, 0, isolateLeader},
+	{"split cluster", 0, 0, splitCluster},
+	{"returning majority", 0, 0, isolateMinorityAfterOutage},
 	{"loss and delay", 0, 0, injectLossAndDelay},
 	{"slow disk", anyRole, 3, forEachVictim(injectSlowDisk)},
 	{"full disk", anyRole, 3, forEachVictim(injectFullDisk)},
@@ -154,6 +156,43 @@ func isolateLeader(c *cluster, _ []*machine) {
 		time.Sleep(drawDuration(500*time.Millisecond, 5*time.Second))
 		leader.setPaused(false)
 	}
+	waitForFaultDuration()
+}
+
+// splitCluster puts the members and most peers on two or three sides, which divides the witnesses and readers too. The
+// other peers reach every side.
+func splitCluster(c *cluster, _ []*machine) {
+	sides := make([][]*machine, 2+rand.N(2))
+	for _, m := range c.machines {
+		if index := rand.N(len(sides)); m.role == rpc.RoleRing || drawBoolean(0.8) {
+			sides[index] = append(sides[index], m)
+		}
+	}
+	cut := drawElement([]func(left, right []*machine) func(){c.separateMachines, c.separateMachines, c.cutLinks})
+	for index, side := range sides {
+		defer cut(side, slices.Concat(sides[index+1:]...))()
+	}
+	time.Sleep(time.Second)
+	waitForFaultDuration()
+}
+
+// isolateMinorityAfterOutage pauses a majority, so that the other members become standbys. The majority then resumes and
+// commits, cut off from those and from some of their readers.
+func isolateMinorityAfterOutage(c *cluster, _ []*machine) {
+	members := drawSubset(c.listMachines(rpc.RoleRing), len(c.machines))
+	majority, minority := members[:len(members)/2+1], members[len(members)/2+1:]
+	if slices.ContainsFunc(majority, func(m *machine) bool { return m.isReserved }) {
+		return
+	}
+	defer reserveMachines(majority...)()
+	peers := c.listMachines(rpc.RolePeer)
+	defer c.separateMachines(majority, append(drawSubset(peers, 1+rand.N(len(peers)/2+1)), minority...))()
+	forEachVictim(func(m *machine) {
+		m.setPaused(true)
+		time.Sleep(drawDuration(time.Second, 4*time.Second))
+		m.setPaused(false)
+	})(c, majority)
+	time.Sleep(2 * time.Second)
 	waitForFaultDuration()
 }
 

@@ -71,10 +71,28 @@ func (w *workload) readFilesAt(ctx context.Context, p *peer, index id.CommitInde
 
 // recordView reads all files from one pinned tree, and sometimes names it as a snapshot.
 func (w *workload) recordView(ctx context.Context, p *peer) error {
+	view, err := w.pinView(ctx, p)
+	if view == nil {
+		return err
+	}
+	if name := fmt.Sprint("snapshot", w.advanceTime()); err == nil && drawBoolean(0.3) {
+		if _, err = p.history.CreateSnapshot(ctx, credentials, name, view.index); err == nil {
+			trace.counts["snapshots"]++
+			view.snapshotName = name
+		}
+	}
+	if !w.isRetained(view.startTime) {
+		return nil
+	}
+	return err
+}
+
+// pinView reads every file at the current commit index. It returns no view if it could not learn that index.
+func (w *workload) pinView(ctx context.Context, p *peer) (*treeView, error) {
 	callTime, startTime := w.advanceTime(), time.Now()
 	pinned, err := p.Tree.Pin(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	returnTime, view := w.advanceTime(), &treeView{index: pinned.GetIndex(), startTime: startTime}
 	if view.contents, err = w.readFilesAt(ctx, p, view.index); err == nil {
@@ -83,16 +101,7 @@ func (w *workload) recordView(ctx context.Context, p *peer) error {
 			w.registers[index] = append(w.registers[index], newRead(content, callTime, returnTime))
 		}
 	}
-	if name := fmt.Sprint("snapshot", callTime); err == nil && drawBoolean(0.3) {
-		if _, err = p.history.CreateSnapshot(ctx, credentials, name, view.index); err == nil {
-			trace.counts["snapshots"]++
-			view.snapshotName = name
-		}
-	}
-	if !w.isRetained(startTime) {
-		return nil
-	}
-	return err
+	return view, err
 }
 
 func (w *workload) readView(ctx context.Context, p *peer, view *treeView) error {

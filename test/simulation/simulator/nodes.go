@@ -19,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -41,7 +42,7 @@ type peer struct {
 func (m *machine) getMemberConfig() ring.Config {
 	config := ring.Config{
 		Name: m.name, FS: m.disk, Directory: "ring", RuntimeFS: m.tmpfs, RuntimeDirectory: "run",
-		Retention: m.cluster.retention, Now: m.getWallTime, Logger: trace.newLogger(m.name),
+		Retention: m.cluster.retention, Now: m.getWallTime, LeaseClock: drawDriftingClock(), Logger: trace.newLogger(m.name),
 	}
 	for _, name := range m.cluster.listAddresses(rpc.RoleRing) {
 		config.InitialMembers = append(config.InitialMembers, ring.Member{Name: name, Address: name})
@@ -62,6 +63,7 @@ const archiveDelay = 5 * time.Second
 // startPeer starts a peer's components and then its clients.
 func (m *machine) startPeer() error {
 	c, transport, logger := m.cluster, m.process.transport, trace.newLogger(m.name)
+	witnessService := witness.NewService(m.name, transport)
 	store, err := blockstore.Open(blockstore.Config{FS: m.disk, Directory: storeDirectory, Capacity: 256 << 20, ScrubInterval: time.Minute, Logger: logger})
 	if err != nil {
 		return err
@@ -83,7 +85,7 @@ func (m *machine) startPeer() error {
 		return err
 	}
 	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, ring: ringclient.New(ringclient.Config{
-		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), Logger: logger,
+		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), OutageTimeout: namespace.DefaultTimeout, Logger: logger,
 	})}
 	p.archive, err = archive.New(archive.Config{
 		Transport: transport, Overlay: node, Store: store, Replicas: blocks, FS: m.disk, Directory: archiveDirectory, Delay: archiveDelay, Logger: logger,
@@ -109,16 +111,24 @@ func (m *machine) startPeer() error {
 	}
 	p.archive.Start()
 	p.collector.Start()
+	go witnessService.RunAnnouncements(context.Background(), witness.Candidacy{
+		IsAlwaysOn: blocks.IsAlwaysOn, GetRingAddresses: func() []string { return c.listAddresses(rpc.RoleRing) },
+	})
 	m.process.peer = p
 	c.startClients(p)
 	return nil
 }
 
-// drawLeaseClock returns nil, which disables leases, or a clock that drifts by up to 1%.
+// drawLeaseClock returns nil, which disables leases, or a drifting clock.
 func drawLeaseClock() lease.Clock {
 	if drawBoolean(0.2) {
 		return nil
 	}
+	return drawDriftingClock()
+}
+
+// drawDriftingClock returns a clock that drifts by up to 1%.
+func drawDriftingClock() lease.Clock {
 	bootTime, rate := time.Now().Add(-drawDuration(time.Second, time.Hour)), 0.99+rand.Float64()/50
 	return func() time.Duration { return time.Duration(rate * float64(time.Since(bootTime))) }
 }

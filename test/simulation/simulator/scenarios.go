@@ -58,21 +58,32 @@ func (w *workload) checkTwoCorruptPeers() {
 	requireNoError(w.readHistory(reader, w.views), fmt.Sprintf("P4: history is readable while %v are corrupt", victims))
 }
 
-// checkLostMajority is P5: writes are refused, reads of committed versions continue, and one restart resumes writes.
+// checkLostMajority is P5: writes are refused, reads of the current tree and of committed versions continue, and one
+// restart resumes writes.
 func (w *workload) checkLostMajority() {
 	var committedViews []*treeView
 	for _, view := range w.views {
 		committedViews = append(committedViews, new(*view))
 	}
-	time.Sleep(time.Second) // every member applies the commits of those views
+	waitUntil("convergence: every member is in sync", recoveryTimeout, w.checkInSync)
+	w.meanInterval = minimumBusyInterval // so that commits are in flight
+	time.Sleep(time.Second)              // every member applies the commits of those views
+	w.meanInterval = idleInterval
 	victims := drawSubset(w.listMachines(rpc.RoleRing), w.memberCount/2+1)
 	for _, victim := range victims {
 		victim.killProcess()
 		defer victim.startProcess()
 	}
 	p := drawElement(w.listMachines(rpc.RolePeer)).restartWithEmptyCache()
-	if p.runWithTimeout(w.createEntries) == nil || p.runWithTimeout(w.readRandomFile) == nil {
-		reportViolationf("P5: %s wrote or read the current tree without %v", p.name, victims)
+	if p.runWithTimeout(w.createEntries) == nil {
+		reportViolationf("P5: %s wrote without %v", p.name, victims)
+	}
+	readPinned := func(ctx context.Context, p *peer) error {
+		_, err := w.pinView(ctx, p)
+		return err
+	}
+	for _, read := range []func(context.Context, *peer) error{w.readRandomFile, w.listEntries, w.readRecords, readPinned} {
+		requireNoError(p.runWithTimeout(read), fmt.Sprintf("P5: the current tree is readable without %v", victims))
 	}
 	requireNoError(w.readHistory(p, committedViews), "P5: history is readable without a majority")
 	requireNoError(p.runWithTimeout(func(ctx context.Context, p *peer) error {
