@@ -88,7 +88,7 @@ func TestDeployment(t *testing.T) {
 	requireFailure(t, d.setUp("ring-a", "init"), 1, "already has such a node")
 	d.startNode("ring", "ring-a")
 	waitForVoters(t, d.program, d.getConfigPath("ring-a"), 1)
-	ringToken := d.administer("ring-a", "token", "--role", "ring")
+	ringToken := d.administer("ring-a", "token", "--role", "ring", "--lifetime", "7d")
 	expiredToken := d.administer("ring-a", "token", "--lifetime", "1s")
 	expiry := time.After(2 * time.Second)
 	for _, name := range []string{"ring-b", "ring-c"} {
@@ -97,6 +97,7 @@ func TestDeployment(t *testing.T) {
 	}
 	waitForVoters(t, d.program, d.getConfigPath("ring-a"), 3)
 	requireFailure(t, d.program.Run(t, "ring", "retention", "23h", "--config", d.getConfigPath("ring-b")), 1, "at least 24h")
+	require.Equal(t, "168h0m0s", d.administer("ring-b", "retention", "7d"))
 	require.Equal(t, "72h0m0s", d.administer("ring-b", "retention", "72h"))
 
 	t.Log("enroll the peers")
