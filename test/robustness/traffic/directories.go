@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,7 +22,13 @@ const (
 	parentValuePath    = parentSubdirectory + "/value"
 )
 
-// stepEntry creates, removes and lists empty files in a directory that all clients share.
+const (
+	burstLength       = 12
+	burstNameInterval = 20 * time.Millisecond
+)
+
+// stepEntry creates, removes and lists empty files in a directory that all clients share. Other processes of a
+// mount would see its new files before their commit, which may fail.
 func (w *worker) stepEntry(directory string) {
 	key := history.FormatEntryKey(directory, mathrand.N(history.ListedEntryCount))
 	switch mathrand.N(5) {
@@ -34,9 +41,23 @@ func (w *worker) stepEntry(directory string) {
 	case 1:
 		w.removeFile(key, w.WritesMount)
 	case 2:
-		w.listEntries(directory, w.Mount != "" && drawPercent(75))
+		w.listEntries(directory, w.WritesMount && drawPercent(75))
 	default:
-		w.observeFile(key, w.Mount != "")
+		w.observeFile(key, w.WritesMount)
+	}
+}
+
+// stepBurst creates consecutive names, so that its peer comes to reserve them without the ring. The first name depends on
+// the time, and so other peers race for the same ones.
+func (w *worker) stepBurst(directory string) {
+	firstIndex := int(w.getTime() / burstNameInterval)
+	for index := firstIndex; index < firstIndex+burstLength; index++ {
+		if key := history.FormatEntryKey(directory, index); w.WritesMount {
+			w.createExclusively(key, history.Empty)
+		} else if index%burstLength == 0 {
+			w.observeFile(key, false)
+			w.putValue(key, history.Absent, client.VersionID{}, history.Empty)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"time"
 
@@ -155,6 +156,11 @@ func (w *worker) createExclusively(key string, value history.Value) {
 		if err == nil || errors.Is(err, unix.ESTALE) { // Only a file that exists can be replaced by someone else.
 			return nil
 		}
-		return fmt.Errorf("%w: the first close failed: %v", unix.EIO, err) //nolint:errorlint // The outcome is unknown whatever the cause.
+		if errors.Is(err, unix.ENOSPC) { // The empty file may have been committed.
+			return fmt.Errorf("%w: the first close found no space", unix.EIO)
+		} else if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) { // These would count as refusals.
+			return errors.New("the name had another winner, or none: " + err.Error())
+		}
+		return err
 	})
 }

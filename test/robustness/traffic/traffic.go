@@ -85,6 +85,7 @@ const (
 	parentsDirectory   = "parents"
 	entriesDirectory   = "entries"
 	namesDirectory     = "names"
+	burstsDirectory    = "bursts"
 	createdDirectory   = "created"
 	logsDirectory      = "logs"
 	publishedDirectory = "published"
@@ -136,7 +137,7 @@ func (w *worker) listWorkloads() []workload {
 		{renamedDirectory, 1, w.stepRenamedFile}, {inPlaceDirectory, 1, w.stepInPlaceFile}, {parentsDirectory, 1, w.stepParent},
 		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
 		{publishedDirectory, 20, w.stepPublish}, {"", 2, w.stepVersionRead}, {"", 4, w.stepPinnedRead}, {"", 4, w.stepLastKnownRead},
-		{"", 10, w.stepSnapshotRead}, {namesDirectory, 2, w.stepName}, {"", 60, w.stepRestore},
+		{"", 10, w.stepSnapshotRead}, {namesDirectory, 2, w.stepName}, {"", 60, w.stepRestore}, {burstsDirectory, 20, w.stepBurst},
 	}
 	if w.Mount != "" {
 		workloads = append(workloads, workload{namesDirectory, 4, w.stepAttribute}, workload{lockedDirectory, 4, w.stepFileAttribute},
