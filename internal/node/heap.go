@@ -20,6 +20,10 @@ const (
 	minGCPercent      = 25
 	// minHeapSize is the smallest heap on which Go bases its target.
 	minHeapSize = 4 << 20
+
+	// A node that allocates less than idleAllocationRate bytes per second for an idleCheckInterval has become idle.
+	idleAllocationRate = 256 << 10
+	idleCheckInterval  = 15 * time.Second
 )
 
 // heapTuner sets how much a node allocates between two garbage collections. By default a holder, whose live heap is
@@ -36,6 +40,22 @@ type heapTuner struct {
 func startHeapTuner() {
 	if os.Getenv("GOGC") == "" {
 		(&heapTuner{sampleTime: time.Now(), percent: defaultGCPercent}).adjustTarget()
+		go releaseMemoryWhenIdle()
+	}
+}
+
+// releaseMemoryWhenIdle returns the heap's headroom to the system after each load. Go would take five minutes.
+func releaseMemoryWhenIdle() {
+	sample, wasIdle := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}, false
+	var lastBytes uint64
+	for range time.Tick(idleCheckInterval) {
+		metrics.Read(sample)
+		isIdle := float64(sample[0].Value.Uint64()-lastBytes) < idleAllocationRate*idleCheckInterval.Seconds()
+		if isIdle && !wasIdle {
+			runtime.GC() // moves the pools' buffers to their victim caches, which the next collection frees
+			debug.FreeOSMemory()
+		}
+		lastBytes, wasIdle = sample[0].Value.Uint64(), isIdle
 	}
 }
 
