@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// backgroundRateDivisor divides the repair rate for ordinary rounds: 12.5 MiB/s by default, a tenth of a gigabit link.
-	backgroundRateDivisor = 4
+	// BackgroundRateDivisor divides the repair rate for ordinary rounds: 6.25 MiB/s by default. Twice that slows shot loads
+	// by over a tenth, and half of it falls behind the studio's peak (journal/archive-policy.md).
+	BackgroundRateDivisor = 8
+	backgroundBurstCost   = 256 << 10
 	// minRoundDuration is the least time for which a round sends before it compares again, to find the newer blocks.
 	minRoundDuration = 30 * time.Second
 	// surveyLifetime is how long a bucket goes without a survey although nothing seems to have changed.
@@ -54,7 +56,7 @@ type encoder struct {
 func newEncoder(p *peer, r *reader) *encoder {
 	return &encoder{
 		peer: p, reader: r, partnerTable: newPartnerTable(p), records: map[uint32]bucketRecord{},
-		backgroundLimiter: rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond)/backgroundRateDivisor, batchCost),
+		backgroundLimiter: rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond)/BackgroundRateDivisor, backgroundBurstCost),
 		urgentLimiter:     rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond), urgentBurstCost),
 	}
 }

@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// The cost of a block is the bytes of its fragments that are sent, with fragmentCost for the work on each, or else its
-	// size divided by readCostDivisor. batchCost bounds the memory of a batch, and the burst on the network.
-	batchCost       = 4 << 20
-	fragmentCost    = 256
-	readCostDivisor = 4
+	// The cost of a block is the bytes of its fragments that are sent, with fragmentCost for the work on each. batchCost
+	// bounds the memory of a batch.
+	batchCost    = 4 << 20
+	fragmentCost = 256
+	// ReadCostDivisor divides the size of a block to give its least cost.
+	ReadCostDivisor = 4
 
 	// maxSmallBlockSize is the largest data block that gets the redundancy of metadata.
 	maxSmallBlockSize = 16 << 10
@@ -47,15 +48,12 @@ func (r *round) sendFragments(ctx context.Context) {
 	}
 	queue = slices.DeleteFunc(queue, func(work *blockWork) bool { return work.sendMask == 0 })
 	slices.SortStableFunc(queue, func(a, b *blockWork) int { return bits.OnesCount64(b.lackingMask) - bits.OnesCount64(a.lackingMask) })
-	for isFirst := true; len(queue) > 0 && (isFirst || time.Now().Before(r.deadline)); isFirst = false {
+	for isFirst := true; len(queue) > 0 && ctx.Err() == nil && (isFirst || time.Now().Before(r.deadline)); isFirst = false {
 		next := &batch{deliveries: map[*remoteHolder][]*delivery{}, bySet: map[*remoteSet]*delivery{}}
 		for ; len(queue) > 0 && next.cost < batchCost; queue = queue[1:] {
 			r.encodeBlock(queue[0], next)
 		}
 		r.sendBatch(ctx, next)
-		if !goroutine.WaitForTokens(ctx, r.limiter, next.cost) {
-			return
-		}
 	}
 }
 
@@ -92,9 +90,10 @@ func (r *round) encodeBlock(work *blockWork, target *batch) {
 		d.digest += fragment.GetDigestTerm(f.Hash, f.Epoch)
 		sendingCost += len(f.Encoded) + fragmentCost
 	}
-	target.cost += max(sendingCost, len(data)/readCostDivisor)
+	target.cost += max(sendingCost, len(data)/ReadCostDivisor)
 }
 
+// sendBatch paces each request, because a whole batch would keep a gigabit link from the foreground for 30 ms.
 func (r *round) sendBatch(ctx context.Context, sent *batch) {
 	responses := make(map[*remoteHolder]*archivepb.AddResponse, len(sent.holders))
 	for _, holder := range sent.holders {
@@ -105,7 +104,7 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 		for _, d := range sent.deliveries[holder] {
 			request.Additions = append(request.Additions, &d.addition)
 		}
-		if r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
+		if goroutine.WaitForTokens(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
 			r.metrics.sentBytes.Add(float64(request.SizeVT()))
 		}
 	})

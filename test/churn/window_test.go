@@ -2,6 +2,7 @@ package churn
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/test/durability"
 )
 
 // TestExposureOfNewBlocks measures the time W from the silent departure of a holder until the blocks that wait for the
@@ -59,7 +61,14 @@ func TestExposureOfNewBlocks(t *testing.T) {
 	meanSquare := maxDelay.Seconds() * maxDelay.Seconds() * float64(len(lossDelays)) / float64(*departureCount)
 	t.Logf("E[W²] is %.2f s²; unreadable when the last holder left after %v; readable after %v", meanSquare, lossDelays, survivalDelays)
 	require.NotEmpty(t, lossDelays, "the test never observed a loss, so something hides it")
-	require.Less(t, meanSquare, 3.0)
+	const sampleCount = 100_000
+	var predictedShare float64
+	for range sampleCount {
+		predictedShare += math.Pow(durability.DrawProductReactionTime(r.random)/maxDelay.Seconds(), 2) / sampleCount
+	}
+	predictedCount := predictedShare * float64(*departureCount)
+	require.Less(t, float64(len(lossDelays)), predictedCount+2*math.Sqrt(predictedCount*(1-predictedShare)),
+		"unreadable blocks, against the model's %.1f and two standard deviations", predictedCount)
 }
 
 // saveFileElsewhere saves a file of one block on peer1, which is not among the three holders that it returns.

@@ -6,6 +6,7 @@
 package durability
 
 import (
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/archive/placement"
 )
@@ -53,12 +54,11 @@ type Code struct {
 
 // NewProductCode returns the code and the repair policy that Pumalo uses for the data blocks of such a cluster.
 func NewProductCode(config Config, archiveDelay float64) Code {
-	const absenceGraceFactor, backgroundRateDivisor = 60, 4
-	code := fragment.ChooseCode(config.PeerCount)
+	code, sendRate := fragment.ChooseCode(config.PeerCount), config.RepairRate/archive.BackgroundRateDivisor
 	return Code{
 		RequiredCount: code.DataCount, FragmentCount: code.Width, FragmentShare: 1 / float64(code.DataCount),
-		RepairThreshold: code.GetRepairThreshold(), RepairDelay: absenceGraceFactor*config.GracePeriod + archiveDelay/2,
-		ReadRate: config.RepairRate, SendRate: config.RepairRate / backgroundRateDivisor, GroupCount: 1 << placement.MaxGroupBits,
+		RepairThreshold: code.GetRepairThreshold(), RepairDelay: placement.AbsenceGraceFactor*config.GracePeriod + archiveDelay/2,
+		ReadRate: archive.ReadCostDivisor * sendRate, SendRate: sendRate, GroupCount: 1 << placement.MaxGroupBits,
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/archive"
+	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
 )
 
 const (
@@ -54,6 +56,27 @@ func getLinkShare(config Config, result ClusterResult) float64 {
 	return (MaxRebalancingFactor*result.CopyRepairBytes + result.FragmentRepairBytes) / result.Duration / float64(config.PeerCount) / config.LinkRate
 }
 
+// getStudioStorageFactor counts every header, while no fragment is missing.
+func getStudioStorageFactor() float64 {
+	const recordHeaderSize, rootSize = 48, 256
+	code := fragment.ChooseCode(studio.PeerCount)
+	var dataBytes, storedBytes float64
+	for _, class := range []struct {
+		count                          float64
+		dataSize, blockSize, dataCount int
+	}{
+		{studio.DataBytes / (256 << 10), 256 << 10, 256 << 10, code.DataCount},
+		{6e6, 0, 1 << 10, code.SmallDataCount},                  // the roots and indexes of larger files
+		{14e6, 8 << 10, 8<<10 + rootSize, code.SmallDataCount},  // small files
+		{216e6, 4 << 10, 4<<10 + rootSize, code.SmallDataCount}, // two days of saves
+	} {
+		fragmentBytes := fragmentstore.GetFragmentDiskBytes(fragment.Header{BlockSize: uint32(class.blockSize), DataCount: uint8(class.dataCount)})
+		dataBytes += class.count * float64(class.dataSize)
+		storedBytes += class.count * (copyCount*float64(recordHeaderSize+class.blockSize) + float64(code.Width)*float64(fragmentBytes))
+	}
+	return storedBytes / dataBytes
+}
+
 func formatLossRate(rate Estimate) string {
 	return fmt.Sprintf("%.2g years ±%.0f%%", 1/rate.Mean/year, 100*rate.StandardError/rate.Mean)
 }
@@ -64,10 +87,9 @@ func TestStudioMeetsTargets(t *testing.T) {
 	config.Code = NewProductCode(config, archive.DefaultDelay.Seconds())
 	result := SimulateCluster(config, *simulatedDays*day, *seed)
 	archived := EstimateArchivedLossRate(config, result, *trajectoryCount, *seed)
-	// Besides the wait for the next probe and its timeout, a survivor needs up to 0.5 s for the measured rest of the
-	// exposure, and as much for the listings and the waiting blocks of the studio's large buckets.
+	// A survivor needs another 0.5 s for the listings and the waiting blocks of the studio's large buckets.
 	window := Window{CopyCount: copyCount, BlockRate: studioBlockRate, ArchiveDelay: archive.DefaultDelay.Seconds(),
-		DrawReactionTime: func(random *rand.Rand) float64 { return 0.5*random.Float64() + 0.5 + 0.5*random.Float64() + 0.5 }}
+		DrawReactionTime: func(random *rand.Rand) float64 { return DrawProductReactionTime(random) + 0.5 }}
 	unarchived := EstimateUnarchivedLossRate(config, window, 1e5, *seed)
 	// After a holder has left, each writer uses a substitute once for each bucket, whose third member copies the block within
 	// two surveys. During the grace period every block has a substitute, and waits for the third member.
@@ -78,10 +100,10 @@ func TestStudioMeetsTargets(t *testing.T) {
 	t.Logf("a bucket has no whole copy every %.0f hours; %.1f%% of the fragments are missing", result.Duration/hour/float64(result.NoCopyCount), 100*result.MissingFragmentShare)
 	t.Logf("a loss every %.0f years: of archived data every %s, of unarchived data every %s, and at a substitute every %.2g years",
 		1/lossRate/year, formatLossRate(archived), formatLossRate(unarchived), 1/substituted/year)
-	t.Logf("data blocks take %.2f times their size, and repair %.1f%% of a link", config.Code.GetStorageFactor(), 100*linkShare)
+	t.Logf("the data and its history take %.3f times their size, and repair %.1f%% of a link", getStudioStorageFactor(), 100*linkShare)
 	require.Positive(t, archived.Mean, "the splitting did not reach a loss")
 	require.Greater(t, 1/lossRate, 1000*year)
-	require.LessOrEqual(t, config.Code.GetStorageFactor(), 5.0)
+	require.LessOrEqual(t, getStudioStorageFactor(), 5.0)
 	require.Less(t, linkShare, 0.1)
 }
 
@@ -92,9 +114,9 @@ func TestCompareLayouts(t *testing.T) {
 	decoding := stripeWithinBlock(16, 32, 4)
 	decoding.RepairReadShare = 1
 	for name, code := range map[string]Code{
-		"32 of 60, the product's policy": NewProductCode(studio, archive.DefaultDelay.Seconds()),
-		"three copies alone":             {},
-		"4 of 8, repair at 1":            stripeWithinBlock(4, 8, 1), "8 of 12, repair at 2": stripeWithinBlock(8, 12, 2), "8 of 16, repair at 4": stripeWithinBlock(8, 16, 4),
+		"the product's code and policy": NewProductCode(studio, archive.DefaultDelay.Seconds()),
+		"three copies alone":            {},
+		"4 of 8, repair at 1":           stripeWithinBlock(4, 8, 1), "8 of 12, repair at 2": stripeWithinBlock(8, 12, 2), "8 of 16, repair at 4": stripeWithinBlock(8, 16, 4),
 		"16 of 32, repair at 2": stripeWithinBlock(16, 32, 2), "16 of 32, repair at 8": stripeWithinBlock(16, 32, 8), "16 of 32, repair at 12": stripeWithinBlock(16, 32, 12),
 		"16 of 32, repair at 4 from fragments": decoding, "22 of 40, repair at 4": stripeWithinBlock(22, 40, 4),
 		"16 blocks and 4 parities, repair at 1": addParityAcrossBlocks(16, 4, 1), "16 blocks and 8 parities, repair at 3": addParityAcrossBlocks(16, 8, 3),

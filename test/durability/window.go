@@ -16,6 +16,12 @@ type Window struct {
 	DrawReactionTime func(*rand.Rand) float64
 }
 
+// DrawProductReactionTime is Window.DrawReactionTime for small buckets: the wait for the next probe, its timeout, and up to
+// 0.5 s for sending.
+func DrawProductReactionTime(random *rand.Rand) float64 {
+	return 0.5*random.Float64() + 0.5 + 0.5*random.Float64()
+}
+
 // EstimateUnarchivedLossRate returns the rate at which all holders of some block leave before it is archived. It draws
 // only how long the newest block of a holder set stays exposed after the first departure, and uses the exact
 // probability that the other holders leave within that time.

@@ -34,7 +34,7 @@ var reducedLimits = []patch{
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
 	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
 	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
-	{"internal/archive/placement/planner.go", "\tabsenceGraceFactor ", "absenceGraceFactor = 1; _"},
+	{"internal/archive/placement/planner.go", "\tAbsenceGraceFactor ", "AbsenceGraceFactor = 1; _"},
 	{"internal/archive/placement/presence.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
 	{"internal/archive/placement/presence.go", "\ttransitionGraceFactor ", "transitionGraceFactor = 1; _"},
 }

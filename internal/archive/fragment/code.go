@@ -18,7 +18,7 @@ type Code struct {
 
 // Each code survives the loss of 30% of the largest cluster in which it is the widest, and of half for small blocks.
 // The widths are few, because a change encodes every block again. See journal/archive-layout.md.
-var codes = []Code{{MinWidth, 3, 2}, {8, 4, 2}, {12, 7, 3}, {16, 9, 4}, {24, 13, 5}, {32, 17, 7}, {45, 24, 9}, {MaxWidth, 32, 12}}
+var codes = []Code{{MinWidth, 3, 2}, {8, 4, 2}, {12, 7, 3}, {16, 9, 4}, {24, 13, 5}, {32, 17, 7}, {45, 24, 9}, {MaxWidth, 33, 12}}
 
 // ChooseCode returns the widest code for machineCount machines, or the zero Code for fewer than MinWidth.
 func ChooseCode(machineCount int) Code {

@@ -12,8 +12,8 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// maxDecodeAttempts bounds the subsets that are tried when a fragment is wrong despite its checksum. A subset of 32 among
-// 60 avoids one such fragment with a probability of 0.47, and four with 0.04.
+// maxDecodeAttempts bounds the subsets that are tried when a fragment is wrong despite its checksum. A subset of 33 among
+// 60 avoids one such fragment with a probability of 0.45, and four with 0.04.
 const maxDecodeAttempts = 256
 
 // shape is what the fragments of one encoding have in common, besides their block.

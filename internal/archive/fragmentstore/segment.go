@@ -46,7 +46,10 @@ type entry struct {
 	offset, ordinal uint32
 }
 
-func (e entry) getDiskBytes() int64 { return int64(e.GetSize() + entrySize) }
+// GetFragmentDiskBytes returns the space of a fragment and its entry.
+func GetFragmentDiskBytes(h fragment.Header) int64 { return int64(h.GetSize() + entrySize) }
+
+func (e entry) getDiskBytes() int64 { return GetFragmentDiskBytes(e.Header) }
 
 // page is all that memory keeps of entriesPerPage sealed entries.
 type page struct {

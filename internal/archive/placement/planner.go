@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// absenceGraceFactor times the repair grace period, an hour by default, is how long a slot waits for its peer.
-	absenceGraceFactor = 60
+	// AbsenceGraceFactor times the repair grace period, an hour by default, is how long a slot waits for its peer.
+	AbsenceGraceFactor = 60
 
 	// A peer that has more than overloadFactor times its share of the slots, plus one, starts a rebalancing.
 	overloadFactor = 1.25
@@ -137,7 +137,7 @@ func (r *revision) isLost(member Member) bool {
 	case member.IsVacant() || r.AcceptsLoss:
 		return true
 	}
-	return r.Absences[member.ID] >= absenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || !r.plan.IsShortage())
+	return r.Absences[member.ID] >= AbsenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || !r.plan.IsShortage())
 }
 
 func countMachines(candidates []*candidate) int {

@@ -7,7 +7,7 @@ const (
 	// partition. Peers that leave for good are replaced by new ones, and cause none. It lasts for at most
 	// shortageGraceFactor repair grace periods, four days by default.
 	shortagePercent     = 80
-	shortageGraceFactor = 96 * absenceGraceFactor
+	shortageGraceFactor = 96 * AbsenceGraceFactor
 
 	// A transition is a time at which the number of present peers is below the usual one and keeps changing: an evening or
 	// a morning. Both differences must exceed one peer and transitionPercent. It ends transitionGraceFactor repair grace

@@ -19,6 +19,9 @@ import (
 // maxExposure is how long after a holder's departure a block that waited for the archive may need its other holders.
 const maxExposure = 2 * time.Second
 
+// substituteExposure is how long a substitute may take to archive a block: the pause after its last round, and a round.
+const substituteExposure = 350 * time.Millisecond
+
 // growForArchive adds peers to a cluster that is too small for the archive.
 func (w *workload) growForArchive() {
 	if w.getCode().Width > 0 {
@@ -134,7 +137,7 @@ func (w *workload) checkDepartureBeforeArchiving() {
 	time.Sleep(drawDuration(time.Millisecond, time.Second))
 	// Nobody watches a substitute, so a block depends on it until it has archived the block itself.
 	if slices.ContainsFunc(holders[0].process.peer.blocks.ListHeldBuckets(), func(held replication.BucketMembers) bool { return !held.IsMember }) {
-		time.Sleep(time.Second)
+		time.Sleep(substituteExposure)
 	}
 	w.damage.peerCount = len(holders)
 	trace.counts["departures before archiving"]++
