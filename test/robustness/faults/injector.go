@@ -141,6 +141,9 @@ func (i *Injector) runRound(round []Fault) error {
 func (i *Injector) holdFault(fault Fault, duration time.Duration) {
 	if fault.losesMajority {
 		defer i.Recorder.End(i.Recorder.Begin(history.Operation{Kind: history.NoMajority, Method: fault.Name}), history.Succeeded)
+		if i.waitForStandby() {
+			defer i.Recorder.End(i.Recorder.Begin(history.Operation{Kind: history.Standby, Method: fault.Name}), history.Succeeded)
+		}
 	}
 	time.Sleep(duration)
 }

@@ -39,6 +39,8 @@ func List(random *rand.Rand) []Fault {
 		{Name: "long two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: longDuration},
 		{Name: "two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: time.Second},
 		{Name: "one-way partition", resources: firewall, selectNodes: selectSide, inject: partitionOneWay, minDuration: time.Second},
+		{Name: "split cluster", resources: firewall, selectNodes: selectAll, inject: splitCluster, minDuration: 3 * time.Second},
+		{Name: "majority returns apart from standbys", resources: firewall | memberProcesses, selectNodes: selectAll, inject: resumeMajorityApart, minDuration: 3 * time.Second},
 		{Name: "partial partition of ring", resources: firewall, selectNodes: selectMinority, inject: partitionRingOnly, minDuration: time.Second},
 		{Name: "partial partition of random links", resources: firewall, selectNodes: selectAll, inject: dropRandomLinks, minDuration: time.Second},
 		{Name: "clock step", resources: wallClocks, selectNodes: selectSide, inject: stepClocks, minDuration: time.Second, isTransparent: true},

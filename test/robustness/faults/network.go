@@ -45,6 +45,34 @@ func dropRandomLinks(i *Injector, _ []*localcluster.Node) (heal func() error, er
 	return i.dropLinks(func(link) bool { return i.Random.IntN(5) == 0 })
 }
 
+// splitCluster puts the members and most peers on two sides, which divides the witnesses and readers too. The other peers
+// reach both sides. A third of the splits are one-way.
+func splitCluster(i *Injector, nodes []*localcluster.Node) (heal func() error, err error) {
+	sides, isOneWay := map[*localcluster.Node]int{}, i.Random.IntN(3) == 0
+	for _, node := range nodes {
+		if slices.Contains(i.Cluster.GetRingMembers(), node) || i.Random.IntN(4) != 0 {
+			sides[node] = 1 + i.Random.IntN(2)
+		}
+	}
+	return i.dropLinks(func(l link) bool {
+		return sides[l.source] == 1 && sides[l.destination] == 2 || sides[l.source] == 2 && sides[l.destination] == 1 && !isOneWay
+	})
+}
+
+// resumeMajorityApart pauses a majority until the other members are standbys. It then resumes and commits, cut off from
+// those and from some of their readers.
+func resumeMajorityApart(i *Injector, _ []*localcluster.Node) (heal func() error, err error) {
+	majority, readers := selectMajority(i), selectMountedPeers(i)
+	resume, err := pauseNodes(i, majority)
+	if err == nil {
+		heal, err = i.dropLinks(func(l link) bool {
+			return l.crosses(majority) && (l.source.Role == l.destination.Role || l.crosses(readers))
+		})
+		i.waitForStandby()
+	}
+	return heal, errors.Join(err, resume())
+}
+
 func (l link) crosses(side []*localcluster.Node) bool {
 	return slices.Contains(side, l.source) != slices.Contains(side, l.destination)
 }

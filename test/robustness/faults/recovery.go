@@ -12,6 +12,8 @@ import (
 // recoveryTimeout is how long a cluster without faults may take to become healthy, unattended.
 const recoveryTimeout = 3 * time.Minute
 
+const standbyCheckCount, standbyCheckInterval = 3, 500 * time.Millisecond
+
 // waitForRecovery waits until every peer reports a healthy cluster and, with needsRepair, until every retained block
 // has three verified copies. It then records the end of the faults so far.
 func (i *Injector) waitForRecovery(needsRepair bool) error {
@@ -47,13 +49,33 @@ func checkRunning(node *localcluster.Node) error {
 	return err
 }
 
-func (i *Injector) checkStatus(peer *localcluster.Node) error {
+func (i *Injector) getStatus(peer *localcluster.Node) (*client.Status, error) {
 	connection, err := client.Dial(i.ctx, peer.Socket)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer connection.Close()
-	status, err := connection.GetStatus(i.ctx)
+	return connection.GetStatus(i.ctx)
+}
+
+// waitForStandby reports whether a member answers current reads soon after the loss of the majority. None may do so if
+// the leader had just dropped a survivor.
+func (i *Injector) waitForStandby() bool {
+	var ring any
+	for range standbyCheckCount {
+		time.Sleep(standbyCheckInterval)
+		if status, err := i.getStatus(i.Cluster.GetPeers()[0]); err == nil {
+			if ring = status.Ring; status.Ring.Leader == "" && status.Ring.MinorityReads.Reason == "" {
+				return true
+			}
+		}
+	}
+	i.Logf("no standby: %+v", ring)
+	return false
+}
+
+func (i *Injector) checkStatus(peer *localcluster.Node) error {
+	status, err := i.getStatus(peer)
 	if err != nil {
 		return err
 	}

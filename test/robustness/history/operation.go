@@ -61,6 +61,7 @@ const (
 
 	Fault      Kind = "fault"       // the fault named by Method impaired Nodes, at most from Call to Return
 	NoMajority Kind = "no-majority" // the ring had no majority, at least from Call to Return
+	Standby    Kind = "standby"     // as NoMajority, and the status at Call said that current reads continue
 )
 
 // Outcome is what the caller may conclude from a result.

@@ -15,6 +15,9 @@ const toleratedFailureCount = 2
 // pastReadKinds need no ring majority.
 var pastReadKinds = []history.Kind{history.ReadVersion, history.ReadDescriptor, history.ReadPinned, history.ReadPinnedMount, history.ReadLastKnown, history.ReadInTask}
 
+// currentReadKinds need a majority or a standby.
+var currentReadKinds = []history.Kind{history.Read, history.Stat, history.Exists, history.List, history.StartTask}
+
 // timeline is the faults of a history.
 type timeline []*history.Operation
 
@@ -81,9 +84,10 @@ func checkRefusedSaves(operations []*history.Operation, faults timeline) (detail
 }
 
 // checkMajorityLoss requires that no change is acknowledged while the ring has no majority, and that each kind of read
-// of committed versions that is attempted in the first half of such a period also succeeds within it.
+// of committed versions that is attempted in the first half of such a period also succeeds within it. While there
+// is a standby, that applies to reads of the current tree.
 func checkMajorityLoss(operations []*history.Operation) (details []string) {
-	for _, outage := range selectKinds(operations, history.NoMajority) {
+	for _, outage := range selectKinds(operations, history.NoMajority, history.Standby) {
 		isAttempted, hasSucceeded := map[history.Kind]bool{}, map[history.Kind]bool{}
 		for _, operation := range operations {
 			if operation.Call < outage.Call || operation.Call > outage.Return {
@@ -98,7 +102,11 @@ func checkMajorityLoss(operations []*history.Operation) (details []string) {
 				}
 			}
 		}
-		for _, kind := range pastReadKinds {
+		requiredKinds := pastReadKinds
+		if outage.Kind == history.Standby {
+			requiredKinds = currentReadKinds
+		}
+		for _, kind := range requiredKinds {
 			if isAttempted[kind] && !hasSucceeded[kind] {
 				details = append(details, fmt.Sprintf("no %s succeeded during %s", kind, outage))
 			}

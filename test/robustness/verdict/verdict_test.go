@@ -153,6 +153,7 @@ var violationCases = []struct {
 	{"refused bytes lost", "refused saves", []operation{newFault("peer1"), {Kind: history.ReadRefused, Expected: first, RetainedUntil: time.Hour}}, 0, newFault("peer2")},
 	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
 	{"no read without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), {Kind: history.ReadVersion}}, 1, withLateReturn(operation{Kind: history.ReadVersion})},
+	{"no task with a standby", "P5", []operation{withLateReturn(operation{Kind: history.Standby}), {Kind: history.StartTask}}, 1, withLateReturn(operation{Kind: history.StartTask})},
 	{"lock that expires without a fault", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 30 * time.Second}}, 0, newPause("peer2")},
 	{"lock that expires early", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 15 * time.Second}}, 2, operation{Kind: history.Lock, Call: 14 * time.Second}},
 	{"lock that expires soon after a fault", "locks", []operation{withLateReturn(operation{Kind: history.Lock}), withCall(newPause("peer1"), 15*time.Second), {Kind: history.Lock, Call: 30 * time.Second}},
