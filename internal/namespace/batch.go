@@ -1,11 +1,10 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
@@ -17,25 +16,12 @@ import (
 )
 
 const (
-	maxBatchSize   = 512
-	maxQueueLength = 16384
 	// contendedAttemptCount is how many conflicts in a row mark a directory as contended. One is only an outdated hint.
 	contendedAttemptCount = 2
-	// contentionPeriod is how long after the last sign of contention operations go to the directory's batcher.
-	contentionPeriod = 2 * time.Second
 )
 
 // errContended hands an operation back to its caller, to be sent to the directory's batcher.
 var errContended = errors.New("the directory is contended")
-
-// batchTable queues operations by directory. One transaction at a time commits all that are queued for a directory,
-// so changes to different names do not conflict.
-type batchTable struct {
-	mu sync.Mutex
-	// queues has an entry, which may be empty, for each directory whose batch is running.
-	queues         map[id.Identity][]*pendingOperation
-	contendedUntil map[id.Identity]time.Time
-}
 
 type pendingOperation struct {
 	operation   *namespacepb.Operation
@@ -56,88 +42,6 @@ type operationResult struct {
 	isSettled bool
 }
 
-func (t *batchTable) initialize() {
-	t.queues = make(map[id.Identity][]*pendingOperation)
-	t.contendedUntil = make(map[id.Identity]time.Time)
-}
-
-func (t *batchTable) isContended(directory id.Identity) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	until, isMarked := t.contendedUntil[directory]
-	return isMarked && time.Now().Before(until)
-}
-
-func (t *batchTable) markContended(directory id.Identity) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	if _, isMarked := t.contendedUntil[directory]; !isMarked {
-		for other, until := range t.contendedUntil {
-			if now.After(until) {
-				delete(t.contendedUntil, other)
-			}
-		}
-	}
-	t.contendedUntil[directory] = now.Add(contentionPeriod)
-}
-
-// takeBatch returns the next batch of directory, or nil after which no batch is running for it.
-func (t *batchTable) takeBatch(directory id.Identity) []*pendingOperation {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	queue := t.queues[directory]
-	if len(queue) == 0 {
-		delete(t.queues, directory)
-		return nil
-	}
-	size := countDistinctRequests(queue[:min(len(queue), maxBatchSize)])
-	batch, deferred := splitBatch(queue[:size])
-	t.queues[directory] = append(deferred, queue[size:]...)
-	return batch
-}
-
-// splitBatch defers each operation that could remove or replace what an earlier one puts under a name. In one
-// transaction, that earlier save would be acknowledged without a version ID or a commit index at which it existed.
-func splitBatch(candidates []*pendingOperation) (batch, deferred []*pendingOperation) {
-	isWritten := make(map[string]bool, len(candidates))
-	for _, pending := range candidates {
-		operation := pending.operation
-		if operation.Kind != namespacepb.Operation_KIND_CREATE && (isWritten[string(operation.Name)] || isWritten[string(operation.SourceName)]) {
-			deferred = append(deferred, pending)
-		} else {
-			batch, isWritten[string(operation.Name)] = append(batch, pending), true
-		}
-	}
-	return batch, deferred
-}
-
-// countDistinctRequests returns the number of operations before the first that repeats a request ID. The ring detects
-// a repetition only between transactions.
-func countDistinctRequests(queue []*pendingOperation) int {
-	isSeen := map[pointer.RequestID]bool{}
-	for index, pending := range queue {
-		if requestID, hasID := getRequestID(pending.operation); hasID {
-			if isSeen[requestID] {
-				return index
-			}
-			isSeen[requestID] = true
-		}
-	}
-	return len(queue)
-}
-
-// withdraw removes an operation that is still queued, and reports whether it was.
-func (t *batchTable) withdraw(directory id.Identity, pending *pendingOperation) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	position := slices.Index(t.queues[directory], pending)
-	if position >= 0 {
-		t.queues[directory] = slices.Delete(t.queues[directory], position, position+1)
-	}
-	return position >= 0
-}
-
 // submit commits an operation on this peer, after the recalls that it needs.
 func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operationResult {
 	for {
@@ -151,26 +55,14 @@ func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operat
 
 // enqueue makes pending part of a batch, and returns its result. A lone operation runs on the caller's goroutine.
 func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) operationResult {
-	directory := id.Identity(pending.operation.Directory)
+	directory, table := id.Identity(pending.operation.Directory), &n.batches
 	pending.done = make(chan struct{})
-	table := &n.batches
-	table.mu.Lock()
-	queue, isRunning := table.queues[directory]
-	if len(queue) >= maxQueueLength {
-		table.mu.Unlock()
-		return operationResult{err: errkind.Overloaded.Errorf("%d operations are queued for the directory", len(queue))}
+	first, err := table.add(directory, pending)
+	if err != nil {
+		return operationResult{err: err}
 	}
-	if isRunning {
-		queue = append(queue, pending)
-	}
-	table.queues[directory] = queue
-	table.mu.Unlock()
-
-	if !isRunning {
-		n.runBatch(ctx, directory, []*pendingOperation{pending})
-		if batch := table.takeBatch(directory); batch != nil {
-			n.background.Go(func() { n.drainQueue(directory, batch) })
-		}
+	if first != nil {
+		n.runBatch(ctx, first)
 		return pending.result
 	}
 	select {
@@ -184,22 +76,73 @@ func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) oper
 	}
 }
 
-func (n *Namespace) drainQueue(directory id.Identity, batch []*pendingOperation) {
-	for ; batch != nil; batch = n.batches.takeBatch(directory) {
-		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
-		n.runBatch(ctx, directory, batch)
-		cancel()
+// startNextBatch lets the operations that have queued behind b be stored. next is the version that b is about to commit, or zero.
+func (n *Namespace) startNextBatch(b *directoryBatch, next id.Version) {
+	if successor := n.batches.endStoring(b, next); successor != nil {
+		n.background.Go(func() {
+			ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
+			defer cancel()
+			n.runBatch(ctx, successor)
+		})
 	}
 }
 
-// runBatch finishes every operation of batch.
-func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch []*pendingOperation) {
+// waitForPredecessor returns once the batch before b has finished.
+func (b *directoryBatch) waitForPredecessor(ctx context.Context) error {
+	if b.predecessor == nil {
+		return nil
+	}
+	select {
+	case <-b.predecessor.done:
+		b.predecessor = nil
+		return nil
+	case <-ctx.Done():
+		return errkind.NewContextError(ctx, "wait for the directory's previous transaction")
+	}
+}
+
+// attemptBatch makes one attempt to commit operations. It builds on the version that the predecessor of b is committing.
+func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operations []*pendingOperation) (*tree.Change, error) {
+	predecessor := b.predecessor
+	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
+		if predecessor != nil {
+			change.AssumeVersion(b.directory, predecessor.next)
+		}
+		change.BeforeCommit = func() error {
+			if err := b.waitForPredecessor(ctx); err != nil {
+				return err
+			}
+			if predecessor != nil && !predecessor.hasCommittedNext {
+				return tree.ErrRetry
+			}
+			n.startNextBatch(b, change.GetResult(b.directory).Pointer.Version)
+			return nil
+		}
+		n.applyBatch(ctx, change, operations)
+		return nil
+	})
+	b.hasCommittedNext = err == nil && change.GetResult(b.directory).Pointer.Version == b.next
+	if err != nil {
+		err = cmp.Or(b.waitForPredecessor(ctx), err)
+	}
+	return change, err
+}
+
+// runBatch finishes every operation of b.
+func (n *Namespace) runBatch(ctx context.Context, b *directoryBatch) {
+	n.commitOperations(ctx, b, b.operations)
+	n.startNextBatch(b, id.Version{})
+	n.batches.finish(b)
+}
+
+// commitOperations finishes batch, which is all or part of b.
+func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, batch []*pendingOperation) {
 	if len(batch) > 1 {
 		batch = finishFailedUploads(ctx, batch)
 	}
 	for attempt := 0; ; attempt++ {
 		if attempt >= contendedAttemptCount {
-			n.batches.markContended(directory)
+			n.batches.markContended(b.directory)
 		}
 		batch = finishWhere(batch, func(pending *pendingOperation) error {
 			if pending.mayForward && attempt >= contendedAttemptCount {
@@ -213,10 +156,12 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 		if len(batch) == 0 {
 			return
 		}
-		change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
-			n.applyBatch(ctx, change, batch)
-			return nil
-		})
+		wasSpeculative := b.predecessor != nil
+		change, err := n.attemptBatch(ctx, b, batch)
+		if wasSpeculative && errors.Is(err, tree.ErrRetry) {
+			attempt-- // The conflict may be the predecessor's.
+			continue
+		}
 		if duplicate, isDuplicate := errors.AsType[*pointer.DuplicateError](err); isDuplicate {
 			batch = n.finishDuplicates(ctx, batch, duplicate)
 			continue
@@ -232,7 +177,7 @@ func (n *Namespace) runBatch(ctx context.Context, directory id.Identity, batch [
 		}
 		if errkind.Of(err) == errkind.Expired && len(batch) > 1 { // The source of one operation has expired or been purged.
 			for _, pending := range batch {
-				n.runBatch(ctx, directory, []*pendingOperation{pending})
+				n.commitOperations(ctx, b, []*pendingOperation{pending})
 			}
 			return
 		}

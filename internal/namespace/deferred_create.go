@@ -38,6 +38,12 @@ func (n *Namespace) PrepareFile(credentials *Credentials, directory tree.Node, n
 // CommitFile commits file under entry. It fails with errkind.Exists if the name is in use, and with errkind.NotFound if the
 // directory was removed. The permissions are those that PrepareFile checked.
 func (n *Namespace) CommitFile(ctx context.Context, credentials *Credentials, entry Entry, file DeferredFile) (tree.Node, error) {
+	// A directory's transactions run in order, and one that waits long for its blocks is likely to conflict.
+	if file.Root.Content.Size > version.BlockSize {
+		if err := file.Upload.Wait(ctx); err != nil {
+			return tree.Node{}, err
+		}
+	}
 	pending := n.newPendingOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
 	operation := pending.operation
 	operation.NewRoot, operation.SourceIndex, operation.IsPrepared = file.Root.Encode(), uint64(file.SourceIndex), true

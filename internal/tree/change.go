@@ -31,6 +31,9 @@ type Change struct {
 	// Supervisor may be nil.
 	Supervisor Supervisor
 
+	// BeforeCommit, if set, runs when the blocks are durable and the versions of GetResult are known. Its error ends the attempt.
+	BeforeCommit func() error
+
 	snapshot *Snapshot
 	drafts   map[id.Identity]*draft
 	order    []*draft
@@ -56,6 +59,12 @@ func (c *Change) Load(ctx context.Context, identity id.Identity) (Node, error) {
 		return Node{Identity: identity, Pointer: drafted.base.Pointer, Root: drafted.root}, nil
 	}
 	return c.snapshot.Load(ctx, identity)
+}
+
+// AssumeVersion makes the change use next as the version of identity, which it has not loaded. That is the result of
+// a transaction which has not committed yet. Like any other, the assumption becomes a condition.
+func (c *Change) AssumeVersion(identity id.Identity, next id.Version) {
+	c.snapshot.addRead(identity, pointer.Pointer{Version: next})
 }
 
 // Preload loads identities in one batch, so that later calls of Load need no I/O.

@@ -104,6 +104,12 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 		transaction.Epoch = min(transaction.Epoch, upload.GetEpoch())
 	}
 
+	if change.BeforeCommit != nil {
+		if err := change.BeforeCommit(); err != nil {
+			return pointer.Commit{}, err
+		}
+	}
+
 	commit, err := t.commitGuarded(ctx, change)
 	if errors.Is(err, pointer.ErrEpochExpired) {
 		return commit, t.reconfirmUploads(ctx, change)
