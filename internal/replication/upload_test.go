@@ -30,12 +30,20 @@ func TestUploadSurvivesPowerLossOnAllPeers(t *testing.T) {
 	})
 }
 
-func TestSmallSaveTakesOneRoundTrip(t *testing.T) {
+func TestCorkedBlocksTakeOneRoundTrip(t *testing.T) {
 	runCluster(t, options{PeerCount: 12, Configure: func(_ int, config *peerConfig) { config.Replication.PreloadLocations = true }}, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Minute)
 		for _, writer := range c.Peers {
 			startTime := time.Now()
-			uploadBlocks(t, writer, 3, 4096)
+			upload := writer.Service.NewUpload(1)
+			uncork := upload.Cork()
+			for range 40 {
+				_, err := upload.Put(t.Context(), newRandomBlock(4096))
+				require.NoError(t, err)
+			}
+			uncork()
+			require.NoError(t, upload.Wait(t.Context()))
+			upload.Close()
 			require.Equal(t, 2*oneWayDelay, time.Since(startTime))
 		}
 	})

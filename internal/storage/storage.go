@@ -25,6 +25,9 @@ type Upload interface {
 	// has too many bytes in flight. This peer can read the block as soon as Put returns. Put fails once any block has
 	// failed.
 	Put(ctx context.Context, data []byte) (id.Hash, error)
+	// Cork holds back the blocks of later Puts until uncork, so that each holder gets its share in one request. The caller
+	// does not wait for the upload meanwhile.
+	Cork() (uncork func())
 	// Wait returns once every block that was put before the call is synced on three distinct peers. If a block cannot
 	// be stored, this and every later call fail with errkind.NoSpace or errkind.Unavailable. The end of ctx fails only
 	// this call.

@@ -14,6 +14,9 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
+// maxCorkedDrafts is the size up to which a change is encoded before any of its blocks is sent.
+const maxCorkedDrafts = 1024
+
 // Author is who a version is attributed to.
 type Author struct {
 	User, Host string
@@ -282,6 +285,9 @@ func (c *Change) storeDrafts(ctx context.Context, drafts []*draft) (err error) {
 func (c *Change) buildTransaction(ctx context.Context) error {
 	if size := len(c.order) + len(c.snapshot.identities); size > 2*pointer.MaxTransactionSize {
 		return errkind.TooLarge.Errorf("the change writes %d files and directories and reads %d; the limit is %d", len(c.order), len(c.snapshot.identities), pointer.MaxTransactionSize)
+	}
+	if count := len(c.order); count > 0 && count <= maxCorkedDrafts {
+		defer c.GetUpload().Cork()()
 	}
 	if err := c.storeDrafts(ctx, c.order); err != nil {
 		return err

@@ -20,10 +20,8 @@ const (
 
 const (
 	smallBlockLimit = 32 << 10
-
-	// immediateBlockCount blocks of the upload that finds a lane idle each get a sender, so that a lone save takes one
-	// round trip.
-	immediateBlockCount = 3
+	// maxUncorkedSenderCount lets the blocks of a transaction pass a request with the same save's last data block.
+	maxUncorkedSenderCount = 2
 )
 
 // maxSenderCounts limits, by lane, the concurrent requests to one peer. Blocks that arrive beyond it form batches. A
@@ -41,6 +39,8 @@ func getLane(data []byte) int {
 type laneTable struct {
 	mu    sync.Mutex // also guards the lanes
 	byKey map[laneKey]*sendLane
+	// heldLanes has, for each upload that is being uncorked, the lanes that are to get a sender afterwards.
+	heldLanes map[*Upload][]laneKey
 }
 
 type laneKey struct {
@@ -52,9 +52,6 @@ type laneKey struct {
 type sendLane struct {
 	queue       []queuedBlock
 	senderCount int
-
-	firstUpload           *Upload // the upload that found the lane idle
-	firstUploadBlockCount int
 }
 
 type queuedBlock struct {
@@ -69,17 +66,35 @@ func (uploader *Uploader) enqueueBlock(target *peers.Peer, block *outgoingBlock)
 	key := laneKey{target, block.lane}
 	lane := uploader.lanes.byKey[key]
 	if lane == nil {
-		lane = &sendLane{firstUpload: block.upload}
+		lane = new(sendLane)
 		uploader.lanes.byKey[key] = lane
 	}
 	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
-	isImmediate := block.upload == lane.firstUpload && lane.firstUploadBlockCount < immediateBlockCount
-	if isImmediate {
-		lane.firstUploadBlockCount++
-	}
-	if isImmediate || lane.senderCount < maxSenderCounts[block.lane] {
+	if held, isHeld := uploader.lanes.heldLanes[block.upload]; isHeld {
+		uploader.lanes.heldLanes[block.upload] = append(held, key)
+	} else if lane.senderCount < maxSenderCounts[block.lane] {
 		lane.senderCount++
 		go uploader.runSender(key)
+	}
+}
+
+// holdSenders makes the blocks of upload start no sender until release.
+func (uploader *Uploader) holdSenders(upload *Upload) (release func()) {
+	t := &uploader.lanes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.heldLanes[upload] = nil
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		isStarted := map[laneKey]bool{}
+		for _, key := range t.heldLanes[upload] {
+			if lane := t.byKey[key]; !isStarted[key] && lane != nil && len(lane.queue) > 0 && lane.senderCount < max(maxUncorkedSenderCount, maxSenderCounts[key.lane]) {
+				lane.senderCount, isStarted[key] = lane.senderCount+1, true
+				go uploader.runSender(key)
+			}
+		}
+		delete(t.heldLanes, upload)
 	}
 }
 

@@ -35,6 +35,8 @@ type Upload struct {
 	epoch        id.Epoch // the oldest stamp on which the upload relies
 	putEpoch     id.Epoch // the stamp of new blocks
 	usesReserve  bool
+	// corkedBlocks wait for the end of Cork, and are nil without one.
+	corkedBlocks []*outgoingBlock
 	firstFailure error
 }
 
@@ -66,8 +68,10 @@ func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isResend bool) error {
 	uploader := u.uploader
 	cost := getBudgetCost(data)
-	if !uploader.uploadBudget.TryAcquire(cost) && uploader.uploadBudget.Acquire(ctx, cost) != nil {
-		return errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
+	if !uploader.uploadBudget.TryAcquire(cost) {
+		if u.uncork(); uploader.uploadBudget.Acquire(ctx, cost) != nil {
+			return errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
+		}
 	}
 	u.mu.Lock()
 	if pending, isKnown := u.blocks[hash]; u.firstFailure != nil || pending != nil || isKnown && !isResend {
@@ -81,9 +85,36 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	}
 	u.blocks[hash] = block
 	uploader.Pending.addBlock(hash, data)
+	if u.corkedBlocks != nil {
+		defer u.mu.Unlock()
+		u.corkedBlocks = append(u.corkedBlocks, block)
+		return nil
+	}
 	u.mu.Unlock()
 	block.start()
 	return nil
+}
+
+// Cork holds back the blocks of later Puts until uncork, so that each holder gets its share in one request.
+func (u *Upload) Cork() (uncork func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.corkedBlocks = make([]*outgoingBlock, 0, 4)
+	return u.uncork
+}
+
+func (u *Upload) uncork() {
+	u.mu.Lock()
+	blocks := u.corkedBlocks
+	u.corkedBlocks = nil
+	u.mu.Unlock()
+	if len(blocks) == 0 {
+		return
+	}
+	defer u.uploader.holdSenders(u)()
+	for _, block := range blocks {
+		block.start()
+	}
 }
 
 func getBudgetCost(data []byte) int64 { return int64(len(data)) + replicationpb.BlockOverheadBytes }

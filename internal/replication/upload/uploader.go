@@ -53,7 +53,7 @@ type Uploader struct {
 // New returns an Uploader.
 func New(config Config) *Uploader {
 	return &Uploader{
-		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}},
+		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}, heldLanes: map[*Upload][]laneKey{}},
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
 		}),
