@@ -170,8 +170,12 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 }
 
 // readDirectoryAfterOutdatedEntries returns the request's directory once the kernel has no entry there that it lacks.
-// It reads the directory again while it waits, because an entry may be newer than the version that it has read.
+// The node may be without its entries. It reads the directory again while it waits, because an entry may be newer than the version that it has read.
 func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err error) {
+	directory, _ = r.fs.Namespace.ReadContendedDirectory(r, r.inode.identity, "")
+	if directory.Exists() && len(r.fs.inodes.listUncheckedEntries(r.inode, directory.Pointer.Version)) == 0 {
+		return directory, nil
+	}
 	for {
 		err := r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error {
 			directory = current

@@ -89,8 +89,11 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.
 func (r *request) isAbsentAtBatcher(name string) bool {
-	return r.fs.Namespace.IsContended(r.inode.identity) && r.fs.inodes.findIdentity(dentry{r.inode, name}).IsZero() &&
-		r.fs.Namespace.ConfirmAbsence(r, r.getCredentials(), namespace.Entry{Directory: r.inode.identity, Name: name})
+	if !r.fs.Namespace.IsContended(r.inode.identity) || !r.fs.inodes.findIdentity(dentry{r.inode, name}).IsZero() {
+		return false
+	}
+	_, isUnused := r.fs.Namespace.ReadContendedDirectory(r, r.inode.identity, name)
+	return isUnused
 }
 
 // findChild returns the node that name has in the request's directory, and that directory.

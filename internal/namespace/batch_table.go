@@ -105,6 +105,16 @@ func (t *batchTable) endStoring(b *directoryBatch, next id.Version) *directoryBa
 	return queue.takeBatch(b.directory)
 }
 
+// getCommittingVersion returns the version of directory that a batch is committing, or zero.
+func (t *batchTable) getCommittingVersion(directory id.Identity) id.Version {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if queue := t.queues[directory]; queue != nil && queue.committing != nil {
+		return queue.committing.next
+	}
+	return id.Version{}
+}
+
 // finish ends b, after endStoring.
 func (t *batchTable) finish(b *directoryBatch) {
 	t.mu.Lock()

@@ -83,7 +83,7 @@ func New(config Config) *Namespace {
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
-	rpc.Handle(config.Transport, confirmAbsenceMethod, n.handleAbsenceRequest)
+	rpc.Handle(config.Transport, summarizeVersionsMethod, n.handleSummaryRequest)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
 	rpc.Handle(config.Transport, recallMethod, n.handleRecall)
 	return n

@@ -79,6 +79,8 @@ func (d *deferredCreate) prepare(ctx context.Context, c entryChange, mode uint32
 	directory := t.tree.GetLastSeen(name.Directory)
 	if intent.IsExclusive {
 		d.reservation, directory = t.Namespace.ReserveName(ctx, name.getEntry(), d.commitEmpty)
+	} else if !directory.Exists() {
+		directory, _ = t.loadCommitted(ctx, name.Directory) // The ordinary create reports a failure.
 	}
 	return t.Namespace.PrepareFile(c.credentials, directory, name.Name, mode)
 }

@@ -429,32 +429,29 @@ func (x *OperationReply) GetIsContended() bool {
 	return false
 }
 
-// AbsenceRequest asks a directory's batcher whether a name is unused.
-type AbsenceRequest struct {
+// SummaryRequest asks a directory's batcher about the newest versions that it knows, which need not be committed.
+type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
-	Groups        []uint32               `protobuf:"varint,5,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // may be empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AbsenceRequest) Reset() {
-	*x = AbsenceRequest{}
+func (x *SummaryRequest) Reset() {
+	*x = SummaryRequest{}
 	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AbsenceRequest) String() string {
+func (x *SummaryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AbsenceRequest) ProtoMessage() {}
+func (*SummaryRequest) ProtoMessage() {}
 
-func (x *AbsenceRequest) ProtoReflect() protoreflect.Message {
+func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -466,67 +463,46 @@ func (x *AbsenceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AbsenceRequest.ProtoReflect.Descriptor instead.
-func (*AbsenceRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
+func (*SummaryRequest) Descriptor() ([]byte, []int) {
 	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *AbsenceRequest) GetDirectory() []byte {
+func (x *SummaryRequest) GetDirectory() []byte {
 	if x != nil {
 		return x.Directory
 	}
 	return nil
 }
 
-func (x *AbsenceRequest) GetName() []byte {
+func (x *SummaryRequest) GetName() []byte {
 	if x != nil {
 		return x.Name
 	}
 	return nil
 }
 
-func (x *AbsenceRequest) GetUid() uint32 {
-	if x != nil {
-		return x.Uid
-	}
-	return 0
-}
-
-func (x *AbsenceRequest) GetGid() uint32 {
-	if x != nil {
-		return x.Gid
-	}
-	return 0
-}
-
-func (x *AbsenceRequest) GetGroups() []uint32 {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-type AbsenceReply struct {
+type SummaryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsAbsent      bool                   `protobuf:"varint,1,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	Versions      []*VersionSummary      `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AbsenceReply) Reset() {
-	*x = AbsenceReply{}
+func (x *SummaryReply) Reset() {
+	*x = SummaryReply{}
 	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AbsenceReply) String() string {
+func (x *SummaryReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AbsenceReply) ProtoMessage() {}
+func (*SummaryReply) ProtoMessage() {}
 
-func (x *AbsenceReply) ProtoReflect() protoreflect.Message {
+func (x *SummaryReply) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -538,14 +514,74 @@ func (x *AbsenceReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AbsenceReply.ProtoReflect.Descriptor instead.
-func (*AbsenceReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use SummaryReply.ProtoReflect.Descriptor instead.
+func (*SummaryReply) Descriptor() ([]byte, []int) {
 	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *AbsenceReply) GetIsAbsent() bool {
+func (x *SummaryReply) GetVersions() []*VersionSummary {
 	if x != nil {
-		return x.IsAbsent
+		return x.Versions
+	}
+	return nil
+}
+
+type VersionSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // encoded without its entries
+	IsNameUnused  bool                   `protobuf:"varint,3,opt,name=is_name_unused,json=isNameUnused,proto3" json:"is_name_unused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionSummary) Reset() {
+	*x = VersionSummary{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionSummary) ProtoMessage() {}
+
+func (x *VersionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
+func (*VersionSummary) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VersionSummary) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *VersionSummary) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *VersionSummary) GetIsNameUnused() bool {
+	if x != nil {
+		return x.IsNameUnused
 	}
 	return false
 }
@@ -560,7 +596,7 @@ type ContentionRequest struct {
 
 func (x *ContentionRequest) Reset() {
 	*x = ContentionRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +608,7 @@ func (x *ContentionRequest) String() string {
 func (*ContentionRequest) ProtoMessage() {}
 
 func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +621,7 @@ func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
 func (*ContentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContentionRequest) GetDirectory() []byte {
@@ -604,7 +640,7 @@ type ContentionReply struct {
 
 func (x *ContentionReply) Reset() {
 	*x = ContentionReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +652,7 @@ func (x *ContentionReply) String() string {
 func (*ContentionReply) ProtoMessage() {}
 
 func (x *ContentionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +665,7 @@ func (x *ContentionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
 func (*ContentionReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentionReply) GetIsContended() bool {
@@ -650,7 +686,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +698,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +711,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecallRequest) GetDirectory() []byte {
@@ -700,7 +736,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +748,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +761,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 type Node struct {
@@ -740,7 +776,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +788,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +801,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -848,15 +884,16 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"error_text\x18\x02 \x01(\tR\terrorText\x12*\n" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
-	"\fis_contended\x18\x05 \x01(\bR\visContended\"~\n" +
-	"\x0eAbsenceRequest\x12\x1c\n" +
+	"\fis_contended\x18\x05 \x01(\bR\visContended\"B\n" +
+	"\x0eSummaryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
-	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x05 \x03(\rR\x06groups\"+\n" +
-	"\fAbsenceReply\x12\x1b\n" +
-	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\"1\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"L\n" +
+	"\fSummaryReply\x12<\n" +
+	"\bversions\x18\x01 \x03(\v2 .pumalo.namespace.VersionSummaryR\bversions\"d\n" +
+	"\x0eVersionSummary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12$\n" +
+	"\x0eis_name_unused\x18\x03 \x01(\bR\fisNameUnused\"1\n" +
 	"\x11ContentionRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"4\n" +
 	"\x0fContentionReply\x12!\n" +
@@ -884,31 +921,33 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
 	(*Base)(nil),              // 2: pumalo.namespace.Base
 	(*OperationReply)(nil),    // 3: pumalo.namespace.OperationReply
-	(*AbsenceRequest)(nil),    // 4: pumalo.namespace.AbsenceRequest
-	(*AbsenceReply)(nil),      // 5: pumalo.namespace.AbsenceReply
-	(*ContentionRequest)(nil), // 6: pumalo.namespace.ContentionRequest
-	(*ContentionReply)(nil),   // 7: pumalo.namespace.ContentionReply
-	(*RecallRequest)(nil),     // 8: pumalo.namespace.RecallRequest
-	(*RecallReply)(nil),       // 9: pumalo.namespace.RecallReply
-	(*Node)(nil),              // 10: pumalo.namespace.Node
+	(*SummaryRequest)(nil),    // 4: pumalo.namespace.SummaryRequest
+	(*SummaryReply)(nil),      // 5: pumalo.namespace.SummaryReply
+	(*VersionSummary)(nil),    // 6: pumalo.namespace.VersionSummary
+	(*ContentionRequest)(nil), // 7: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),   // 8: pumalo.namespace.ContentionReply
+	(*RecallRequest)(nil),     // 9: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),       // 10: pumalo.namespace.RecallReply
+	(*Node)(nil),              // 11: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
 	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
 	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
 	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	10, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	10, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	11, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	6,  // 5: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -922,7 +961,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
