@@ -49,6 +49,20 @@ func TestCorkedBlocksTakeOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestSaveOfALargeBlockWaitsBrieflyForAPausedHolder(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Minute)
+		require.NoError(t, c.Peers[0].Service.LoadLocations(t.Context()))
+		setIsolated(c, c.Peers[7], true)
+		for range 20 {
+			startTime := time.Now()
+			uploadBlocks(t, c.Peers[0], 4, 256<<10)
+			require.Less(t, time.Since(startTime), 150*time.Millisecond, "on the fake clock")
+		}
+		require.Positive(t, sumMetric(t, "substitute_writes_total", c.Peers...))
+	})
+}
+
 func TestSubstituteReplacesAFailedHolderAndHandsOver(t *testing.T) {
 	for name, setFault := range holderFaults {
 		t.Run(name, func(t *testing.T) {

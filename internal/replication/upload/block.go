@@ -30,8 +30,13 @@ const (
 	alwaysOnRetryDelay = 30 * time.Second
 )
 
-// minimumStoreHedgeDelays is how long, by lane, the other copies may take at least after one is synced.
-var minimumStoreHedgeDelays = [laneCount]time.Duration{smallLane: 30 * time.Millisecond, largeLane: 500 * time.Millisecond}
+// After one copy is synced, the others may take at least minimumStoreHedgeDelay. Those of a large block may also take
+// transferTimePerByte for each byte that this peer has in flight, up to maximumBacklogHedgeDelay in all.
+const (
+	minimumStoreHedgeDelay   = 30 * time.Millisecond
+	transferTimePerByte      = 30 * time.Nanosecond // three copies at 100 MB/s
+	maximumBacklogHedgeDelay = 500 * time.Millisecond
+)
 
 // unansweredHedgeDelays is how long, by lane, a block waits for its first copy before it is sent to substitutes.
 var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
@@ -143,12 +148,19 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
 		// The time that the block waited for dead peers says nothing of live ones, and would delay the next substitution.
 		latency, estimator := uploader.Peers.GetUptime()-attempt.startTime, &uploader.storeLatencies[b.lane]
 		if b.syncedCount++; b.syncedCount == bucket.CopyCount-1 { // the median, which one slow peer cannot raise
-			estimator.AddSample(min(latency, max(minimumStoreHedgeDelays[b.lane], estimator.GetUpperBound())))
+			estimator.AddSample(min(latency, max(b.getMinimumHedgeDelay(), estimator.GetUpperBound())))
 		}
 		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
-		b.hedgeTimer.Reset(max(minimumStoreHedgeDelays[b.lane], 2*latency, 2*estimator.GetUpperBound()))
+		b.hedgeTimer.Reset(max(b.getMinimumHedgeDelay(), 2*latency, 2*estimator.GetUpperBound()))
 	}
 	b.advanceLocked()
+}
+
+func (b *outgoingBlock) getMinimumHedgeDelay() time.Duration {
+	if b.lane == smallLane {
+		return minimumStoreHedgeDelay
+	}
+	return min(minimumStoreHedgeDelay+time.Duration(b.upload.uploader.uploadingBytes.Load())*transferTimePerByte, maximumBacklogHedgeDelay)
 }
 
 func (b *outgoingBlock) hedgeLateCopies() {
@@ -194,7 +206,7 @@ func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
 		b.alwaysOnDeadline = now + alwaysOnTimeouts[b.lane]
 	}
 	if len(pending) > 0 && now < b.alwaysOnDeadline {
-		b.hedgeTimer.Reset(min(max(minimumStoreHedgeDelays[b.lane], now-b.startTime), b.alwaysOnDeadline-now))
+		b.hedgeTimer.Reset(min(max(b.getMinimumHedgeDelay(), now-b.startTime), b.alwaysOnDeadline-now))
 		return
 	}
 	for _, attempt := range pending {

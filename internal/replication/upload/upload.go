@@ -31,10 +31,10 @@ type Upload struct {
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
-	blocks       map[id.Hash]*outgoingBlock
-	epoch        id.Epoch // the oldest stamp on which the upload relies
-	putEpoch     id.Epoch // the stamp of new blocks
-	usesReserve  bool
+	blocks      map[id.Hash]*outgoingBlock
+	epoch       id.Epoch // the oldest stamp on which the upload relies
+	putEpoch    id.Epoch // the stamp of new blocks
+	usesReserve bool
 	// corkedBlocks wait for the end of Cork, and are nil without one.
 	corkedBlocks []*outgoingBlock
 	firstFailure error
@@ -85,6 +85,7 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	}
 	u.blocks[hash] = block
 	uploader.Pending.addBlock(hash, data)
+	uploader.uploadingBytes.Add(cost)
 	if u.corkedBlocks != nil {
 		defer u.mu.Unlock()
 		u.corkedBlocks = append(u.corkedBlocks, block)
@@ -134,6 +135,7 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	}
 	u.mu.Unlock()
 	uploader.Pending.removeBlock(block.Hash)
+	uploader.uploadingBytes.Add(-getBudgetCost(block.Data))
 	uploader.uploadBudget.Release(getBudgetCost(block.Data))
 }
 

@@ -4,6 +4,7 @@ package upload
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -43,6 +44,7 @@ type Config struct {
 type Uploader struct {
 	Config
 	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
+	uploadingBytes atomic.Int64        // the part of uploadBudget that is in use
 	openUploads    sync.Map            // set of the *Upload that have a block
 	storeLatencies [laneCount]peers.LatencyEstimator
 	lanes          laneTable

@@ -58,12 +58,18 @@ func (t *Table) renewLocked(holder *session) (isRenewed bool) {
 	if entry == nil {
 		entry = &rosterEntry{requiredCount: t.changeRosterLocked(holder.token, holder.address)}
 		t.roster.entries[holder.token] = entry
+		go t.dialHolder(holder.token, holder.address)
 	}
 	entry.expiry = time.Now().Add(MaxWait)
 	if isRenewed = entry.requiredCount <= t.roster.appliedCount; isRenewed {
 		holder.expiry = entry.expiry
 	}
 	return isRenewed
+}
+
+// dialHolder sends an empty revocation, so that the first real one does not delay a commit by a handshake.
+func (t *Table) dialHolder(token uint64, address string) {
+	_ = t.sendRevocations(address, &ringpb.Revocations{Token: token}) // That revocation dials again.
 }
 
 func (t *Table) pruneRosterLocked() {
