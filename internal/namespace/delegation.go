@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +43,7 @@ type delegationTable struct {
 type heldDelegation struct {
 	token        uint64
 	idleTimer    *time.Timer
-	reservations map[*Reservation]bool
+	reservations []*Reservation
 	// isReturning ends new reservations.
 	isReturning bool
 }
@@ -89,7 +90,7 @@ func (n *Namespace) requestDelegation(directory id.Identity) *version.Delegation
 	defer t.mu.Unlock()
 	held := t.held[directory]
 	if held == nil && len(t.held) < maxDelegations {
-		held = &heldDelegation{token: rand.Uint64(), reservations: map[*Reservation]bool{}}
+		held = &heldDelegation{token: rand.Uint64()}
 		held.idleTimer = time.AfterFunc(delegationIdleTimeout, func() { n.startRecall(directory, n.newDelegation(held)) })
 		t.held[directory] = held
 	}
@@ -117,7 +118,7 @@ func (n *Namespace) ReserveName(ctx context.Context, entry Entry, commit func(co
 	// It is listed before the read, so that a recall either waits for it or has ended before that read.
 	reservation := &Reservation{table: t, delegation: held, commit: commit}
 	reservation.ageTimer = time.AfterFunc(maxReservationAge, func() { n.commitOldReservation(reservation) })
-	held.reservations[reservation] = true
+	held.reservations = append(held.reservations, reservation)
 	t.mu.Unlock()
 
 	var directory tree.Node
@@ -149,7 +150,7 @@ func (n *Namespace) commitOldReservation(reservation *Reservation) {
 	err := reservation.commit(ctx)
 	reservation.table.mu.Lock()
 	defer reservation.table.mu.Unlock()
-	if err != nil && n.lifetime.Err() == nil && reservation.delegation.reservations[reservation] {
+	if err != nil && n.lifetime.Err() == nil && slices.Contains(reservation.delegation.reservations, reservation) {
 		reservation.ageTimer.Reset(outageRetryInterval)
 	}
 }
@@ -162,7 +163,7 @@ func (r *Reservation) End() {
 	r.table.mu.Lock()
 	defer r.table.mu.Unlock()
 	r.ageTimer.Stop()
-	delete(r.delegation.reservations, r)
+	r.delegation.reservations = slices.DeleteFunc(r.delegation.reservations, func(other *Reservation) bool { return other == r })
 }
 
 // beginReturn ends new reservations under the delegation of directory with token, and returns the existing ones.
@@ -171,9 +172,7 @@ func (t *delegationTable) beginReturn(directory id.Identity, token uint64) (rese
 	defer t.mu.Unlock()
 	if held := t.held[directory]; held != nil && held.token == token {
 		held.isReturning = true
-		for reservation := range held.reservations {
-			reservations = append(reservations, reservation)
-		}
+		reservations = slices.Clone(held.reservations)
 	}
 	return reservations
 }

@@ -58,7 +58,7 @@ func (w *workload) checkConvergence() {
 		waitUntil("convergence: "+writer.name+" writes", recoveryTimeout, func() error { return writer.runWithTimeout(w.appendRecord) })
 	}
 	waitUntil("convergence: every retained block has three copies", repairTimeout, checkCopies(replication.CopyCount))
-	for _, read := range []func(context.Context, *peer) error{w.listEntries, w.readRecords, w.recordView} {
+	for _, read := range []func(context.Context, *peer) error{w.listEntries, w.listUnpackedFiles, w.readRecords, w.recordView} {
 		requireNoError(p.runWithTimeout(read), "P1: the current tree is readable after convergence")
 	}
 	w.checkFragments(p)

@@ -47,10 +47,14 @@ func (w *workload) createEntries(ctx context.Context, p *peer) error {
 }
 
 func (w *workload) listEntries(ctx context.Context, p *peer) error {
+	return w.listDirectory(ctx, p, "entries", w.entries)
+}
+
+func (w *workload) listDirectory(ctx context.Context, p *peer, name string, entries growingSet) error {
 	callTime := w.advanceTime()
 	var children []tree.Child
 	err := p.Tree.Read(ctx, func(snapshot *tree.Snapshot) error {
-		directory, err := snapshot.Load(ctx, w.fixtures["entries"])
+		directory, err := snapshot.Load(ctx, w.fixtures[name])
 		if err == nil {
 			children, err = snapshot.List(ctx, directory, "", math.MaxUint16)
 		}
@@ -64,7 +68,7 @@ func (w *workload) listEntries(ctx context.Context, p *peer) error {
 		number, _ := strconv.ParseUint(child.Name, 10, 64) // zero is no element
 		elements = append(elements, contentID(number))
 	}
-	requireNoError(w.entries.checkRead(elements, callTime, w.advanceTime()), "P1: the listing on "+p.name)
+	requireNoError(entries.checkRead(elements, callTime, w.advanceTime()), "P1: the listing on "+p.name)
 	return nil
 }
 

@@ -33,11 +33,11 @@ type workload struct {
 	logicalTime  int64
 	fixtures     map[string]id.Identity // by name in the root directory
 
-	registers        [3][]*registerOperation // by file index
-	entries, appends growingSet
-	versions         []*knownVersion
-	views            []*treeView
-	locks            lockHistory
+	registers                  [3][]*registerOperation // by file index
+	entries, appends, unpacked growingSet
+	versions                   []*knownVersion
+	views                      []*treeView
+	locks                      lockHistory
 }
 
 // clientOperation reports violations itself, and returns an error only if the system did not answer.
@@ -53,6 +53,8 @@ var clientOperations = []clientOperation{
 	{"slow write", 1, (*workload).writeFileSlowly},
 	{"create", 6, (*workload).createEntries},
 	{"list", 4, (*workload).listEntries},
+	{"unpack", 1, (*workload).unpackFiles},
+	{"list unpacked", 1, (*workload).listUnpackedFiles},
 	{"append", 4, (*workload).appendRecord},
 	{"read log", 4, (*workload).readRecords},
 	{"move", 6, (*workload).moveToken},
@@ -65,7 +67,7 @@ var clientOperations = []clientOperation{
 }
 
 func startWorkload() *workload {
-	w := &workload{cluster: &cluster{shape: drawShape()}, fixtures: map[string]id.Identity{}, entries: growingSet{}, appends: growingSet{}}
+	w := &workload{cluster: &cluster{shape: drawShape()}, fixtures: map[string]id.Identity{}, entries: growingSet{}, appends: growingSet{}, unpacked: growingSet{}}
 	var mix []clientOperation
 	for _, operation := range clientOperations {
 		mix = append(mix, slices.Repeat([]clientOperation{operation}, operation.weight*drawElement([]int{1, 10, 10, 30}))...)
@@ -78,7 +80,8 @@ func startWorkload() *workload {
 	w.startMachines()
 	p := drawElement(w.waitForPeers())
 	for name, kind := range map[string]version.Kind{
-		"files": version.KindDirectory, "entries": version.KindDirectory, "moved": version.KindDirectory, "log": version.KindFile, "token": version.KindFile,
+		"files": version.KindDirectory, "entries": version.KindDirectory, "unpacked": version.KindDirectory, "moved": version.KindDirectory,
+		"log": version.KindFile, "token": version.KindFile,
 	} {
 		requireNoError(p.runWithTimeout(func(ctx context.Context, p *peer) error {
 			node, err := p.Create(ctx, credentials, namespace.Entry{Directory: id.RootIdentity, Name: name}, namespace.NewNode{Kind: kind, Mode: 0o777})
