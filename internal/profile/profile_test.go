@@ -115,6 +115,9 @@ func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) t
 			walked += "/" + name
 			recorder.RecordLookup(1, walked, node)
 		}
+		if !assert.True(f.t, node.Exists(), path) {
+			break
+		}
 		recorder.RecordRead(node.Identity, readOffset, readLength)
 		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, readOffset, readLength)
 		assert.NoError(f.t, err)

@@ -53,7 +53,7 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
 	}
-	if isSmallDirectory(node) && s.isSubtreeDue(node) && !isPredicted() {
+	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) && !isPredicted() {
 		s.delaySubtree(node, subtreeInterval)
 		top := node // Capturing node would allocate it on every lookup.
 		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
@@ -137,13 +137,18 @@ func (p prefetch) loadSubtree(top Node) {
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, top.Root.Content, "", prefetchWindow)
 	children := p.loadEntries(entries)
 	p.loadFirstBlocks(children)
-	if !p.loadLevels(children, maxSubtreeEntries-len(entries)) {
+	directories, isComplete := p.loadLevels(children, maxSubtreeEntries-len(entries))
+	if !isComplete {
 		p.delaySubtree(top, largeSubtreeInterval)
+	}
+	for _, directory := range directories {
+		p.delaySubtree(directory, subtreeInterval)
 	}
 }
 
-// loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount.
-func (p prefetch) loadLevels(level []Node, maxEntryCount int) (isComplete bool) {
+// loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount. If
+// none does, it returns all those directories.
+func (p prefetch) loadLevels(level []Node, maxEntryCount int) (directories []Node, isComplete bool) {
 	for len(level) > 0 {
 		var entries []version.Entry
 		for _, node := range level {
@@ -151,13 +156,13 @@ func (p prefetch) loadLevels(level []Node, maxEntryCount int) (isComplete bool) 
 				continue
 			}
 			children, _ := p.tree.Versions.ListEntries(p.ctx, node.Root.Content, "", prefetchWindow)
-			if entries = append(entries, children...); len(entries) > maxEntryCount {
-				return false
+			if entries, directories = append(entries, children...), append(directories, node); len(entries) > maxEntryCount {
+				return nil, false
 			}
 		}
 		level, maxEntryCount = p.loadEntries(entries), maxEntryCount-len(entries)
 	}
-	return true
+	return directories, true
 }
 
 // loadEntries loads the roots of entries, as far as the budget allows. It returns the directories among them, and
