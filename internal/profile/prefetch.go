@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -16,12 +17,16 @@ const (
 	firstBatchFileCount = 32
 	maxBatchFileCount   = 128
 	prefetchTimeout     = 5 * time.Second
+	headerBytes         = 64 << 10
 )
 
 // prefetcher loads the accesses of one session. It ignores failures, which the call that needs the data reports.
 type prefetcher struct {
 	*Recorder
 	index id.CommitIndex // zero for the current tree
+
+	// sparse is guarded by Recorder.mu.
+	sparse sparseState
 
 	mu sync.Mutex
 	// directories has the node that each directory's path was found to have, which may not exist.
@@ -130,39 +135,46 @@ func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []
 	return nodes
 }
 
-// loadBatch loads the recorded files at once, and then those whose names turn out to have other identities.
+// loadBatch loads the roots of the recorded files at once, and then those of the names that turn out to have other
+// identities. The ranges wait for that, because those of a replaced file would delay the task's own reads.
 func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirectories func()) {
-	identities := make([]id.Identity, len(batch))
+	identities, replacements := make([]id.Identity, len(batch)), make([]id.Identity, len(batch))
 	for index, access := range batch {
 		if isFile(access) {
 			identities[index] = access.Identity
 		}
 	}
-	p.loadFiles(ctx, batch, identities)
+	recorded := p.loadNodes(ctx, identities)
 	waitForDirectories()
-	clear(identities)
 	for index := range batch {
 		access := &batch[index]
-		if entry := p.findEntry(ctx, access.Path); entry.Identity != access.Identity {
-			if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) {
-				identities[index] = entry.Identity
-			}
+		if entry := p.findEntry(ctx, access.Path); entry.Identity == access.Identity {
+			p.loadRanges(ctx, recorded[index], *access)
+		} else if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) {
+			replacements[index] = entry.Identity
 		}
 	}
-	p.loadFiles(ctx, batch, identities)
+	for index, node := range p.loadNodes(ctx, replacements) {
+		// A file of another size has another layout, so only its header is likely to be read again.
+		if previous := recorded[index]; node.Exists() && previous.Exists() && previous.Root.Content.Size != node.Root.Content.Size {
+			batch[index].Ranges = sliceutil.Filter(batch[index].Ranges, func(r Range) bool { return r.Offset < headerBytes })
+		}
+		p.loadRanges(ctx, node, batch[index])
+	}
 	if p.OnPrefetch != nil && ctx.Err() == nil {
 		p.OnPrefetch(batch)
 	}
 }
 
-func (p *prefetcher) loadFiles(ctx context.Context, batch []Access, identities []id.Identity) {
-	for index, node := range p.loadNodes(ctx, identities) {
-		if !node.Exists() || node.Root.Kind != version.KindFile {
-			continue
-		}
-		for _, r := range batch[index].Ranges {
-			_ = p.service.Tree.Versions.PrefetchRange(ctx, node.Root.Content, r.Offset, r.Length)
-		}
-		p.service.prefetchedBytes.Add(float64(batch[index].countBytes()))
+func (p *prefetcher) loadRanges(ctx context.Context, node tree.Node, access Access) {
+	if !node.Exists() || node.Root.Kind != version.KindFile {
+		return
+	}
+	for _, r := range access.Ranges {
+		_ = p.service.Tree.Versions.PrefetchRange(ctx, node.Root.Content, r.Offset, r.Length)
+	}
+	p.service.prefetchedBytes.Add(float64(access.countBytes()))
+	if len(access.Ranges) > 0 && access.countBytes() < node.Root.Content.Size {
+		p.addSparseFile(node, access.Ranges)
 	}
 }

@@ -39,6 +39,7 @@ var superuser = &namespace.Credentials{User: "root"}
 
 type fixture struct {
 	*namespacetest.Cluster
+	offset    int64 // of the reads
 	t         *testing.T
 	recorders []*profile.Recorder
 
@@ -51,7 +52,7 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, contents: map[string][]byte{}}
+		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, offset: readOffset, contents: map[string][]byte{}}
 		for index, peer := range f.Peers {
 			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
 			t.Cleanup(func() { _ = service.Close() })
@@ -118,10 +119,14 @@ func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) t
 		if !assert.True(f.t, node.Exists(), path) {
 			break
 		}
-		recorder.RecordRead(node.Identity, readOffset, readLength)
-		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, readOffset, readLength)
+		recorder.RecordRead(node.Identity, f.offset, readLength)
+		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, f.offset, readLength)
 		assert.NoError(f.t, err)
-		assert.True(f.t, bytes.Equal(f.contents[path], bytes.Join(parts, nil)), "content of %s", path)
+		expected := f.contents[path]
+		if f.offset != readOffset {
+			expected = make([]byte, readLength)
+		}
+		assert.True(f.t, bytes.Equal(expected, bytes.Join(parts, nil)), "content of %s", path)
 	}
 	return time.Since(startTime) - time.Duration(len(paths))*thinkTime
 }
@@ -162,6 +167,26 @@ func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
 		require.Contains(t, f.listPrefetchedFiles(2), "/shot/unpublished")
 		require.True(t, f.recorders[2].IsPredicted(1, paths[shotFileCount-1]))
 		require.False(t, f.recorders[2].IsPredicted(1, "/shot/unpublished"))
+	})
+}
+
+func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shot", shotFileCount)
+		f.offset = readOffset - 4*readLength
+		f.runTask(1, paths)
+		f.offset = readOffset
+		require.Less(t, f.runTask(2, paths), unaidedTime/3)
+	})
+}
+
+func TestProfileOfAScanCostsATaskLittle(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths := f.createFiles("shots", 2*shotFileCount)
+		f.runTask(1, paths[:len(paths)-10])
+		f.runTask(2, paths[len(paths)-10:])
+		require.NotEmpty(t, f.listPrefetchedFiles(2))
+		require.Less(t, len(f.listPrefetchedFiles(2)), 40)
 	})
 }
 

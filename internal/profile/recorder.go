@@ -46,6 +46,8 @@ type Recorder struct {
 	traces map[uint32]*trace
 	// files has the latest access of each file, to which its reads belong.
 	files map[id.Identity]*tracedAccess
+	// sparseFiles has the files of which a profile has listed only parts.
+	sparseFiles map[id.Identity]*sparseFile
 }
 
 // trace is the distinct names that one task has used, in order. It is guarded by Recorder.mu.
@@ -78,7 +80,7 @@ type tracedAccess struct {
 
 // NewRecorder returns a Recorder for one mount.
 func (s *Service) NewRecorder(config RecorderConfig) *Recorder {
-	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}}
+	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}, sparseFiles: map[id.Identity]*sparseFile{}}
 }
 
 // IsPredicted reports whether an earlier task has used what exists at path, so that the profile also has what follows it.
@@ -113,6 +115,9 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 	}
 	r.enterDirectoryLocked(t, directory)
 	t.accesses, t.byPath[path], t.lastNewTime = append(t.accesses, access), access, time.Now()
+	for _, s := range t.sessions {
+		s.confirmLocked(t.accesses[len(t.accesses)-1:])
+	}
 	if !node.Exists() {
 		return
 	}
@@ -128,6 +133,9 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if sparse := r.sparseFiles[file]; sparse != nil {
+		sparse.recordReadLocked(offset)
+	}
 	start := offset / pageSize * pageSize
 	if access := r.files[file]; access != nil && offset < maxOffset && access.addRange(Range{start, (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
 		access.changeCount++
@@ -246,6 +254,7 @@ func (r *Recorder) endTraceLocked(taskID uint32) {
 		}
 	}
 	for _, s := range t.sessions {
+		s.prefetcher.removeSparseFilesLocked()
 		s.progress.Notify()
 	}
 }
