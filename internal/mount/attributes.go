@@ -90,7 +90,7 @@ func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {
 	switch {
 	case r.inode.kind == currentFile:
 		inodeNumber = state.InodeNumber
-		out.SetTimeout(getFileAttributeTimeout(state))
+		out.SetTimeout(r.inode.attributes.recordReply(state, r.inode.file.IsOpen()))
 	case r.inode.kind != currentDirectory:
 		inodeNumber = r.fs.getPastInodeNumber(state.Node, r.inode.view)
 		out.SetTimeout(unlimitedTimeout)

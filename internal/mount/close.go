@@ -51,6 +51,11 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 			fs.pastFiles.remove(input.Fh).unpin()
 			return nil
 		}
-		return fs.files.remove(input.Fh).Release(r)
+		err := fs.files.remove(input.Fh).Release(r)
+		if attributes := &r.inode.attributes; attributes.hasOpenTimeout.Load() && !r.inode.file.IsOpen() {
+			attributes.hasOpenTimeout.Store(false)
+			fs.kernel.InodeNotify(r.inode.nodeID, -1, 0)
+		}
+		return err
 	})
 }

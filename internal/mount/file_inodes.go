@@ -12,10 +12,6 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// fileAttributeTimeout applies only to descriptors and bind mounts, because each lookup renews the attributes. It is
-// how an open file comes to be checked for appends.
-const fileAttributeTimeout = time.Second
-
 // contentState is the version that the inode of a past file stands for. It keeps no root block, because the kernel may
 // know millions.
 type contentState struct {
@@ -56,15 +52,8 @@ func (r *request) replyWithFileEntry(entry dentry, node tree.Node, out *fuse.Ent
 	}
 	t.attachLocked(entry, attached)
 	out.NodeId, out.Attr = file.ID, newAttributes(state, state.InodeNumber)
-	out.SetAttrTimeout(getFileAttributeTimeout(state))
+	out.SetAttrTimeout(attached.attributes.getLookupTimeout(state))
 	return attached, nil
-}
-
-func getFileAttributeTimeout(state openfile.State) time.Duration {
-	if state.ChecksEachRead {
-		return 0
-	}
-	return fileAttributeTimeout
 }
 
 // getFileState returns what the inode of a file shows. It does not ask the ring: the inode keeps its version.
@@ -89,6 +78,7 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 		return state, err
 	}
 	if !isOpen {
+		r.inode.attributes.directAccessTime.Store(time.Now().UnixNano())
 		current, err := r.readCurrentNode()
 		if err != nil {
 			return state, err
@@ -96,7 +86,10 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 		return file.Advance(r, current)
 	}
 	hasHandle := input.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if file.Poll(hasHandle); hasHandle && state.ChecksEachRead {
+	if r.inode.attributes.hasOpenTimeout.Load() { // The first request merely follows a lookup.
+		file.Poll(hasHandle)
+	}
+	if hasHandle && state.ChecksEachRead {
 		if err := r.fs.files.get(input.Fh()).PrepareRead(r); err != nil {
 			return state, err
 		}

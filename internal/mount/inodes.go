@@ -55,7 +55,8 @@ type inode struct {
 	directoryState
 	content contentState
 
-	readahead readahead
+	readahead  readahead
+	attributes fileAttributes
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
 	isPolled atomic.Bool
 }

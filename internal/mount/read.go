@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"sync"
 	"syscall"
 
@@ -66,6 +67,9 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		if err != nil {
 			return err
 		}
+		if r.isReadaheadOfReloadEnd(input) {
+			return syscall.EAGAIN
+		}
 		content, offset, length := state.Node.Root.Content, int64(input.Offset), int(input.Size)
 		r.recordRead(offset, int64(length))
 		if offset == 0 {
@@ -89,6 +93,14 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		return err
 	})
 	return result, status
+}
+
+// isReadaheadOfReloadEnd reports a READ that would make a program seem to have reloaded a file of which it may read only the
+// start. Before Linux 6.6 such a handle cannot bypass the page cache. Those kernels ignore a failed readahead, and then
+// request each page that the program uses by itself.
+func (r *request) isReadaheadOfReloadEnd(input *fuse.ReadIn) bool {
+	return r.inode.kind == currentFile && !(workstation{r.fs}).CanMapDirectHandles() && int(input.Size) > os.Getpagesize() &&
+		input.Flags&syscall.O_DIRECT == 0 && r.fs.files.get(input.Fh).IsReloadEnd(int64(input.Offset)+int64(input.Size))
 }
 
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.

@@ -58,6 +58,8 @@ func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches
 	})
 }
 
+func (workstation) ListMappers(inodeNumber uint64) []uint32 { return process.ListMappers(inodeNumber) }
+
 func (w workstation) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
 		return !descriptor.IsOnFileSystemOf(w.fs.Directory)

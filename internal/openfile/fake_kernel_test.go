@@ -178,6 +178,8 @@ func (k *fakeKernel) holdsDescriptor(processID uint32, inodeNumber uint64, match
 	return found != nil && slices.ContainsFunc(found.descriptors, func(d *description) bool { return d.inode.state.InodeNumber == inodeNumber && matches(d) })
 }
 
+func (*fakeKernel) ListMappers(uint64) []uint32 { return nil }
+
 func (k *fakeKernel) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Intent, int64) bool) bool {
 	return k.holdsDescriptor(processID, inodeNumber, func(d *description) bool { return matches(d.intent, k.getBytes(d.offset)) })
 }

@@ -133,6 +133,9 @@ func (f *File) GetIdentity() id.Identity {
 	return f.group.identity
 }
 
+// IsOpen reports whether the File has a handle.
+func (f *File) IsOpen() bool { return f.hasHandle(func(*Handle) bool { return true }) }
+
 // GetState returns what the File shows, and whether it is open. It does not ask the ring.
 func (f *File) GetState(ctx context.Context) (state State, isOpen bool, err error) {
 	return f.getStateNear(ctx, tree.Node{})

@@ -151,3 +151,5 @@ func saveFile(t *testing.T, table *Table, caller Caller, name, content string) e
 	}
 	return errors.Join(handle.Write(t.Context(), caller, []byte(content), 0, WriteAtOffset), handle.Close(t.Context(), caller, 0), handle.Release(t.Context()))
 }
+
+func (*passiveWorkstation) ListMappers(uint64) []uint32 { return nil }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -183,13 +184,15 @@ func (h *Handle) isUnlockedReaderLocked(mover *process) bool {
 	return !h.intent.Writes && !h.usesLocks && h.opener != mover && !h.hasLostVersion
 }
 
-// waitForUnlockedReaders lets the readers of an old version finish, unless the File has a writer, which cannot wait.
+// waitForUnlockedReaders lets the readers of an old version finish. A writer cannot open the file again, so it waits only
+// for mappings, whose reads cannot be made to fail.
 func (r *LockRequest) waitForUnlockedReaders(ctx context.Context) error {
 	f := r.handle.file
 	isReader := func(other *Handle) bool {
 		return other.opener != r.handle.opener && other.isUnlockedReaderLocked(r.locker)
 	}
-	for timeout := time.After(unlockedReaderTimeout); !f.hasHandle((*Handle).isWritable) && f.hasHandle(isReader); {
+	isMapped := sync.OnceValue(r.hasUnlockedMapping)
+	for timeout := time.After(unlockedReaderTimeout); f.hasHandle(isReader) && (!f.hasHandle((*Handle).isWritable) || isMapped()); {
 		select {
 		case <-time.After(readerPollInterval):
 		case <-ctx.Done():
@@ -199,6 +202,17 @@ func (r *LockRequest) waitForUnlockedReaders(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasUnlockedMapping reports whether a process maps the file that neither writes nor locks it.
+func (r *LockRequest) hasUnlockedMapping() bool {
+	f := r.handle.file
+	state, _ := f.getView()
+	return slices.ContainsFunc(f.table.System.ListMappers(state.InodeNumber), func(processID uint32) bool {
+		return processID != r.locker.id && !f.hasHandle(func(other *Handle) bool {
+			return other.opener.id == processID && (other.intent.Writes || other.usesLocks)
+		})
+	})
 }
 
 // failReaders makes the reads of other processes that take no locks fail, because their pages have changed version.

@@ -62,6 +62,16 @@ func (o *opening) beginReloadLocked(known base, node tree.Node) base {
 	return next
 }
 
+// IsReloadEnd reports whether a read up to end would reach the last byte of a version that the handle is reloading.
+func (h *Handle) IsReloadEnd(end int64) bool {
+	if h.Caching != DropPages {
+		return false
+	}
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	return h.reload != nil && end >= h.reload.node.Root.Content.Size
+}
+
 func (h *Handle) recordRead(offset, length int64) {
 	if h.Caching == KeepPages {
 		return

@@ -50,6 +50,8 @@ type System interface {
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
 	// offset match.
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool
+	// ListMappers returns the processes that have a mapping of inodeNumber.
+	ListMappers(inodeNumber uint64) (processIDs []uint32)
 	// HoldsOrphanedDescriptor reports whether the process has a descriptor for inodeNumber on an earlier mount.
 	HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool
 }

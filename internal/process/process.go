@@ -125,6 +125,20 @@ func HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Descript
 	return false
 }
 
+// ListMappers returns the processes that map a file with inodeNumber, on any file system.
+func ListMappers(inodeNumber uint64) (processIDs []uint32) {
+	entries, _ := os.ReadDir("/proc")
+	inodeField := fmt.Sprintf(" %d ", inodeNumber)
+	for _, entry := range entries {
+		if processID, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			if text, _ := readFile(uint32(processID), "maps"); strings.Contains(text, inodeField) {
+				processIDs = append(processIDs, uint32(processID))
+			}
+		}
+	}
+	return processIDs
+}
+
 func getPath(id uint32, name string) string { return fmt.Sprintf("/proc/%d/%s", id, name) }
 
 func readFile(id uint32, name string) (string, error) {

@@ -72,7 +72,11 @@ reader.run("os.read(d, 9)", "ESTALE").run("fcntl.flock(d, fcntl.LOCK_SH); assert
 func TestUncertainOverwriteIsListed(t *testing.T) {
 	const isListed = `; assert list_conflicts() == [("overwritten", COLLEAGUE)]`
 	scripts := map[string]string{
-		"header read":            `start_outdated_reader("/s.blend").run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path, b'stale')")` + isListed,
+		"header read": `start_outdated_reader("/s.blend").run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path, b'stale')")` + isListed,
+		"header read within the readahead": `start_outdated_reader("/s.blend", b"c" * 12000).run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path, b'stale')")
+assert list_conflicts() == [("overwritten", b"c" * 12000)]`,
+		"long header read": `start_outdated_reader("/s.blend", b"c" * 102400).run("os.read(os.open(path, os.O_RDONLY), 65536); write_file(path, b'stale')")
+assert list_conflicts() == [("overwritten", b"c" * 102400)]`,
 		"header read and rename": `start_outdated_reader("/f").run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path + '@', b'stale'); os.rename(path + '@', path)")` + isListed,
 		"read-write open":        `start_outdated_reader("/f").run("d = os.open(path, os.O_RDWR); os.write(d, b'stale'); os.ftruncate(d, 5); os.close(d)")` + isListed,
 		"backup by rename":       `start_outdated_reader("/f").run("os.rename(path, path + '~'); write_file(path, b'stale')")` + isListed,

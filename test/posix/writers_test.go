@@ -146,7 +146,20 @@ save_file(B + "/f", b"two"); os.stat(A + "/f"); save_file(A + "/f", b"three")
 assert select.select([watcher], [], [], 10)[0]
 if os.geteuid() == 0:
     script = "mount --bind $A/f target; cat target; printf longer | dd of=$B/f status=none; cat target; echo 4 >$B/f; echo 5 >>target; cat target"
-    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"threelonger4\n5\n"`,
+    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"threelonger4\n5\n"
+    script = "mount --bind $A/f target; sleep 0.05; stat -c %s target $A/f; printf 1 | dd of=$B/f status=none; stat -c %s target"
+    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"4\n4\n1\n"`,
+		"mapping beside a locking writer": `
+import fcntl
+save_file(B + "/f", b"1" * 8192)
+reader = Process().run("d = os.open(A + '/f', os.O_RDONLY); m = mmap.mmap(d, 0, prot=mmap.PROT_READ); assert m[:1] == b'1'")
+descriptor = os.open(A + "/f", os.O_RDWR)
+save_file(B + "/f", b"2" * 8192)
+assert_errno(errno.ESTALE, fcntl.flock, descriptor, fcntl.LOCK_EX)
+os.pread(descriptor, 8192, 0)
+reader.run("assert m[:] == b'1' * 8192; m.close()")
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+assert os.pread(descriptor, 8192, 0) == b"2" * 8192`,
 	})
 }
 
