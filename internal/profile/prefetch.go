@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -157,7 +156,7 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirec
 	for index, node := range p.loadNodes(ctx, replacements) {
 		// A file of another size has another layout, so only its header is likely to be read again.
 		if previous := recorded[index]; node.Exists() && previous.Exists() && previous.Root.Content.Size != node.Root.Content.Size {
-			batch[index].Ranges = sliceutil.Filter(batch[index].Ranges, func(r Range) bool { return r.Offset < headerBytes })
+			batch[index].Ranges = slices.DeleteFunc(slices.Clone(batch[index].Ranges), func(r Range) bool { return r.Offset >= headerBytes })
 		}
 		p.loadRanges(ctx, node, batch[index])
 	}
