@@ -63,7 +63,7 @@ func (a *admission) checkCheckouts(ctx context.Context, effect *Effect, v *verdi
 		}
 	default:
 		if before.Root.ParentDirectory.IsZero() {
-			v.fileCheckout = a.table.layout.parentlessFiles[before.Identity]
+			v.fileCheckout = cmp.Or(a.table.layout.parentlessFiles[before.Identity], v.source.checkout)
 		} else {
 			v.fileCheckout, err = a.table.layout.findFileCheckout(ctx, a.enforcer.tree, before, v.source)
 		}

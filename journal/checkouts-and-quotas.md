@@ -1,0 +1,63 @@
+# Checkouts and quotas
+
+Two artists could not reserve a scene, and one script could fill the cluster for 48 hours without a trace. Both features must
+decide at every commit, and neither may add a round trip to a save or anything to a read.
+
+## Where a checkout is stored
+
+Only the last option was built. The others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| An attribute of the file's version | The save's own compare-and-swap enforces it for free, but a save by rename replaces the file |
+| An attribute of the directory | A directory's checkout makes every ancestor a condition of every save, so a busy ancestor would refuse saves below it |
+| One record for each path, checked by each transaction | A save in place knows its identity and not its path, and needs one check for each ancestor |
+| **One table, cached by each peer, with one head record that every transaction checks** | One record check and no round trip. A change of the table costs each saving peer one refused commit and two reads |
+
+The head lists its last 64 changed keys, so 600 peers do not each read 1,000 records after each checkout. After a refused
+commit the recorded effects are judged again, and the same transaction is sent. Building it again would let frequent
+checkouts starve a large publish.
+
+A peer maps directories to the table's paths from the root down, and caches that. The cache needs no expiry, because a move that
+changes what applies to a directory rewrites the head. Rewriting it for every move of a directory would have been simpler, but
+publishes by rename would then refuse a commit on every peer.
+
+Hard links, and files from before format level 2, record no parent. A checkout lists those below it by identity. It commits
+first and walks afterwards, when nobody else can add a link.
+
+`TestRefusalsAgreeWithAModelOfPaths` compares 10,000 random changes through three peers with a model that knows only path strings.
+
+## Refusing at open
+
+An open commits nothing, so nothing corrects an outdated table, and `bash` ignores the error of `close`. A multicast from
+`checkout` would wait for paused peers. Instead a table decides opens for 250 ms after its last confirmation, by a commit or a
+read, and the command waits that long. A peer that saves steadily pays nothing, and an idle one pays one ring read at its first open
+for writing.
+
+Blender writes `x.blend@` and rotates `x.blend1` before it touches `x.blend`. Refusing only the last rename would leave the second
+artist's temporary file in the holder's way, so a checkout covers those names. No errno can carry the holder's name, hence the add-on.
+
+## Accounting
+
+| Option | Verdict |
+|---|---|
+| Sizes in each directory's version | Every save would rewrite all of its ancestors |
+| One peer follows the ring's log | It would fetch 30,000 root blocks a second, and the ring has no such feed |
+| **Writers report deltas to one accountant, and a periodic count corrects it** | The writer has both versions at hand. A crash loses half a second of deltas until the next count |
+
+Deltas and the count both only add, so reports apply to a count that is still running, by their commit index.
+`TestReportsAddUpToACount` checks that the two agree to the byte. The count is also what releases expired history, which needs no
+per-hour buckets.
+
+The accountant rewrites a quota's record only when usage has changed by a quarter of what remains, so rewrites are rare except near the limit.
+
+| A loop of 1 MiB saves under a quota of 20 MiB, one run each | Saved |
+|---|---|
+| A peer forgets its own recent saves when a newer record arrives | 26 MiB |
+| It keeps those that the record's growth does not explain | 19 MiB, which is all that fits |
+
+With four writing peers on the simulated clock, the last save came 0.5 s after the limit, and 3.5 s when the accountant was killed just before.
+
+Three ways around a quota needed rules of their own. An endless write never commits, so writes are checked too. A refused save
+used to be kept as a conflict, which would have stored the refused bytes for 48 hours. And a loop that ignores the error would upload
+what remains of the quota on each turn, so it is refused at once after eight.
