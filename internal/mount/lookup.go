@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -105,7 +106,9 @@ func (r *request) findChild(name string) (child, parent tree.Node, err error) {
 	if isRecorded {
 		taskID, path = r.getThread().processID, r.getName(name).Path
 	}
-	isPredicted := func() bool { return isFill || isRecorded && r.fs.accesses.IsPredicted(taskID, path) }
+	isPredicted := func(found id.Identity) bool {
+		return isFill || isRecorded && r.fs.accesses.IsPredicted(taskID, path, found)
+	}
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err

@@ -16,7 +16,6 @@ const (
 	firstBatchFileCount = 32
 	maxBatchFileCount   = 128
 	prefetchTimeout     = 5 * time.Second
-	headerBytes         = 64 << 10
 )
 
 // prefetcher loads the accesses of one session. It ignores failures, which the call that needs the data reports.
@@ -154,9 +153,10 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirec
 		}
 	}
 	for index, node := range p.loadNodes(ctx, replacements) {
-		// A file of another size has another layout, so only its header is likely to be read again.
-		if previous := recorded[index]; node.Exists() && previous.Exists() && previous.Root.Content.Size != node.Root.Content.Size {
-			batch[index].Ranges = slices.DeleteFunc(slices.Clone(batch[index].Ranges), func(r Range) bool { return r.Offset >= headerBytes })
+		// A file of another size has another layout.
+		if previous := recorded[index]; node.Exists() && (!previous.Exists() || previous.Root.Content.Size != node.Root.Content.Size) {
+			batch[index].Ranges = nil
+			p.service.Tree.PrefetchFirstBlock(ctx, node)
 		}
 		p.loadRanges(ctx, node, batch[index])
 	}

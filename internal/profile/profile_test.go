@@ -165,8 +165,10 @@ func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
 		time.Sleep(reportDelay)
 		f.load(2, paths[:10], roundTrip)
 		require.Contains(t, f.listPrefetchedFiles(2), "/shot/unpublished")
-		require.True(t, f.recorders[2].IsPredicted(1, paths[shotFileCount-1]))
-		require.False(t, f.recorders[2].IsPredicted(1, "/shot/unpublished"))
+		last := f.prefetched[2][slices.IndexFunc(f.prefetched[2], func(access profile.Access) bool { return access.Path == paths[shotFileCount-1] })]
+		require.True(t, f.recorders[2].IsPredicted(1, last.Path, last.Identity))
+		require.False(t, f.recorders[2].IsPredicted(1, last.Path, id.NewIdentity()))
+		require.False(t, f.recorders[2].IsPredicted(1, "/shot/unpublished", id.NewIdentity()))
 	})
 }
 

@@ -67,8 +67,8 @@ type trace struct {
 // prediction is a name that the profile of a session lists.
 type prediction struct {
 	*session
-	// isComplete is set if the name existed for a task that has ended.
-	isComplete bool
+	// identity is what the name was for a task that has ended, or zero.
+	identity id.Identity
 }
 
 type tracedAccess struct {
@@ -83,12 +83,12 @@ func (s *Service) NewRecorder(config RecorderConfig) *Recorder {
 	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}, sparseFiles: map[id.Identity]*sparseFile{}}
 }
 
-// IsPredicted reports whether an earlier task has used what exists at path, so that the profile also has what follows it.
-func (r *Recorder) IsPredicted(taskID uint32, path string) bool {
+// IsPredicted reports whether an earlier task has found identity at path, so that the profile also has what follows it.
+func (r *Recorder) IsPredicted(taskID uint32, path string, identity id.Identity) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := r.traces[taskID]
-	return t != nil && t.predictions[path].isComplete
+	return t != nil && t.predictions[path].identity == identity
 }
 
 // RecordLookup records that a task has found node, which may not exist, under path.
@@ -162,7 +162,7 @@ func (r *Recorder) enterDirectoryLocked(t *trace, directory string) {
 			return
 		}
 		t.firstIndexes[directory] = len(t.accesses)
-		if t.queryBudget > 0 && !t.predictions[directory].isComplete && !t.isRecordingFirstLoad(directory) {
+		if t.queryBudget > 0 && t.predictions[directory].identity.IsZero() && !t.isRecordingFirstLoad(directory) {
 			t.queryBudget--
 			go r.queryProfile(t, directory)
 		}

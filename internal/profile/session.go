@@ -141,7 +141,11 @@ func (s *session) admitLocked() (admitted []Access) {
 		}
 		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
-			s.trace.predictions[access.Path] = prediction{s, s.isEstablished && !access.Identity.IsZero()}
+			predicted := prediction{session: s}
+			if s.isEstablished {
+				predicted.identity = access.Identity
+			}
+			s.trace.predictions[access.Path] = predicted
 		}
 		switch {
 		case used != nil && predictor == nil:

@@ -39,7 +39,7 @@ const (
 
 // LookupWithPrefetch is Lookup for a program's own calls, which predict its next ones. It prefetches nothing if
 // isPredicted reports that those are being loaded already.
-func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string, isPredicted func() bool) (Node, error) {
+func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string, isPredicted func(id.Identity) bool) (Node, error) {
 	entry, isFound, err := s.findEntry(ctx, directory, name)
 	if !isFound {
 		return Node{}, err
@@ -47,13 +47,13 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	wasPrefetched := s.tree.rootBudget.recordUse(s.getPrefetchKey(entry.Identity))
 	node, isCached := s.getCachedNode(entry.Identity)
 	isMiss := !wasPrefetched && (!isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity))
-	if isMiss && directory.Root.Content.Size > 1 && !isPredicted() {
+	if isMiss && directory.Root.Content.Size > 1 && !isPredicted(entry.Identity) {
 		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.LoadEntry(ctx, entry)
 	}
-	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) && !isPredicted() {
+	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) && !isPredicted(entry.Identity) {
 		s.delaySubtree(node, subtreeInterval)
 		top := node // Capturing node would allocate it on every lookup.
 		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
@@ -179,16 +179,21 @@ func (p prefetch) loadEntries(entries []version.Entry) []Node {
 	return nodes
 }
 
-// loadFirstBlocks loads the start of each file, where formats have their header. Most files end within that block.
 func (p prefetch) loadFirstBlocks(nodes []Node) {
 	for _, node := range nodes {
-		if hasDataBlocks(node) && p.tree.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
-			length := int64(version.BlockSize)
-			if node.Root.Content.Size > largeFileSize {
-				length = largeFileHeaderSize
-			}
-			_ = p.tree.Versions.PrefetchRange(p.ctx, node.Root.Content, 0, length)
+		p.tree.PrefetchFirstBlock(p.ctx, node)
+	}
+}
+
+// PrefetchFirstBlock loads the start of a file, where formats have their header, as far as such prefetches are being
+// used. Most files end within that block.
+func (t *Tree) PrefetchFirstBlock(ctx context.Context, node Node) {
+	if hasDataBlocks(node) && t.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
+		length := int64(version.BlockSize)
+		if node.Root.Content.Size > largeFileSize {
+			length = largeFileHeaderSize
 		}
+		_ = t.Versions.PrefetchRange(ctx, node.Root.Content, 0, length)
 	}
 }
 

@@ -34,7 +34,7 @@ func lookUpAndWait(t *testing.T, reader *tree.Tree, name string) (found tree.Nod
 	require.NoError(t, reader.Read(t.Context(), func(snapshot *tree.Snapshot) error {
 		directory, err := snapshot.Load(t.Context(), id.RootIdentity)
 		if err == nil {
-			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name, func() bool { return false })
+			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name, func(id.Identity) bool { return false })
 		}
 		return err
 	}))
