@@ -259,9 +259,24 @@ time, a profile had 42% in context switches and wake-ups, 17% in handlers, 14% i
   set, because each fault in a mapping would then read 2 MiB.
 - **Not tried:** storing pages ahead of a sequential reader. That notification can wait uninterruptibly for a page that is being read.
 
-## Open: one large machine is slower
+## One large machine is slower
 
 With 64 peers and 8 mounts on one 32-core machine, the shot load's median was 299-325 ms at 46207b4, against 196-246 for afa10f0. Not
 following a caller that the kernel moves brought it to 262-277, against 170-272. At 41e269a, before following and before yielding
 and the long spin were removed, the two were level. 153e4f1, which has profiles, slices and the archive but the old reader, took 287, 233 and 237
-against 287, 266 and 287 for the present one. So the reader probably explains about half of the gap. The rest is not isolated.
+against 287, 266 and 287 for the present one.
+
+Switches in one build isolated it (`--rate 10 --duration 8s --shots 12 --max-file-size 16MiB`). The host was starved during the first round.
+
+| Median of all loads, ms | Round 1 | 2 | 3 |
+|---|---|---|---|
+| afa10f0 | 430, 293 | 254, 257 | 212, 209 |
+| Following, spinning for 100 us | 378 | 362 | 283 |
+| Following, spinning for 400 us with `sched_yield` (kept) | 316 | 283 | 242 |
+| The same, without following | 327 | 278 | 257 |
+| The same, without load profiles | 283 | 228 | 227 |
+
+**A wrong guess: that following was the cause.** It was the removal of yielding, which gains nothing on four cores and a sixth here. The
+spinner runs only while a core is idle, so a yield cannot give a time slice to a renderer. Profiles cost the rest: on loopback they hide no round trip. Recording
+was 31% of a lookup's handler, and matching save rules a quarter of an OPEN's. Trimming both, and not polling a live profile while a task is idle, halved the
+profile's messages and left the median at 239-242 against 179-255.

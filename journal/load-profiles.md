@@ -66,3 +66,53 @@ Medians of each run, with a switch for each mechanism in one build (27c1707). Th
 
 Profiles take a third off a cold load. Live sharing takes about 8% off a just-published one, which is close to the noise: the
 first reader cannot gain, and the others are bound by FUSE. The last two rows gained nothing, and were never committed.
+
+## A second timeline: the profile was in the way
+
+A trace of every wait in 192 just-published loads (`--publish-interval 2s --duration 12s`) showed some machines waiting at each
+directory of the shot, although the subtree prefetch of [prefetch.md](prefetch.md) should have covered all of them. A predicted
+name turned that prefetch off. Tasks that polled for the shot had shared its name while it was missing, so it was predicted.
+A name now counts only if a finished task found the same identity there.
+
+| Medians of a just-published load | Lookups that wait | READs that wait |
+|---|---|---|
+| Before, four runs | 14-18, for 65-111 ms | 18-23, for 81-102 ms |
+| After, on other machines (ee657da) | 9, for 35 ms | 13, for 69 ms |
+
+**A wrong guess:** I first blamed the prefetch budget, and then a mark that the staging directory left on its identity. Removing that mark
+only started 40 goroutines for each load. The load's total hardly moved with the fix, because the second set of hosts was slower at
+everything else: 200 of its 337 ms were FUSE requests. `/proc/stat` explains the p99. Its machine had up to 26 s of steal in 34 s
+of work, and most others under 3 s.
+
+These were switches in one build, before that fix unless marked. None was kept. Runs without a change took 333-388 ms.
+
+| Median of 192 just-published loads, ms | |
+|---|---|
+| Requests of at most 96 KiB, so that the first file does not wait for a whole batch | 388 |
+| First blocks of the whole subtree at once, and 32 KiB of a large file | 371, 344; after the fix 326 and 321 against 331 and 340 |
+| Both | 417, 311, 356 |
+| No upstream for a read that a task waits for; none at all | 416; 406 |
+| No upstreams and no relays; the same with the subtree's first blocks | 373; 316, 323 |
+| That last one without live sharing | 397 |
+
+The first readers' roofline is higher than that of a profile. About ten files of a shot are larger than a block, and each has three ranges
+that nothing predicts: 30 round trips, or 75 ms. With the library's directories and 150 ms of FUSE requests on cold memory, it is 250-300 ms.
+
+## Wrong profiles
+
+`--rate 6 --duration 10s --publish-interval 5s`; p50/p99 of all loads. The wrong profile comes from moving the tree aside and creating other
+files under the same paths, with another seed. The control has that seed and new paths.
+
+| | Wrong profile | Control |
+|---|---|---|
+| ee657da | 633/1248, 529/1193, 612/1566 | 307/595, 290/881, 313/628 |
+| Ranges only after the names are resolved, and only headers for a file of another size (f13412e) | 534/1638, 493/964 | 281/611, 267/634 |
+
+**A wrong guess:** that the wasted bytes were the cost. Most of it was again the prefetching that a predicted name turned off.
+
+Four peers that ran `find | head` over the shots gave their parent a profile, and the others' cold median rose from about 310 to 500 ms. So a profile gets a
+sixteenth of its window until the task uses a name in one of its first directories. Counting four hits instead cost a right
+profile a round trip and a half, and stalled a view, whose filler hides hits.
+
+With `--vary-tasks`, ee657da was no faster than afa10f0, whose whole blocks cover other ranges too: 654, 677 and 659 ms against 708, 654 and 680. After two
+unpredicted reads, the profile's files of up to 1 MiB are now loaded whole. That gave 587 and 574 against 642 and 559, and warm loads went from 469-618 to 306-358.

@@ -132,3 +132,15 @@ The oracle allows these, where the rules conflict or the peer cannot know:
 | A restart between a backup rename and the following create lists nothing | Only bases are logged |
 | A shell's close of a duplicate publishes the empty file if the shell has another description of it with the same flags | `/proc` does not tell them apart |
 | After a process has removed a name, its next open is a first read, whatever part it reads | It has no older content of the new file |
+
+## Three caveats that hid faults
+
+An independent reading of the manual tried each remaining caveat.
+
+| Caveat | Options | Chosen |
+|---|---|---|
+| A writer's lock moved the pages under another process's mapping, which then mixed two versions | Always wait for readers, which fails `flock` beside a `tail -f`; or wait only for mappings | The second. `/proc/*/maps` is read only when such a reader exists |
+| `stat` through a bind mount of one file was a second old | No timeout, which doubles the requests of each `stat` and open; a lease watcher for each file, about 300 bytes; or a short timeout | 10 ms after a lookup, and none for a minute once the closed file is reached without one |
+| Before Linux 6.6, readahead made a header read look like a reload, so a stale save was not listed | List every save after a reload; bypass the page cache, which fails `MAP_SHARED`; or refuse the readahead of the last page | The last. The kernel then requests each page that is used by itself |
+
+Only the chosen options were built.
