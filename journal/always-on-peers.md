@@ -121,5 +121,6 @@ fetches: its first blocks waited for dead peers or for the archive, and a later,
 | Search for the holders of all buckets from the first stall on, and count the 8 s from there | Chosen |
 
 A late read then fails on the same evidence as the first: 8 s of multicasts that found no holder. The surveys use the multicast of
-`status`, which earlier releases answer too. They replaced the stalled read's own multicasts, and the list of recent failures that
-shortened the kernel's repetition of a read. With silent victims the slowest read took 8.3 s and 8.4 s, against 13.3 s.
+`status`, which earlier releases answer too. They replaced the list of recent failures that shortened the kernel's repetition of a
+read. Replacing the stalled read's own multicasts too was wrong: only those find a block in a cache, and a reader that a partial
+partition had cut off from all three holders then failed. With silent victims the slowest read took 8.3 s and 8.4 s, against 13.3 s.

@@ -114,12 +114,16 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 		problems.add(Warning, addSpace, "The peers have no space for the archive, so new blocks have only their %d whole copies. Saves continue.", s.CopyCount)
 	}
 	recoverBlocks := startPeers + " If their disks are lost, run `pumalo peer accept-loss`; `pumalo fsck` then lists the affected files."
+	recoverBuckets := recoverBlocks
+	if s.Archive.FragmentBytes > 0 {
+		recoverBuckets = "The archive restores the blocks of which enough fragments answer. If this report does not end by itself: " + recoverBlocks
+	}
 	if s.UnreachableBuckets > 0 {
-		problems.add(Critical, recoverBlocks,
-			"No peer that answers holds %d of the %d buckets, so their blocks cannot be read.", s.UnreachableBuckets, s.BucketCount)
+		problems.add(Critical, recoverBuckets,
+			"No peer that answers holds %d of the %d buckets, so only their archived blocks can be read.", s.UnreachableBuckets, s.BucketCount)
 	}
 	if s.RecreatedBuckets > 0 {
-		problems.add(Critical, recoverBlocks,
+		problems.add(Critical, recoverBuckets,
 			"%d of the %d buckets were recreated while all of their holders were absent, so their older blocks may be unavailable.", s.RecreatedBuckets, s.BucketCount)
 	}
 	// Every block has CopyCount copies, so fewer absent peers hide none.

@@ -35,6 +35,7 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.UsedBytes = 1 << 40 }, Warning, "Less than 10%"},
 		{func(r *Report) { r.UnreachableBuckets, r.Ring.Members[0].Problem = 1, "is slow" }, Critical, "absent peers: ws9"},
 		{func(r *Report) { r.RecreatedBuckets = 2 }, Critical, "may be unavailable.Start the absent peers: ws9"},
+		{func(r *Report) { r.UnreachableBuckets, r.Archive.FragmentBytes = 2, 1 }, Critical, "can be read.The archive restores"},
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
 		{func(r *Report) { r.UnderReplicatedBuckets, r.DeferredBuckets = 2, 2 }, Warning, "2 of the 16 buckets wait"},
 		{func(r *Report) { r.AlwaysOnPeerCount, r.BucketsWithoutAlwaysOn = 1, 2 }, Warning, "too few or too full"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -76,10 +77,12 @@ func TestReadsOfManyUnreachableBucketsShareOneTimeout(t *testing.T) {
 			}
 		}
 		require.Greater(t, len(lost), 10)
+		cachedData, err := listHolders(c, lost[1])[0].Store.Get(lost[1])
+		require.NoError(t, err)
 		for _, peer := range c.Peers[:14] {
 			setIsolated(c, peer, true)
 		}
-		_, err := reader.Service.GetMany(t.Context(), lost[5:])
+		_, err = reader.Service.GetMany(t.Context(), lost[5:])
 		require.Equal(t, errkind.Unavailable, errkind.Of(err))
 		for _, hash := range lost[:5] {
 			startTime := time.Now()
@@ -87,7 +90,8 @@ func TestReadsOfManyUnreachableBucketsShareOneTimeout(t *testing.T) {
 			require.Equal(t, errkind.Unavailable, errkind.Of(err))
 			require.Less(t, time.Since(startTime), 4*time.Second)
 		}
-		requireReadable(t, reader, remaining)
+		c.Peers[18].Cache.Put(lost[1], blockslice.NewWhole(cachedData))
+		requireReadable(t, reader, append(remaining, lost[1]))
 
 		// The next outage gets the whole timeout again.
 		time.Sleep(time.Minute)

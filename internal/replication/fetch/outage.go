@@ -41,14 +41,18 @@ func (c *Client) extendOutage(startTime time.Duration) {
 	}
 }
 
-// getHolders returns the holders of b that the surveys have found, and for how long they have searched.
-func (o *outage) getHolders(b bucket.Number, now time.Duration) (holders []*peers.Peer, age time.Duration) {
+// getHolders returns the holders of b that the surveys have found.
+func (o *outage) getHolders(b bucket.Number) []*peers.Peer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.holders == nil {
-		return nil, 0
-	}
-	return slices.Clone(o.holders[b]), now - o.startTime
+	return slices.Clone(o.holders[b])
+}
+
+// hasTimedOut reports whether the surveys have searched for readTimeout.
+func (o *outage) hasTimedOut(now time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.holders != nil && now-o.startTime >= readTimeout
 }
 
 // endIfExpired reports whether the outage has ended.

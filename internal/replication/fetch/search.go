@@ -43,7 +43,6 @@ func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 		c.runFetchGroup(ctx, withHolder, false)
 		return
 	}
-	c.extendOutage(c.Peers.GetUptime())
 	var running sync.WaitGroup
 	running.Go(func() { c.runFetchGroup(ctx, withHolder, false) })
 	c.runFetchGroup(ctx, withoutHolder, true)
@@ -58,9 +57,12 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group := &fetchGroup{client: c, fetches: fetches, startTime: c.Peers.GetUptime(), cancel: cancel, reconstructLock: semaphore.NewWeighted(1)}
-	defer time.AfterFunc(stallDelay, func() { group.monitorStall(ctx) }).Stop()
+	stallTimer := time.AfterFunc(stallDelay, func() { group.monitorStall(ctx) })
+	defer stallTimer.Stop()
 	if areHoldersDown && group.reconstructLock.TryAcquire(1) {
-		group.reconstructBlocks(ctx)
+		if group.reconstructBlocks(ctx); c.outage.hasTimedOut(c.Peers.GetUptime()) && stallTimer.Stop() {
+			stallTimer.Reset(0)
+		}
 	}
 	c.fetchFromHolders(ctx, selectUnfinished(fetches))
 	for len(selectUnfinished(fetches)) > 0 && c.Lifetime.Err() == nil && group.reconstructLock.Acquire(ctx, 1) == nil {

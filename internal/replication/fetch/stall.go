@@ -43,6 +43,8 @@ type fetchGroup struct {
 	reconstructEndTime time.Time
 	// isArchiveExhausted is set if the last reconstruction had every answer that it could get.
 	isArchiveExhausted atomic.Bool
+	// hasSearchedCaches is set once the first search of searchPastSilentPeers and its requests have ended.
+	hasSearchedCaches atomic.Bool
 }
 
 // reconstructBlocks finishes the fetches whose blocks the archive has, unless it was asked just now. The caller holds
@@ -57,6 +59,7 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	defer cancel()
 	for index, data := range g.client.Reconstruct(ctx, listHashes(fetches)) {
 		if data != nil {
+			g.client.extendOutage(g.client.Peers.GetUptime())
 			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data))
 		}
 	}
@@ -77,7 +80,7 @@ func (c *Client) selectWithoutHolder(fetches []*fetch, now time.Duration) []*fet
 // surveys find, fails the reads that time out, and cancels the requests once every fetch has a result.
 func (g *fetchGroup) monitorStall(ctx context.Context) {
 	c := g.client
-	progressTime, previousCount, asked := g.startTime, len(g.fetches), map[*fetch][]*peers.Peer{}
+	progressTime, previousCount, asked, isSearching := g.startTime, len(g.fetches), map[*fetch][]*peers.Peer{}, false
 	for {
 		now, fetches := c.Peers.GetUptime(), selectUnfinished(g.fetches)
 		if len(fetches) == 0 {
@@ -88,13 +91,17 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 			progressTime = now
 		}
 		stalledFor := now - progressTime
-		if stalledFor >= stallDelay {
+		if stalledFor >= stallDelay || g.isArchiveExhausted.Load() && c.outage.hasTimedOut(now) {
 			if g.reconstructLock.TryAcquire(1) {
 				go g.reconstructBlocks(ctx)
 			}
 			if withoutHolder := c.selectWithoutHolder(fetches, now); len(withoutHolder) > 0 {
-				c.extendOutage(now - stallDelay)
+				c.extendOutage(max(g.startTime, now-stallDelay))
 				c.askSurveyedHolders(ctx, withoutHolder, asked)
+				if !isSearching {
+					isSearching = true
+					go g.searchPastSilentPeers(ctx)
+				}
 			}
 		}
 		previousCount = len(fetches)
@@ -110,28 +117,50 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 	}
 }
 
-// hasNoSourceLeft reports whether the outage has lasted for readTimeout, the archive lacks the block, and every known
-// holder is down or lacks it.
+// hasNoSourceLeft reports whether the outage has lasted for readTimeout, the archive and a search of the caches
+// have not found the block, and every holder lacks it or, if no survey has reached it either, is down.
 func (g *fetchGroup) hasNoSourceLeft(f *fetch, now time.Duration) bool {
 	c, b := g.client, g.client.Layout.GetBucket(f.Hash)
-	holders, age := c.outage.getHolders(b, now)
-	for _, holder := range c.Locator.GetLocations(b) {
-		holders = append(holders, holder.Peer)
+	return c.outage.hasTimedOut(now) && g.isArchiveExhausted.Load() && g.hasSearchedCaches.Load() &&
+		!slices.ContainsFunc(c.outage.getHolders(b), func(holder *peers.Peer) bool { return !f.isDeniedBy(holder) }) &&
+		!slices.ContainsFunc(c.Locator.GetLocations(b), func(holder locator.Location) bool { return !c.Peers.IsDown(holder.Peer) && !f.isDeniedBy(holder.Peer) })
+}
+
+// searchPastSilentPeers finds the blocks in other peers' caches while the fetches still wait for a lookup, or for holders
+// that are silent.
+func (g *fetchGroup) searchPastSilentPeers(ctx context.Context) {
+	c := g.client
+	for timeout := firstSurveyTimeout; timeout <= maximumSurveyTimeout && ctx.Err() == nil; timeout *= 2 {
+		for batch := range slices.Chunk(c.selectWithoutHolder(selectUnfinished(g.fetches), c.Peers.GetUptime()), replicationpb.MaxHashesPerRequest) {
+			searchCtx, cancel := context.WithTimeout(ctx, timeout)
+			locations, bySource := c.searchBlocks(searchCtx, batch), map[*peers.Peer][]*fetch{}
+			cancel()
+			for _, f := range selectUnfinished(batch) {
+				if index := slices.IndexFunc(locations[f.Hash], func(found locator.Location) bool { return f.isUntried(found.Peer) && !c.Peers.IsDown(found.Peer) }); index >= 0 {
+					source := locations[f.Hash][index].Peer
+					bySource[source] = append(bySource[source], f)
+				}
+			}
+			c.requestFromSources(ctx, bySource)
+		}
+		g.hasSearchedCaches.Store(true)
 	}
-	return age >= readTimeout && g.isArchiveExhausted.Load() &&
-		!slices.ContainsFunc(holders, func(holder *peers.Peer) bool { return !c.Peers.IsDown(holder) && !f.isDeniedBy(holder) })
 }
 
 // askSurveyedHolders starts a request for each of fetches to one more holder that a survey has found, and adds it to asked.
 func (c *Client) askSurveyedHolders(ctx context.Context, fetches []*fetch, asked map[*fetch][]*peers.Peer) {
 	bySource := map[*peers.Peer][]*fetch{}
 	for _, f := range fetches {
-		holders, _ := c.outage.getHolders(c.Layout.GetBucket(f.Hash), 0)
+		holders := c.outage.getHolders(c.Layout.GetBucket(f.Hash))
 		if index := slices.IndexFunc(holders, func(holder *peers.Peer) bool { return f.isUntried(holder) && !slices.Contains(asked[f], holder) }); index >= 0 {
 			asked[f], bySource[holders[index]] = append(asked[f], holders[index]), append(bySource[holders[index]], f)
 		}
 	}
-	go goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
+	go c.requestFromSources(ctx, bySource)
+}
+
+func (c *Client) requestFromSources(ctx context.Context, bySource map[*peers.Peer][]*fetch) {
+	goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
 		for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
 			for len(remaining) > 0 {
 				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
