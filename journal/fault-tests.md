@@ -295,3 +295,18 @@ version, that is listed as an overwrite.
 Three tests of test/posix were changed with the rules, and each had lost a case that the rules still cover: another user's
 command on the same workstation, a scene saved by the user's other process, and an unlock after the peer has learned of the
 expiry from another lock. `same_workstation_test.go` has them now, and the product passed all three unchanged.
+
+## Slices, load profiles and task views
+
+A model that had not written them added shot loads, tasks and altered answers. A task's reads are not given to Porcupine,
+because each would be concurrent with everything since the task's start. Each value gets a lifetime instead, and the
+lifetimes that one task saw must overlap after its start.
+
+| Run | Calls | Violations |
+|---|---|---|
+| 6 minutes, 39 faults | 220,921 | 0 |
+| 16 minutes, 88 faults, on d212533 | 537,760, with 2,491 tasks, 15,694 corrupt answers and 5,604 wrong profiles | 0 |
+| 20 s, planted: a view counts as current for a second | 12,590 | 5 |
+| 20 s, planted: a busy view is shared although what it showed has changed | 11,885 | 7 |
+
+The rule for locks now needs a fault that began at least 15 s before the overlap, instead of at any time up to it.

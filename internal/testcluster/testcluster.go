@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -92,7 +93,16 @@ func (c *Cluster) waitForFormatLevel(name string) {
 func createCluster(t testing.TB, options Options) *localcluster.Cluster {
 	t.Helper()
 	directory, layout := MakeDirectory(t), localcluster.Layout{RingSize: cmp.Or(options.Ring, 3),
-		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention, Configure: options.Configure}
+		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention}
+	layout.Configure = func(name string, config *node.Config) {
+		// Under emulation on a busy host, creating the default number of buckets takes longer than a cluster may take to start.
+		if bucketBits, err := strconv.Atoi(os.Getenv("PUMALO_TEST_BUCKET_BITS")); err == nil {
+			config.Cluster.BucketBits = bucketBits
+		}
+		if options.Configure != nil {
+			options.Configure(name, config)
+		}
+	}
 	if options.PreviousProgram == "" {
 		local, err := localcluster.Create(directory, layout)
 		require.NoError(t, err)
