@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -71,14 +72,31 @@ func listNodeNames(cluster *testcluster.Cluster) (names []string) {
 	return names
 }
 
-func waitForMarker(t *testing.T, cluster *testcluster.Cluster, marker string, expectedSubdirectories []string, nodeNames ...string) {
-	t.Helper()
+// spreadMarker has every peer read a file, so that those which do not hold it cache it. It returns a peer without a mount
+// once that has marker in a block and in a fragment, and some disk cache has it too.
+func spreadMarker(t *testing.T, cluster *testcluster.Cluster, marker, treePath string) (holder string) {
+	for _, peer := range cluster.GetPeers() {
+		_, _, err := cluster.Connect(peer.Name).ReadFile(t.Context(), treePath)
+		require.NoError(t, err)
+	}
+	isDiskCacheOff := false
 	testcluster.WaitUntil(t, func() error {
-		if actual := findMarker(t, cluster, marker, nodeNames...); !slices.Equal(actual, expectedSubdirectories) {
-			return fmt.Errorf("%s is in %v on %v, expected %v", marker, actual, nodeNames, expectedSubdirectories)
+		// The disk cache stores nothing on a nearly full file system, where only blockcache's own test covers its erasure.
+		usage, err := vfs.Default.GetDiskUsage(cluster.Directory)
+		require.NoError(t, err)
+		isDiskCacheOff = isDiskCacheOff || usage.AvailBytes < 2*min(usage.TotalBytes/10, 20<<30)
+		if !isDiskCacheOff && !slices.Contains(findMarker(t, cluster, marker, listNodeNames(cluster)...), "cache") {
+			return errors.New("no disk cache has the marker")
 		}
-		return nil
+		for _, peer := range cluster.GetPeers()[len(cluster.Mounts):] {
+			if found := findMarker(t, cluster, marker, peer.Name); slices.Contains(found, "archive") && slices.Contains(found, "blocks") {
+				holder = peer.Name
+				return nil
+			}
+		}
+		return errors.New("no peer has the marker in a block and in a fragment")
 	})
+	return holder
 }
 
 func TestPurgeErasesEveryCopyAndKeepsEverythingElse(t *testing.T) {
@@ -107,21 +125,25 @@ except OSError: pass'`)
 		cd $B; pumalo run --at review -- sh -c 'ls shot; cat shot/x.blend 2>&1 | tail -1 | sed "s/.*: //"'`
 	sh.AssertOutput(listPast, strings.TrimSpace(strings.Repeat("other\nsmall\nx.blend\nLEAKED-first 300000\n", 3)))
 	sh.MustRun(`dd if=$B/shot/x.blend1 bs=4k skip=1 count=1 status=none; dd if=$B/shot/x.blend bs=4k skip=300 count=1 status=none`)
-	waitForMarker(t, cluster, "LEAKED", []string{"archive", "blocks", "cache"}, "peer2")
-	waitForMarker(t, cluster, "LEAKED", []string{"archive", "blocks"}, "peer7")
-	cluster.Kill("peer7")
+	absentPeer := spreadMarker(t, cluster, "LEAKED", "/shot/x.blend")
+	cluster.Kill(absentPeer)
 
 	result := testshell.DecodeOutput[purgeResult](sh, purgeCommand+`$A/shot/x.blend --socket `+cluster.GetNode("peer1").Socket)
 	assert.Equal(t, purgeResult{Paths: []string{"/shot/x.blend", "/shot/x.blend1"}, KeptPaths: []string{}, Snapshots: []string{"review"},
 		FileCount: 3, Conflicts: 1, SharingFiles: []struct{ Path string }{}}, result)
-	assert.Empty(t, findMarker(t, cluster, "LEAKED", slices.DeleteFunc(listNodeNames(cluster), func(name string) bool { return name == "peer7" })...))
+	assert.Empty(t, findMarker(t, cluster, "LEAKED", slices.DeleteFunc(listNodeNames(cluster), func(name string) bool { return name == absentPeer })...))
 	sh.AssertOutput(listPast, strings.TrimSpace(strings.Repeat("other\nsmall\nNo such file or directory\n", 3)))
 	sh.AssertOutput(`ls $A/shot; pumalo ls --at review /shot; pumalo conflicts --json`, "other\nsmall\nother\nsmall\n[]")
 	sh.AssertFailure(`pumalo log /shot/x.blend`, 5, "no such file")
 	assert.NotZero(t, sh.RunScript(`pumalo get --version `+leakedVersion).ExitCode)
 
-	cluster.Restart("peer7")
-	waitForMarker(t, cluster, "LEAKED", nil, listNodeNames(cluster)...)
+	cluster.Restart(absentPeer)
+	testcluster.WaitUntil(t, func() error {
+		if found := findMarker(t, cluster, "LEAKED", listNodeNames(cluster)...); len(found) > 0 {
+			return fmt.Errorf("the purged bytes are still in %v", found)
+		}
+		return nil
+	})
 	history := sh.ReadHistory("/shot/other")
 	assert.Equal(t, sh.MustRun(contentPrelude+`write_lines KEPT-second 100000`), history[0])
 	assert.Contains(t, history, sh.MustRun(contentPrelude+`write_lines KEPT-first 100000`))
