@@ -89,11 +89,10 @@ func (n *Namespace) pinFiles(key string, previousCount int, files []*OpenVersion
 	for index := range writes {
 		writes[index].Key, writes[index].ExpectedRevision = fmt.Sprintf("%s/%d", key, index), pointer.AnyRevision
 	}
-	if len(writes) == 0 {
-		return 0, nil
-	}
-	if err := n.commitPins(ctx, writes...); err != nil {
-		return len(writes), err
+	if len(writes) > 0 { // A new file has no version yet, but may have blocks.
+		if err := n.commitPins(ctx, writes...); err != nil {
+			return len(writes), err
+		}
 	}
 	var err error
 	for _, file := range files {

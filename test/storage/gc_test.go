@@ -179,3 +179,26 @@ func (h sizeHistory) checkReclaimed(description string) error {
 	}
 	return nil
 }
+
+func TestCollectionKeepsTheBlocksOfANewFileThatIsTheOnlyOpenOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Mounts: 1, Retention: 4 * time.Second, Configure: minimizeCache})
+	path, content, peer := cluster.Mounts[0]+"/render", newContent(1, 40<<20), cluster.Connect("peer3")
+	writer, err := os.Create(path)
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.Write(content)
+	require.NoError(t, err)
+	// Garbage that is younger than the file's blocks shows when those would have gone.
+	_, err = peer.Put(t.Context(), "/garbage", bytes.NewReader(newContent(2, 1<<20)), client.PutOptions{})
+	require.NoError(t, err)
+	require.NoError(t, peer.Remove(t.Context(), "/garbage"))
+	testcluster.WaitUntil(t, func() error {
+		if _, err := peer.CollectGarbage(t.Context(), client.CollectOptions{}); err != nil || sumPeerMetric(cluster, "pumalo_gc_deleted_bytes_total") < 3<<20 {
+			return errors.Join(errors.New("the garbage is still stored"), err)
+		}
+		return nil
+	})
+	require.NoError(t, writer.Close())
+	require.NoError(t, checkFile(path, content))
+}
