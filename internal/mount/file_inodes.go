@@ -86,10 +86,7 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 		return file.Advance(r, current)
 	}
 	hasHandle := input.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if r.inode.attributes.hasOpenTimeout.Load() { // The first request merely follows a lookup.
-		file.Poll(hasHandle)
-	}
-	if hasHandle && state.ChecksEachRead {
+	if file.Poll(hasHandle); hasHandle && state.ChecksEachRead {
 		if err := r.fs.files.get(input.Fh()).PrepareRead(r); err != nil {
 			return state, err
 		}

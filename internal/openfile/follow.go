@@ -17,6 +17,8 @@ import (
 
 const (
 	followInterval = 400 * time.Millisecond
+	// minFollowAge exempts the requests that merely follow an open.
+	minFollowAge = 500 * time.Millisecond
 	// followPeriod is how long the checks go on after a request for the attributes.
 	followPeriod = 2 * time.Second
 	// followerStatCount is the number of fstat calls, at least a second apart, that show a follower such as tail.
@@ -29,7 +31,9 @@ func (f *File) Poll(isRead bool) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !f.hasHandleLocked((*Handle).isReadable) {
+	if !f.hasHandleLocked(func(h *Handle) bool {
+		return h.isReadable() && (h.Caching == BypassPages || time.Since(h.openTime) >= minFollowAge)
+	}) {
 		return
 	}
 	if !isRead {

@@ -97,7 +97,7 @@ with open(A + "/temporary", "wb", buffering=0) as file:
 			runPython(t, c, `
 readers = []
 for index in range(200):
-    write_file(A + "/f", b"%d" % index)
+    write_file(A + "/f", b"%d " % index) # No version extends another, to which a reader would move on.
     readers.append(open(A + "/f", "rb"))
 assert [int(reader.read()) for reader in readers] == list(range(200))`)
 		},
