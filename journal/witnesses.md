@@ -1,0 +1,58 @@
+# Current reads without a ring majority
+
+## Problem
+
+P5 says that reads continue without a majority, and users read by path. At afa10f0 every ordinary path failed with `EIO` four
+seconds into an outage, so a render farm stopped. A survivor cannot answer by itself: it may lack the last commits, and the
+others may be committing behind a partition. So it needs two things that Raft does not give it: every commit, and a tie-break.
+
+## The protocol
+
+`internal/ring/insync` states the rules, and [the architecture](../docs/architecture.md#reads-without-a-majority) has the times.
+In short, no entry commits without every listed member, unless half of the witnesses have promised that member no more leases.
+A listed member with most witnesses' leases therefore knows an upper bound of what is committed.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where the in-sync set lives | A durable record on the witnesses, ordered by term and sequence; or an entry of the log | The log. It already orders and replicates, so a witness keeps one number for each member: the last set from which it is excluded. A deposed leader can only exclude, which is always safe, so witnesses need no terms, and a new leader calls them only if a member has failed |
+| A witness's restart | Sync its record, and verify the disk with a high-water mark or a leader; or store nothing | Nothing. A set lists incarnations, and a new one grants no lease. Empty, old and full disks stop being cases, and a failover has no sync on a workstation's disk. The cost: current reads stop if most witnesses restart during the outage |
+| Whether a restarted witness counts | It abstains; or it counts toward an exclusion | It counts, after one lease period, because it proves that the listed run is dead. Otherwise a power cut of the whole studio would need all five members before any write |
+| A listed member's acknowledgement | After its sync; or from memory | From memory, since a restart unlists the member anyway. A commit then waits for the slowest link, not for the slowest of five disks |
+| Where a commit is held back | Before the leader applies or answers; or before the Raft library sees the acknowledgements | Before the library. The commit index also leaks through followers, the stored hard state and history reads, and each would need its own check |
+| Dropping a member without witnesses | A separate rule for all members together; or each member is also its own witness | Its own witness. A standby needs that lease too, so one call to a restarted or slow member excludes it |
+| A standby's leases to peers | Revoke them; or let them expire | Expire. The first commit after an outage waits up to 330 ms more, and a standby keeps no table |
+
+Those alternatives were reasoned about, not built.
+
+## A commit in flight
+
+A survivor that has an entry, and has not heard that it is committed, cannot tell whether the dead leader acknowledged it. At
+30,000 commits a second that is the normal case.
+
+| Option | Why not, or why |
+|---|---|
+| Block what the entry changes | It is the fallback. A directory in flight blocks its whole subtree, because a path walk and `stat` send the same request, and the times differ. No commit index is current, so `pumalo run` cannot start |
+| Acknowledge only after the members know of the commit | One more round trip in every commit |
+| Ask the writer whether it was acknowledged | Any reader of the leader may have seen the entry too |
+| Commit it, and have the witnesses bind the next leader | The witnesses would have to be durable, and elections would depend on them |
+| Confirm an entry only after the leader has synced it | Chosen. Two survivors and the dead leader's disk are then three of five, so whatever both have confirmed is committed in Raft's sense, and what one has not confirmed was never revealed. The leader's notice and the confirmation take the round trip that the followers' acknowledgements take anyway |
+
+## What the model missed
+
+The first model had 19 rules and no stale read. The random partitions of the real code then found one, in about 1 run of 150.
+Two standbys committed an entry that the leader had synced. That leader still had a majority, but reached no witness, so it could
+not commit, and went on answering with the old version. The model had no reads at the leader, because those seemed unaffected.
+
+The survivors are too few to depose the leader, so the fix uses time: the leader treats an entry as undecided from 300 ms after
+its sync until it has applied it, and a standby starts 330 ms after its last confirmation. The same rule covers a leader whose applier
+stalls. The model now has the leader's reads and both halves of the rule, and `TestLeaderHidesNoCommitThatStandbysReveal` fails without it.
+
+## Other wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Stopping a whole cluster in order needs nothing new | The stopped peers were still the witnesses, so a majority that was started alone could not commit. A stopping peer now has itself replaced |
+| That replacement is then enough | Members store their commit index only with the next entry, so after a restart the old set applied again. The leader now appends an entry after each set |
+| Refusing the commit refuses the write | `echo x > f` succeeded, because its `open` now worked and the shell ignores the result of `close`. Opening for writing now needs a leader. So does a restore that changes nothing |
+| The library's transfer of leadership still works | It waits for acknowledgements, which are held until the leader's own stalled sync ends. The leader now tells a follower to campaign |
+
