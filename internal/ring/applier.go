@@ -53,6 +53,9 @@ func (r *replica) applyMessage(message *raftpb.Message) (err error) {
 		r.mutex.Lock()
 		r.applier.applied = getPosition(entry)
 		r.tail.RemoveApplied(r.applier.applied)
+		if r.gate != nil {
+			r.gate.HandleApply(entry.GetIndex())
+		}
 		r.finishProposalsLocked(getPosition(entry), results)
 		if i == len(message.Entries)-1 {
 			_ = r.node.Step(message.Responses[0]) // a local response is never refused

@@ -93,7 +93,7 @@ func (r *replica) tickLeaderLocked() {
 // library's own transfer would wait for acknowledgements that the gate holds until this leader has synced.
 func (r *replica) abandonSlowLogLocked() {
 	membership := r.store.GetMembership()
-	complete := slices.DeleteFunc(membership.ListVoters(), func(voterID uint64) bool { return r.gate.acknowledgements[voterID].index < r.status.last.Index })
+	complete := slices.DeleteFunc(membership.ListVoters(), func(voterID uint64) bool { return r.gate.GetAcknowledgedIndex(voterID) < r.status.last.Index })
 	if len(complete) >= membership.GetMajority() && !slices.Contains(complete, r.memberID) {
 		r.enqueueOutgoingLocked(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.memberID, To: &complete[rand.N(len(complete))], Term: new(r.status.term)})
 	}
@@ -135,7 +135,7 @@ func (r *replica) watchConnectionLocked(remote *remoteMember, disconnected <-cha
 		remote.disconnected = nil
 		r.countConnectedVotersLocked()
 		if r.gate != nil {
-			r.gate.tracker.HandleDisconnection(remote.memberID)
+			r.gate.HandleDisconnection(remote.memberID)
 		}
 		r.runElectionActionLocked(r.election.HandleDisconnection(remote.memberID, r.getElectionViewLocked()))
 	}()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,36 +16,19 @@ import (
 
 var inSyncLimits = insync.Limits{StallTimeout: 100 * time.Millisecond, RejoinDelay: 200 * time.Millisecond, SlowLag: 20 * time.Millisecond, MaxSlowCount: 20}
 
-// commitGate keeps the Raft library of a leader from committing an entry before the in-sync members have confirmed it.
-// It does so by delaying acknowledgements, as a network could, so that no other code can reveal such an entry.
+// commitGate is the insync.Gate of a leader's term.
 type commitGate struct {
-	term             uint64
-	tracker          *insync.Tracker
-	acknowledgements map[uint64]acknowledgement // by Raft ID
-	ownIndex         uint64                     // what the leader has confirmed to itself
+	*insync.Gate
+	ownIndex uint64 // what the leader has confirmed to itself
 
-	// A standby can reveal an entry lease.MaxWait after it has confirmed it, whether or not this leader has applied it. So
-	// an entry is undecided for this leader too, from lease.Duration after its sync until it is applied.
-	deadlines    []syncDeadline // of the synced entries that are not applied, ascending
-	readDeadline atomic.Int64   // the first of deadlines, or zero
-
-	lifetime    context.Context
+	lifetime    context.Context // of the exclusions
 	endLifetime context.CancelFunc
 }
-
-// syncDeadline is the time on Config.LeaseClock at which the entries up to index become undecided.
-type syncDeadline struct {
-	index uint64
-	time  time.Duration
-}
-
-// acknowledgement is how much of the log a member has synced, and how much of that the Raft library was told.
-type acknowledgement struct{ index, releasedIndex uint64 }
 
 // updateGateLocked opens or ends the gate, and releases what it can. It reports whether it stepped the Raft library.
 func (r *replica) updateGateLocked() (hasStepped bool) {
 	isLeader := r.status.leaderID == r.memberID
-	if r.gate != nil && (!isLeader || r.gate.term != r.status.term) {
+	if r.gate != nil && (!isLeader || r.gate.Term != r.status.term) {
 		r.gate.endLifetime()
 		r.gate = nil
 	}
@@ -57,40 +39,25 @@ func (r *replica) updateGateLocked() (hasStepped bool) {
 		r.openGateLocked()
 	}
 	gate := r.gate
-	gate.publishReadDeadline(r.applier.applied.Index)
-	if synced := r.appender.synced; synced.Term == gate.term && synced.Index > gate.ownIndex && !r.hasPeerLeasesLocked() {
+	if synced := r.appender.synced; synced.Term == gate.Term && synced.Index > gate.ownIndex && !r.standby.HasPeerLeases() {
 		gate.ownIndex = synced.Index
 		r.recordConfirmationLocked(r.memberID, r.getIncarnationLocked(), synced.Index)
 	}
-	for _, exclusion := range gate.tracker.StartExclusions(r.tail.ListSets()) {
+	for _, exclusion := range gate.StartExclusions(r.tail.ListSets()) {
 		go r.excludeMember(gate, exclusion)
 	}
-	limit := r.getCommitLimitLocked()
-	for memberID, held := range gate.acknowledgements {
-		if index := min(held.index, limit); index > held.releasedIndex {
-			gate.acknowledgements[memberID], hasStepped = acknowledgement{held.index, index}, true
-			_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(memberID), To: &r.memberID, Term: &gate.term, Index: new(index)}) // fails only for a removed member
-		}
-	}
-	return hasStepped
-}
-
-func (g *commitGate) publishReadDeadline(appliedIndex uint64) {
-	g.deadlines = slices.DeleteFunc(g.deadlines, func(deadline syncDeadline) bool { return deadline.index <= appliedIndex })
-	if len(g.deadlines) == 0 {
-		g.readDeadline.Store(0)
-	} else {
-		g.readDeadline.Store(int64(g.deadlines[0].time))
-	}
+	return gate.ReleaseAcknowledgements(r.status.commit, func(memberID, index uint64) {
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &memberID, To: &r.memberID, Term: &gate.Term, Index: &index}) // fails only for a removed member
+	})
 }
 
 // findUndecidedAsLeader precedes a current read in term. It returns nil, without a lock, unless a commit is overdue.
 func (r *replica) findUndecidedAsLeader(term uint64) (*insync.Undecided, error) {
 	gate := r.role.Load().gate
-	if gate == nil || gate.term != term {
+	if gate == nil || gate.Term != term {
 		return nil, r.newNotLeaderError()
 	}
-	if deadline := time.Duration(gate.readDeadline.Load()); deadline == 0 || r.config.LeaseClock() < deadline {
+	if !gate.IsOverdue() {
 		return nil, nil
 	}
 	r.mutex.Lock()
@@ -105,30 +72,23 @@ func (r *replica) findUndecidedAsLeader(term uint64) (*insync.Undecided, error) 
 }
 
 func (r *replica) openGateLocked() {
-	r.gate = &commitGate{term: r.status.term, tracker: insync.NewTracker(inSyncLimits), acknowledgements: map[uint64]acknowledgement{}}
+	r.gate = &commitGate{Gate: insync.NewGate(r.status.term, r.tail, inSyncLimits, r.config.LeaseClock)}
 	r.gate.lifetime, r.gate.endLifetime = context.WithCancel(r.lifetime)
 	// Excluding a dead predecessor now overlaps the sync of this term's first entry.
 	if previous := r.messenger.remotes[r.messenger.lastLeaderID]; previous != nil &&
 		(previous.disconnected == nil || time.Since(previous.clockSample.arrivalTime) >= inSyncLimits.StallTimeout) {
-		r.gate.tracker.HandleDisconnection(previous.memberID)
+		r.gate.HandleDisconnection(previous.memberID)
 	}
 }
 
-func (r *replica) getCommitLimitLocked() uint64 {
-	limit, _ := r.gate.tracker.GetCommitLimit(r.tail.ListSets())
-	return max(limit, r.status.commit)
-}
-
 func (r *replica) recordConfirmationLocked(memberID, incarnation, index uint64) {
-	r.gate.tracker.HandleConfirmation(memberID, incarnation, index, r.store.GetMembership().ListVoters(), time.Now())
+	r.gate.HandleConfirmation(memberID, incarnation, index, r.store.GetMembership().ListVoters(), time.Now())
 }
 
 // stepLocked passes a member's message to the Raft library, after lowering an acknowledgement to the commit limit.
 func (r *replica) stepLocked(message *raftpb.Message) {
-	if gate := r.gate; gate != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == gate.term {
-		held, index := gate.acknowledgements[message.GetFrom()], min(message.GetIndex(), r.getCommitLimitLocked())
-		gate.acknowledgements[message.GetFrom()] = acknowledgement{max(held.index, message.GetIndex()), max(held.releasedIndex, index)}
-		message.Index = &index
+	if gate := r.gate; gate != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == gate.Term {
+		message.Index = new(gate.HandleAcknowledgement(message.GetFrom(), message.GetIndex(), r.status.commit))
 	}
 	_ = r.node.Step(message) // fails only for a response from a removed member
 }
@@ -151,7 +111,7 @@ func (r *replica) excludeMember(gate *commitGate, exclusion insync.Exclusion) {
 		r.mutex.Lock()
 		defer r.unlockAndSend()
 		if slices.Contains(r.tail.ListSets(), exclusion.Set) {
-			gate.tracker.FinishExclusion(exclusion)
+			gate.FinishExclusion(exclusion)
 		}
 	}
 }
@@ -173,7 +133,7 @@ func (r *replica) confirmStopped(_ context.Context, stopped *ringpb.Member) (*ri
 				return nil, errkind.NotPermitted.Errorf("ring member %s is running", member.Name)
 			}
 			r.config.Logger.Warn("ring leader excludes a member at the operator's request", "member", member.Name)
-			r.gate.tracker.FinishExclusion(insync.Exclusion{Set: set, Member: member})
+			r.gate.FinishExclusion(insync.Exclusion{Set: set, Member: member})
 			isKnown = true
 		}
 	}
@@ -188,7 +148,7 @@ func (r *replica) describeBlockedGateLocked() string {
 	if r.gate == nil {
 		return ""
 	}
-	limit, limiting := r.gate.tracker.GetCommitLimit(r.tail.ListSets())
+	limit, limiting := r.gate.GetCommitLimit(r.tail.ListSets())
 	if limit >= r.status.last.Index || r.isActiveLocked(limiting.Member.MemberId) {
 		return ""
 	}

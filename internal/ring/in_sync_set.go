@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
@@ -66,7 +65,7 @@ func (r *replica) withdrawWitness(ctx context.Context, stopping *ringpb.Particip
 
 // planInSyncSetLocked drops the members that lag, and has the leader's next entry carry a new set if one is due.
 func (r *replica) planInSyncSetLocked() {
-	tracker, sets, membership, now := r.gate.tracker, r.tail.ListSets(), r.store.GetMembership(), time.Now()
+	tracker, sets, membership, now := r.gate.Tracker, r.tail.ListSets(), r.store.GetMembership(), time.Now()
 	r.recordConfirmationLocked(r.memberID, r.getIncarnationLocked(), r.gate.ownIndex)
 	tracker.HandleTick(sets, membership.ListVoters(), now)
 	current, previous := r.leadership, r.tail.GetNewestSet()
@@ -99,7 +98,7 @@ func (r *replica) announceSyncLocked() {
 	if r.gate == nil || !r.tail.HasWitnesses() {
 		return
 	}
-	r.gate.deadlines = append(r.gate.deadlines, syncDeadline{r.appender.synced.Index, r.config.LeaseClock() + lease.Duration})
+	r.gate.HandleSync(r.appender.synced.Index)
 	// Those that are not listed are told too, because their lag decides when they are.
 	for _, member := range r.store.GetMembership().Members {
 		if member.Id != r.memberID {
@@ -116,11 +115,7 @@ func (r *replica) confirmEntriesLocked() {
 		return
 	}
 	position := recovery.Position{Term: r.status.term, Index: min(leader.synced.Index, r.status.last.Index)}
-	if r.tail.GetConfirmed().IsBefore(position) && !r.hasPeerLeasesLocked() {
-		r.tail.Confirm(position)
-		if r.standby.confirmedLeaderID = leader.memberID; r.tail.HasWitnesses() {
-			r.standby.earliestStart = r.config.LeaseClock() + lease.MaxWait
-			r.scheduleEnvelopeLocked(leader)
-		}
+	if r.standby.Confirm(leader.memberID, position) && r.tail.HasWitnesses() {
+		r.scheduleEnvelopeLocked(leader)
 	}
 }

@@ -107,7 +107,7 @@ func (r *replica) newEnvelopeLocked() *ringpb.RaftEnvelope {
 		UnixNano: r.config.Now().UnixNano(), ReplicatedLogIndex: r.messenger.replicatedIndex,
 		Incarnation: r.getIncarnationLocked(), ConfirmedTerm: confirmed.Term, ConfirmedIndex: confirmed.Index,
 	}
-	if synced := r.appender.synced; r.gate != nil && synced.Term == r.gate.term {
+	if synced := r.appender.synced; r.gate != nil && synced.Term == r.gate.Term {
 		envelope.SyncedTerm, envelope.SyncedIndex = synced.Term, synced.Index
 	}
 	return envelope
@@ -158,7 +158,7 @@ func (r *replica) receiveMessages(_ context.Context, caller *rpc.Caller, data []
 	}
 	remote.synced = recovery.SelectLater(remote.synced, recovery.Position{Term: envelope.SyncedTerm, Index: envelope.SyncedIndex})
 	if r.gate != nil {
-		if envelope.ConfirmedTerm != r.gate.term {
+		if envelope.ConfirmedTerm != r.gate.Term {
 			envelope.ConfirmedIndex = 0
 		}
 		r.recordConfirmationLocked(envelope.SenderId, envelope.Incarnation, envelope.ConfirmedIndex)

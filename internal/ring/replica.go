@@ -123,7 +123,8 @@ func (r *replica) initialize() (err error) {
 		term: logState.Term, commit: max(logState.Commit, applied.Index), last: r.log.GetLast(),
 		membershipChangeIndex: r.log.GetMembershipChangeIndex(),
 	}
-	r.tail, r.standby.leaseExpiries = insync.NewTail(applied, r.store.GetInSyncSet()), map[recovery.Position]time.Duration{}
+	r.tail = insync.NewTail(applied, r.store.GetInSyncSet())
+	r.standby.Standby = insync.NewStandby(r.memberID, r.incarnation, r.tail, r.config.LeaseClock)
 	if applied.Index < r.status.last.Index {
 		entries, err := r.log.Entries.Entries(applied.Index+1, r.status.last.Index+1, math.MaxUint64)
 		if err != nil {

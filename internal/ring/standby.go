@@ -3,8 +3,6 @@ package ring
 import (
 	"context"
 	"errors"
-	"maps"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +12,6 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/insync"
-	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/witness"
@@ -31,47 +28,26 @@ const (
 
 var errNotListed = errors.New("is not in the in-sync set, because it has restarted or fallen behind")
 
-// standby is the state with which a member answers current reads without a leader. Times are on Config.LeaseClock.
+// standby is a member's insync.Standby, with what its status and headers report.
 type standby struct {
-	leaseExpiries   map[recovery.Position]time.Duration // by in-sync set
-	peerLeaseExpiry time.Duration
-	problem         error // of the last attempt to renew the leases
-
-	confirmedLeaderID uint64        // the leader to which the member last confirmed an entry
-	earliestStart     time.Duration // when that leader has applied the entry, or treats it as undecided
-
-	// What headers report.
+	*insync.Standby
+	problem                error // of the last attempt to renew the leases
 	isActive, hasUndecided bool
-}
-
-func (r *replica) hasPeerLeasesLocked() bool {
-	return r.standby.peerLeaseExpiry != 0 && r.config.LeaseClock() < r.standby.peerLeaseExpiry
 }
 
 func (r *replica) isLeaderlessLocked() bool {
 	return r.status.leaderID == raft.None && r.election.CountLeaderlessTicks() >= standbyDelayTicks
 }
 
-// getStandbyExpiryLocked returns the time until which no entry commits that this member has not confirmed, or zero.
-func (r *replica) getStandbyExpiryLocked() time.Duration {
-	if !r.isLeaderlessLocked() || !r.tail.IsListed(r.memberID, r.incarnation) || r.config.LeaseClock() < r.standby.earliestStart {
-		return 0
-	}
-	expiry := time.Duration(math.MaxInt64)
-	for _, set := range r.tail.ListSets() {
-		expiry = min(expiry, r.standby.leaseExpiries[set.GetPosition()])
-	}
-	return expiry
-}
+func (r *replica) isStandbyLocked() bool { return r.isLeaderlessLocked() && r.standby.MayAnswer() }
 
 // renewStandbyLeases holds the witnesses' leases whenever the member has no leader.
 func (r *replica) renewStandbyLeases() {
 	for goroutine.Sleep(r.lifetime, tickInterval) {
 		r.mutex.Lock()
-		sets, isLeaderless, isListed := r.tail.ListSets(), r.isLeaderlessLocked(), r.tail.IsListed(r.memberID, r.incarnation)
+		sets, isLeaderless, isListed := r.tail.ListSets(), r.isLeaderlessLocked(), r.standby.IsListed()
 		r.mutex.Unlock()
 		var problem error
-		expiries := map[recovery.Position]time.Duration{}
 		switch {
 		case !isLeaderless:
 		case len(sets) == 0 || len(sets[len(sets)-1].Witnesses) == 0:
@@ -82,21 +58,20 @@ func (r *replica) renewStandbyLeases() {
 			for i := 0; i < len(sets) && problem == nil; i++ {
 				expiry := r.config.LeaseClock() + witness.LeaseDuration
 				if problem = r.server.witness.AcquireLease(r.lifetime, r.clusterID, sets[i], r.memberID); problem == nil {
-					expiries[sets[i].GetPosition()] = expiry
+					r.mutex.Lock()
+					r.standby.RecordLease(sets[i], expiry)
+					r.mutex.Unlock()
 				}
 			}
 		}
-		r.updateStandby(expiries, problem)
+		r.publishStandby(problem)
 	}
 }
 
-func (r *replica) updateStandby(expiries map[recovery.Position]time.Duration, problem error) {
+func (r *replica) publishStandby(problem error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s, now := &r.standby, r.config.LeaseClock()
-	maps.DeleteFunc(s.leaseExpiries, func(_ recovery.Position, expiry time.Duration) bool { return expiry <= now })
-	maps.Copy(s.leaseExpiries, expiries)
-	isActive := now < r.getStandbyExpiryLocked()
+	s, isActive := &r.standby, r.isStandbyLocked()
 	if isActive != s.isActive {
 		r.config.Logger.Info("ring member changed whether it answers current reads without a leader", "is_standby", isActive)
 	}
@@ -105,23 +80,18 @@ func (r *replica) updateStandby(expiries map[recovery.Position]time.Duration, pr
 	r.publishRoleLocked()
 }
 
-// readStandby serves ringpb.MethodReadStandby. It needs no revocations: the member confirms nothing while a peer's lease
-// lasts, and a peer starts a new session when the entry in its grants changes.
+// readStandby serves ringpb.MethodReadStandby. A peer starts a new lease session when the entry in its grants changes.
 func (r *replica) readStandby(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
 	identities, err := ringpb.UnpackIdentities(query.Identities)
 	if err != nil {
 		return err
 	}
 	r.mutex.Lock()
-	expiry, now := r.getStandbyExpiryLocked(), r.config.LeaseClock()
-	if now >= expiry {
+	if !r.isStandbyLocked() {
 		r.mutex.Unlock()
 		return errkind.Unavailable.Errorf("ring member %s is not a standby", r.config.Name)
 	}
-	undecided, isRenewed := r.tail.GetUndecided(r.status.commit), query.Lease != nil && now+lease.MaxWait <= expiry
-	if isRenewed {
-		r.standby.peerLeaseExpiry = now + lease.MaxWait
-	}
+	undecided, isRenewed := r.tail.GetUndecided(r.status.commit), query.Lease != nil && r.standby.GrantPeerLease()
 	r.mutex.Unlock()
 
 	err = r.readPointers(identities, undecided, answer)
@@ -138,9 +108,9 @@ func (r *replica) readStandby(_ context.Context, query *ringpb.Query, answer *ri
 func (r *replica) decideEntries() {
 	for goroutine.Sleep(r.lifetime, tickInterval) {
 		r.mutex.Lock()
-		confirmed, leaderID, sets, commitIndex := r.tail.GetConfirmed(), r.standby.confirmedLeaderID, r.tail.ListSets(), r.status.commit
+		confirmed, leaderID, sets, commitIndex := r.tail.GetConfirmed(), r.standby.GetLeaderID(), r.tail.ListSets(), r.status.commit
 		// Which members are a majority is unknown during a membership change.
-		isNeeded := r.standby.hasUndecided && r.getStandbyExpiryLocked() != 0 && confirmed.Index > commitIndex && !r.hasPendingMembershipChangeLocked()
+		isNeeded := r.standby.hasUndecided && r.isStandbyLocked() && confirmed.Index > commitIndex && !r.hasPendingMembershipChangeLocked()
 		membership := r.store.GetMembership()
 		r.mutex.Unlock()
 		if !isNeeded {
@@ -187,7 +157,7 @@ func (r *replica) commitWithoutLeader(position recovery.Position, leaderID uint6
 }
 
 func (r *replica) describeStandbyLocked(status *ringpb.MemberStatus) {
-	status.IsInSync = r.tail.IsListed(r.memberID, r.incarnation)
+	status.IsInSync = r.standby.IsListed()
 	if r.standby.problem != nil && !r.standby.isActive {
 		status.StandbyProblem = r.standby.problem.Error()
 	}

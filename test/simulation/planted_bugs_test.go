@@ -36,7 +36,7 @@ var plantedBugs = []plantedBug{
 		{"internal/ring/storage.go", "verifyWithMark(highWater mark) (isVerified bool, err error) {", "$0 return true, nil"},
 	}},
 	{"committing without the in-sync members", []patch{
-		{"internal/ring/gate.go", "return max(limit, r.status.commit)", "return max(limit, r.status.last.Index)"},
+		{"internal/ring/insync/gate.go", "return max(limit, commitIndex)", "return max(limit, 1<<62)"},
 	}},
 	{"excluding a standby before its lease has expired", []patch{
 		{"internal/ring/witness/service.go", "if delay > 0 &&", "if false &&"},

@@ -69,6 +69,8 @@ func (p phase) runTraffic(ctx context.Context, loadRate float64) {
 		}
 	})
 	sources.Wait()
+	// A machine whose last operation was early must not write to the next barrier during a fault that the run includes.
+	_ = bench.SleepUntil(ctx, start.Add(p.Duration))
 	p.latencies.SetElapsed(AllLoads, max(time.Since(start), p.Duration), 0)
 }
 

@@ -87,14 +87,14 @@ func (t *Tail) HasWitnesses() bool {
 	return slices.ContainsFunc(t.sets, func(set *ringpb.InSyncSet) bool { return len(set.Witnesses) > 0 })
 }
 
-// IsListed reports whether a set is applied, and it and every later one list the given run of a member.
-func (t *Tail) IsListed(memberID, incarnation uint64) bool {
+// isListed reports whether a set is applied, and it and every later one list the given run of a member.
+func (t *Tail) isListed(memberID, incarnation uint64) bool {
 	return len(t.sets) > 0 && t.sets[0].LogIndex <= t.applied.Index &&
 		!slices.ContainsFunc(t.sets, func(set *ringpb.InSyncSet) bool { return set.FindMember(memberID).GetIncarnation() != incarnation })
 }
 
-// Confirm records that the member is about to confirm the entry at position to the leader of that entry's term.
-func (t *Tail) Confirm(position recovery.Position) {
+// confirm records that the member is about to confirm the entry at position to the leader of that entry's term.
+func (t *Tail) confirm(position recovery.Position) {
 	t.confirmed, t.confirmedIndex = position, max(t.confirmedIndex, position.Index)
 }
 
