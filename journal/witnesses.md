@@ -56,3 +56,51 @@ stalls. The model now has the leader's reads and both halves of the rule, and `T
 | Refusing the commit refuses the write | `echo x > f` succeeded, because its `open` now worked and the shell ignores the result of `close`. Opening for writing now needs a leader. So does a restore that changes nothing |
 | The library's transfer of leadership still works | It waits for acknowledgements, which are held until the leader's own stalled sync ends. The leader now tells a follower to campaign |
 
+## What it costs
+
+`pumalo bench ring` on an idle 32-core machine with one disk, 94f0f43 against 4690e67 with 15 witnesses, three alternating runs.
+
+| | Before | With witnesses | Medians |
+|---|---|---|---|
+| One caller's commit, ms | 1.16, 1.03, 1.10 | 1.30, 1.33, 1.35 | +21% |
+| One caller's read, ms | 0.23, 0.22, 0.22 | 0.23, 0.23, 0.23 | |
+| Most commits/s, thousands | 243, 284, 274 | 234, 247, 242 | -12% |
+| Reads/s, millions | 1.41, 1.45, 1.37 | 1.37, 1.37, 1.38 | -2% |
+| 150,000 commits/s for 15 s, 2 million identities: p50, ms | 5.6, 5.6, 5.4 | 6.2, 6.8, 6.3 | +13% |
+| Their p99, ms | 19, 28, 27 | 155, 28, 31 | +13% |
+| Write pause, leader killed, ms | 23, 28, 35 | 40, 27, 30 | +9% |
+| Write pause, leader stopped, ms | 743, 735, 743 | 735, 743, 743 | |
+| One caller's `chmod` on separate machines (7a54f0f against 6fe3872), ms | 12.5, 12.2, 12.2 | 13.0, 12.8, 12.5 | +4% |
+
+The aim was 10%, and one machine misses it for commits. The guess was that the notice and the confirmation hide behind the followers'
+syncs, which start half a round trip after the leader's. The likely reason why they do not is that the syncs of one disk end together,
+which leaves a whole round trip to the slowest of four after them; that was not isolated, and neither was the p99 of 155 ms.
+Confirming on receipt would hide it, but then a leader that dies during its sync leaves an entry that nobody can decide.
+
+## Write availability
+
+`go test ./internal/ring -v -run WriteAvailability -ring.availability-trials 200`, on the fake clock. One random member of five falls
+silent, and at the same instant each of 15 witnesses does with some probability. The mean pause includes the failures of the leader.
+
+| | Failures that block writes | Mean pause of the others, ms |
+|---|---|---|
+| No witnesses | 0 of 200 | 138 |
+| No witness fails | 0 | 255 |
+| 10% of them | 0 | 252 |
+| 30% | 7 | 254 |
+| 50% | 99 | 263 |
+| 70% | 191 | 315 |
+
+On separate machines a killed follower costs at most 33 ms, and a stopped or cut-off one 141 to 166 ms, where it cost nothing before.
+Only failures within about two seconds of each other combine, because the ring replaces absent witnesses and drops an absent member.
+So what blocks writes is one event that takes a member and most always-on peers, such as a rack's power, or a partition with most
+witnesses on the minority's side. Those are the cases in which that member may be answering reads. `pumalo ring confirm-stopped` is the way out.
+
+## On separate machines
+
+[The figures](../docs/performance.md#without-a-majority) show loads continuing with p99 at most 1.33 times normal after a kill.
+In the run with stopped members a commit was in flight, and both survivors committed it 0.3 s after they became standbys.
+
+One load of 672 in the four runs with kills took 4.3 s, and at least two in the run with stopped members took over 16 s. All were in the class
+of loads on the mount that saves their shot. The times match a save that waits for the refusal, or for the outcome of its commit. Refusing
+as soon as there is a standby would shorten the first, but would fail saves during every slow election, so it was not done.
