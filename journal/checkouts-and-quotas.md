@@ -61,3 +61,12 @@ With four writing peers on the simulated clock, the last save came 0.5 s after t
 Three ways around a quota needed rules of their own. An endless write never commits, so writes are checked too. A refused save
 used to be kept as a conflict, which would have stored the refused bytes for 48 hours. And a loop that ignores the error would upload
 what remains of the quota on each turn, so it is refused at once after eight.
+
+## Cost
+
+With 1,000 checkouts and 100 quotas the median save rate changed by +0.8%, the create rate by -0.9% and the median shot load by -0.8%, all inside
+the range of the runs without them ([figures](../docs/performance.md#under-checkouts-and-quotas)). The slowest load varies by 25% between runs, so those
+runs cannot resolve 3% in the tail. In a profile of a saving peer, admission took 1.7% of its CPU. Half of that was a map of growth by quota, now a slice.
+
+Both sides of that comparison check the head record. What that check costs a cluster that uses neither feature was not timed by itself. It was
+about 1% of a ring member's CPU in the same profile.
