@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -292,6 +293,24 @@ func TestRestartedMemberAnswersNoRead(t *testing.T) {
 		f.requireUnreadable(f.client)
 		status, _ := f.client.GetStatus(f.newContext())
 		require.Contains(f.t, status.Members[0].StandbyProblem, "has restarted")
+	})
+}
+
+// TestLastKnownIsReadFromARebootedMinority varies the delay, so that the outage becomes known at each stage of a pass.
+func TestLastKnownIsReadFromARebootedMinority(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		last := f.incrementCounter()
+		time.Sleep(2 * time.Second)
+		for _, member := range f.Members {
+			member.CutPower(vfs.CrashCloneCfg{})
+		}
+		f.Members[0].Start()
+		for delay := time.Millisecond; delay < 100*time.Millisecond; delay += 7 * time.Millisecond {
+			f.Members[0].Endpoint.SetDelay(delay)
+			lastKnown, err := f.NewClient(nil).GetLastKnown(f.newContext())
+			require.NoError(f.t, err)
+			require.Equal(f.t, last, lastKnown)
+		}
 	})
 }
 

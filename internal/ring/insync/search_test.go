@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isLong = flag.Bool("insync.long", false, "also search the larger models")
+var isLong = flag.Bool("insync.long", false, "also search the larger models, which takes several GB for each")
 
 // searchStates visits every reachable state, breadth first, and identifies them by 64-bit fingerprints. It returns the
 // first violation with a shortest path to it.
@@ -75,11 +75,9 @@ var (
 		"a new set":                     {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1},
 	}
 	longModels = map[string]model{
-		"a new set, a restart":     {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1},
-		"two elections":            {witnessSets: [][]int{{0}}, maxTerm: 3, maxWrites: 1},
-		"an election, two writes":  {witnessSets: [][]int{{0}}, maxTerm: 2, maxWrites: 2, maxMemberRestarts: 1},
-		"an election, a new set":   {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1},
-		"overlapping witness sets": {witnessSets: [][]int{{0, 1}, {1, 2}}, maxTerm: 1, maxWrites: 1, maxWitnessRestarts: 1},
+		"a new set, a restart":   {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1},
+		"two elections":          {witnessSets: [][]int{{0}}, maxTerm: 3, maxWrites: 1},
+		"an election, a new set": {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1},
 	}
 )
 

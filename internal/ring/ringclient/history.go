@@ -196,6 +196,7 @@ func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error)
 		}
 		passErr := errkind.Unavailable.Errorf("no reachable ring member has applied commit index %d", observedIndex)
 		switch err := c.waitForNextPass(ctx, pass, passErr); {
+		case err != nil && !acceptsUnverified && ctx.Err() == nil && c.lifetime.Err() == nil: // the outage became known during this pass
 		case err != nil && header != nil:
 			return header, fmt.Errorf("%w; %w", err, &pointer.LaggingError{Index: id.CommitIndex(header.CommitIndex)})
 		case err != nil:
