@@ -138,7 +138,9 @@ type model struct {
 	standby                                                   int
 	witnessSets                                               [][]int
 	maxTerm, maxWrites, maxMemberRestarts, maxWitnessRestarts uint8
-	omittedRule                                               rule
+	// lacksOwnWitness shrinks the search: the standby neither needs its own lease nor can be excluded through it.
+	lacksOwnWitness bool
+	omittedRule     rule
 }
 
 func (m *model) has(checked rule) bool { return checked != m.omittedRule }
@@ -213,7 +215,7 @@ func (m *model) findAnswer(s *modelState) (write uint8, canAnswer bool) {
 			quorum--
 		}
 		if s.listedIncarnations[set] != s.incarnation && m.has(restartedMemberIsUnlisted) ||
-			!s.witnesses[selfWitness].leases[set] && m.has(standbyNeedsOwnWitness) ||
+			!s.witnesses[selfWitness].leases[set] && m.has(standbyNeedsOwnWitness) && !m.lacksOwnWitness ||
 			m.countWitnesses(set, func(witness int) bool { return s.witnesses[witness].leases[set] }) < quorum {
 			return 0, false
 		}
@@ -277,8 +279,11 @@ func (m *model) visitSuccessors(s *modelState, apply applyStep) {
 		}
 	}
 	for set := range int(s.setCount) {
-		for _, witness := range append([]int{selfWitness}, m.witnessSets[set]...) {
+		for _, witness := range m.witnessSets[set] {
 			m.visitWitnessSteps(s, witness, set, apply)
+		}
+		if !m.lacksOwnWitness {
+			m.visitWitnessSteps(s, selfWitness, set, apply)
 		}
 	}
 	if write, canAnswer := m.findAnswer(s); canAnswer {

@@ -77,7 +77,7 @@ var (
 	longModels = map[string]model{
 		"a new set, a restart":   {witnessSets: [][]int{{0}, {1}}, maxTerm: 1, maxWrites: 1, maxMemberRestarts: 1},
 		"two elections":          {witnessSets: [][]int{{0}}, maxTerm: 3, maxWrites: 1},
-		"an election, a new set": {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1},
+		"an election, a new set": {witnessSets: [][]int{{0}, {1}}, maxTerm: 2, maxWrites: 1, lacksOwnWitness: true},
 	}
 )
 
