@@ -96,3 +96,15 @@ So archiving a byte costs more CPU than storing it, and only the pace keeps it f
 Sixteen were planted, one at a time. Twelve failed a test at once. Four survived, and each got a test: old fragments removed
 before their successors exist, a holder that gives up its own slot's fragments on request, a collection that ignores
 fragments without a block, and an encoder that does not adopt a newer stamp.
+
+## 33 of 60
+
+The first count left out history and headers. With both, the studio took 5.02 times its data.
+
+| Option | Stored | Price |
+|---|---|---|
+| 15 of 60 for small blocks | 5.00 | Not enough |
+| 20 of 60 for small blocks | 4.97 | Half of 600 peers off hides some directory in 7% of the cases |
+| 33 of 60 for data blocks, chosen | 4.97 | Killing 30 of 100 peers breaks a group in 9e-5 of the trials, not 5e-6; killing 180 of 600, in 9% and not 4% |
+
+All three are calculated. `TestStudioMeetsTargets` now counts every header.

@@ -27,7 +27,7 @@ partition shrink the code, and then heals it.
 | Many slots of one group are absent | Churn reaches 24 of 60 by chance about once in 100 days in some group, which then stops repairing |
 | The cluster has fewer than 80% of its usual peers | Chosen. Peers that leave for good are replaced by new ones, and 600 peers have little noise |
 
-Outside a shortage a slot waits for an hour, and a group for 7 such slots. Repair reads whole blocks however few fragments
+Outside a shortage a slot waits for an hour, and a group for 7 such slots (6 since the code is 33 of 60). Repair reads whole blocks however few fragments
 it replaces, so that threshold divides the disk reads, to about 7 MB/s for each peer. In `TestChurnIsRepairedLazilyAndOnce`, a
 day of churn lost 2,123 slots and moved 1,943, and no group had more than 13 of its 28 spare slots absent. The price is paid
 in a mass failure during such churn: with 30% of 600 peers failing, a group that lacks 10 slots breaks with a probability of
@@ -77,6 +77,29 @@ Two local clusters of 100 peers side by side, after 200 MiB and 3,000 small file
 
 Encoding left about 10 MiB more anonymous memory for five minutes, in connections and buffers. Additions use the connection
 for small messages, which closes after five idle minutes and not after an hour.
+
+## The cost to the foreground
+
+On 32 four-core machines, a switch that was not committed stopped or slowed the archive between runs of the shot load, with a backlog
+throughout. p50/p99 in ms:
+
+| Each peer sends | Runs | Mean | p99s | Saves/s |
+|---|---|---|---|---|
+| Nothing | 8 | 226/596 | 497-697 | 13,000, 14,500 |
+| 12.5 MiB/s, each request paced | 8 | 251/673 | 560-821 | 13,100, 11,500 |
+| 3.1 MiB/s, each request paced | 8 | 232/600 | 537-661 | 12,500, 13,300 |
+| On other machines: nothing | 7 | 232/569 | 487-697 | |
+| There, 12.5 MiB/s in bursts of 4 MiB | 3 | 263/569 | 525-613 | |
+
+The guess was that a burst, which fills a gigabit link for 30 ms, delayed the loads. Pacing each request gained nothing beyond the noise
+(11% at the median, against 13%); it stays because the lower rate was measured with it. The cost follows the bytes. A profile of 64 local
+peers is flat: 30 ms of CPU for each MB of fragments, a quarter in system calls, and a twentieth in encoding.
+
+3.1 MiB/s is too slow: the studio's peak of small saves needs 3.9, and its fragment repair would keep an encoder busy for three quarters
+of the time. The default is now 6.25 MiB/s, which by interpolation costs 5%; it was not measured. Slowing down only while the local mount is
+in use was not built, because a busy machine also receives from idle ones.
+
+While blocks only wait, the probes add 3.5% to the CPU time of 64 local peers under the shot load.
 
 ## Dropped
 

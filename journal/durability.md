@@ -81,7 +81,8 @@ check now requires 0.9 to 1.5 times the prediction, and the studio's link share 
 A loss of archived data was too rare even here, so only the direct simulation checks the splitting.
 
 The exposure of a new block was measured by stopping its holders at random times within 2 s. 10 of 40 blocks became
-unreadable, and 11 of 40 on later code, so its mean square is 1.05 s² (standard error 0.2); the model's probe, timeout and sending give 1.04. The studio's
+unreadable, and 11 of 40 on later code, so its mean square is 1.05 s² (standard error 0.2); the model's probe, timeout and sending give 1.04. The test first
+allowed 3.0 s², at which the studio would miss its goal; it now allows the model's figure and two standard deviations. The studio's
 figure adds 0.5 s, for listing buckets of 125,000 blocks over 1 Gbit/s. That allowance is calculated, not measured. With
 0.95 s instead, the total falls to 1,000 years.
 
@@ -99,7 +100,8 @@ read took 5.4 s at 30%, 6.2 s at 60%, and 13.3 s at 50%, which fails that test's
 
 The only hour-long absence is no clean measurement. The machine's disk was full for 8 minutes of it, and the survivors' stores
 shrank by 222 MB, about the size of their fragments, which peers evict when space is short. The test passed, because it took the net
-growth. It now adds up the growth of each store separately.
+growth. It now adds up the growth of each store separately. Repeated with free space, the stores grew by 0 bytes in the
+hour.
 
 On 100 one-core machines, the first runs with 30% and 50% were wasted, because their output was cut off; a second reader 50 s after
 that 30% partition read everything. The repeated runs are in docs/performance.md. With half of the peers killed, the slowest
@@ -114,11 +116,11 @@ for 8 s. A shorter retry was not tried: after the 60% partition a read succeeded
   nine times the main risk if only complete members reacted.
 - **Substitutes.** In the simulation, a writer's stale list of holders put a block on peers that did not watch each other, and
   it was lost (1 of about 11 runs of the scenario). After substitutes archived at their next probe, one left before that
-  (1 of about 130). They now start at the write, and the model has a term for the rest. The scenario lets a substitute live for a
-  second, because nothing protects a block from its departure at once.
+  (1 of about 130). They now start at the write, and the model has a term for the rest. The scenario lets a substitute live for
+  350 ms, because nothing protects a block from its departure at once.
 - **Two planted bugs escaped at first**, in 16 seeds. The convergence check now compares each fragment with the encoding of a
   whole copy, and each bug runs with the scenario that can expose it.
 - **A fault of the simulator.** Seed 39 of 100 reported a fragment holder that never answered. The checker had called it from a
   peer's process, so the link's goroutine stopped when that peer was killed. The checker now calls from the simulator's own process.
 - **Idle memory.** With 1,000 peers, the p99 of an idle peer rose from 43 to 61 MiB, measured two minutes after archiving. The cause
-  was not examined.
+  is in node-memory.md.

@@ -21,6 +21,16 @@ Elapsed times were within the noise. A fixed higher `GOGC` or a ballast was not 
 keep the memory, and 1,000 of them must fit on one machine. The tuner returns to the default at the first collection
 after the load ends, which Go forces within two minutes.
 
+## An idle node kept the headroom
+
+Archiving makes every peer busy for a moment. On 64 peers that had archived 600 MiB, the mean was 90 MiB, with 60 MiB of heap in use, and Go
+returns such memory over about five minutes. A node now returns it after 15 s of idleness. With 1,000 peers, two minutes after 256 MiB, the
+p99 fell from 61 to 51 MiB (one run each).
+
+The rest above the earlier 43 MiB is 4 MiB of program, and the connections to fragment holders, about 45 KB each, which close after five
+idle minutes. 250 peers that were all connected to each other had 58 MiB at p99, and 52 later. With data in every bucket, 1,000 peers would
+have more connections than that; this was not run.
+
 ## Large heaps waste memory
 
 A full block cache doubled too, although it has no pointers to scan. The headroom is now limited to twice the scanned

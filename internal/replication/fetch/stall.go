@@ -51,8 +51,11 @@ type fetchGroup struct {
 // reconstructLock, which it releases.
 func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	defer g.reconstructLock.Release(1)
-	fetches := selectUnfinished(g.fetches)
-	if len(fetches) == 0 || time.Since(g.reconstructEndTime) < stallDelay {
+	fetches, retryDelay := selectUnfinished(g.fetches), stallDelay
+	if g.isArchiveExhausted.Load() {
+		retryDelay = readTimeout / 2 // each attempt downloads all remaining fragments again
+	}
+	if len(fetches) == 0 || time.Since(g.reconstructEndTime) < retryDelay {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
