@@ -124,3 +124,8 @@ A late read then fails on the same evidence as the first: 8 s of multicasts that
 `status`, which earlier releases answer too. They replaced the list of recent failures that shortened the kernel's repetition of a
 read. Replacing the stalled read's own multicasts too was wrong: only those find a block in a cache, and a reader that a partial
 partition had cut off from all three holders then failed. With silent victims the slowest read took 8.3 s and 8.4 s, against 13.3 s.
+
+With the search of the caches restored, four trials with killed victims on four overloaded cores took 9.3 to 10.8 s, so one failed. A stalled
+read reconstructed its unreadable blocks every second, and now waits 4 s after a conclusive attempt. Nine trials on six cores then took 8.3 to
+9.4 s. The tenth took 12.2 s and failed, while a second cluster of 100 peers started on the same cores. The retry and the cores were not changed
+apart, and the silent trials were not repeated.

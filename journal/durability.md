@@ -71,12 +71,14 @@ parameter was fitted. Each cell is observed / predicted.
 | Release afa10f0, lifetime 150 s | 150 | 65 / 65.0 | 2 / 0.8 | 1.08 times | | |
 | With the archive, lifetime 250 s | 300 | 98 / 91.9 | 10 / 0.38 | 1.17 times | 0.55 times | 54% / 25% |
 | The same again | 240 | 76 / 73.3 | 0 / 0.38 | 1.36 times | 0.89 times | 24% / 26% |
+| With 33 of 60 and half the pace, lifetime 320 s | 240 | 65 / 58.3 | 0 / 0.21 | 1.34 times | 0.89 times | 20% / 21% |
 
 The second run failed, and lost data. Other jobs had filled the machine's disk for 8 of its 16 minutes: the logs show that
 peers evicted their fragments and could recruit no member. The model assumes free space, and the run shows what happens without it.
 
 The third run failed its check of the copied bytes, which allowed 25%. The model does not rebalance, and real peers do. The
-check now requires 0.9 to 1.5 times the prediction, and the studio's link share counts 1.5 times. It was not run again.
+check now requires 0.9 to 1.5 times the prediction, and the studio's link share counts 1.5 times. The fourth run passed that check. Two attempts before it were
+abandoned: one had a full disk again, and one exceeded the wait for the first archiving, which is now five minutes.
 
 A loss of archived data was too rare even here, so only the direct simulation checks the splitting.
 
