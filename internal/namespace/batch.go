@@ -105,6 +105,7 @@ func (b *directoryBatch) waitForPredecessor(ctx context.Context) error {
 func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operations []*pendingOperation) (*tree.Change, error) {
 	predecessor := b.predecessor
 	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
+		change.WaitsForBlocks = predecessor != nil || len(operations) > 1 // Operations gather meanwhile.
 		if predecessor != nil {
 			change.AssumeVersion(b.directory, predecessor.next)
 		}

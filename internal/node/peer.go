@@ -26,6 +26,7 @@ import (
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/purge"
 	"github.com/pumalo/pumalo/internal/quota"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -66,7 +67,7 @@ func (p *peer) start(ctx context.Context) error {
 	p.namespace = namespace.New(namespace.Config{
 		MountDirectory: p.config.Peer.Mount,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
-		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, Blocks: p.blocks, Versions: versions,
+		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
 			RecordsFileParents: p.recordsFileParents}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,
 	})
@@ -110,6 +111,14 @@ func (p *peer) start(ctx context.Context) error {
 	p.addCleanup(func() error { p.namespace.Close(); return nil })
 	p.routes.Handle("GET /metrics/cluster", newClusterMetricsHandler(p.GetStatus, quotas))
 	return p.serveWorkstation(apiConfig)
+}
+
+// newTicket returns none while the ring leader may be of a release without receipts.
+func (p *peer) newTicket() receipt.Ticket {
+	if p.credentials.GetFormatLevel() < enrollment.FormatLevelPatches {
+		return receipt.Ticket{}
+	}
+	return p.ring.NewTicket()
 }
 
 func (p *peer) openStorage(memoryCacheBytes int64) (err error) {

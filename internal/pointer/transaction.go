@@ -1,11 +1,13 @@
 package pointer
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/receipt"
 )
 
 // MaxTransactionSize limits the swaps, conditions and record writes of one transaction, taken together.
@@ -35,6 +37,18 @@ type Transaction struct {
 	// UnlinkedDirectories are those that lose their name, by a move or removal, or get another owner. The transaction
 	// waits until no workstation's kernel has that name cached.
 	UnlinkedDirectories []id.Identity
+
+	// UnsyncedBlocks, if not nil, are still being stored. The transaction is proposed only once they are synced.
+	UnsyncedBlocks *UnsyncedBlocks
+}
+
+// UnsyncedBlocks are blocks whose holders send receipts to the ring leader.
+type UnsyncedBlocks struct {
+	Ticket receipt.Ticket
+	// Copies are together enough for every block.
+	Copies receipt.Copies
+	// Wait returns once this peer knows that every block is synced, at whichever holders.
+	Wait func(context.Context) error
 }
 
 // Swap replaces an identity's pointer. A zero Expected means that the identity has no version; a zero New deletes it.

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/receipt"
 )
 
 func TestUploadSurvivesPowerLossOnAllPeers(t *testing.T) {
@@ -36,12 +37,12 @@ func TestCorkedBlocksTakeOneRoundTrip(t *testing.T) {
 		for _, writer := range c.Peers {
 			startTime := time.Now()
 			upload := writer.Service.NewUpload(1)
-			uncork := upload.Cork()
+			upload.Cork()
 			for range 40 {
 				_, err := upload.Put(t.Context(), newRandomBlock(4096))
 				require.NoError(t, err)
 			}
-			uncork()
+			upload.Uncork(receipt.Ticket{})
 			require.NoError(t, upload.Wait(t.Context()))
 			upload.Close()
 			require.Equal(t, 2*oneWayDelay, time.Since(startTime))

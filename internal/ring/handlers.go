@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -13,6 +14,8 @@ func (s *Server) registerHandlers() {
 	s.registerRawHandler(ringpb.MethodRaft, (*replica).receiveMessages)
 	s.registerRawHandler(ringpb.MethodCommit, (*replica).commitBatch)
 	s.registerRawHandler(ringpb.MethodCommitBulk, (*replica).commitBatch)
+	s.receipts = receipt.NewTable(s.config.Transport)
+	s.registerRawHandler(ringpb.MethodCommitAfterReceipts, (*replica).commitAfterReceipts)
 
 	for method, handle := range map[*rpc.Method]queryHandler{
 		ringpb.MethodRead:         (*replica).readCurrent,

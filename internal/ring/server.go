@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 )
@@ -31,6 +32,7 @@ var (
 
 // Server is a running ring member.
 type Server struct {
+	receipts  *receipt.Table
 	config    Config
 	directory *dataDirectory
 	metrics   *metrics

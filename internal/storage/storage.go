@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/receipt"
 )
 
 // Blocks stores and locates blocks. It is safe for concurrent use. Reads go through a version.Store.
@@ -25,9 +26,14 @@ type Upload interface {
 	// has too many bytes in flight. This peer can read the block as soon as Put returns. Put fails once any block has
 	// failed.
 	Put(ctx context.Context, data []byte) (id.Hash, error)
-	// Cork holds back the blocks of later Puts until uncork, so that each holder gets its share in one request. The caller
+	// Cork holds back the blocks of later Puts until Uncork, so that each holder gets its share in one request. The caller
 	// does not wait for the upload meanwhile.
-	Cork() (uncork func())
+	Cork()
+	// Uncork sends them. Unless ticket is zero, it asks their holders for receipts, and returns the copies whose receipts
+	// prove all blocks of the upload durable, or zero if there are none such.
+	Uncork(ticket receipt.Ticket) receipt.Copies
+	// IsDurable reports whether Wait would succeed at once.
+	IsDurable() bool
 	// Wait returns once every block that was put before the call is synced on three distinct peers. If a block cannot
 	// be stored, this and every later call fail with errkind.NoSpace or errkind.Unavailable. The end of ctx fails only
 	// this call.

@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -34,8 +35,10 @@ type Change struct {
 	// Supervisor may be nil.
 	Supervisor Supervisor
 
-	// BeforeCommit, if set, runs when the blocks are durable and the versions of GetResult are known. Its error ends the attempt.
+	// BeforeCommit, if set, runs before the transaction is sent, when the versions of GetResult are known. Its error ends the attempt.
 	BeforeCommit func() error
+	// WaitsForBlocks keeps the transaction from being sent, and BeforeCommit from running, while its blocks are stored.
+	WaitsForBlocks bool
 
 	snapshot *Snapshot
 	drafts   map[id.Identity]*draft
@@ -287,13 +290,25 @@ func (c *Change) buildTransaction(ctx context.Context) error {
 		return errkind.TooLarge.Errorf("the change writes %d files and directories and reads %d; the limit is %d", len(c.order), len(c.snapshot.identities), pointer.MaxTransactionSize)
 	}
 	if count := len(c.order); count > 0 && count <= maxCorkedDrafts {
-		defer c.GetUpload().Cork()()
+		c.GetUpload().Cork()
+		defer c.uncorkUpload()
 	}
 	if err := c.storeDrafts(ctx, c.order); err != nil {
 		return err
 	}
 	c.appendSwapsAndConditions()
 	return nil
+}
+
+// uncorkUpload sends the change's own blocks. If it waits for no others, the transaction can go to the leader at once.
+func (c *Change) uncorkUpload() {
+	var ticket receipt.Ticket
+	if !c.WaitsForBlocks && !slices.ContainsFunc(c.uploads, func(upload storage.Upload) bool { return upload != c.upload && !upload.IsDurable() }) {
+		ticket = c.snapshot.tree.NewTicket()
+	}
+	if copies := c.upload.Uncork(ticket); copies != 0 {
+		c.Transaction.UnsyncedBlocks = &pointer.UnsyncedBlocks{Ticket: ticket, Copies: copies, Wait: c.upload.Wait}
+	}
 }
 
 func (c *Change) appendSwapsAndConditions() {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -36,6 +37,8 @@ type Config struct {
 	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
 	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
 	NeedsLease func(identity id.Identity) bool
+	// NewTicket returns a ticket under which holders may confirm a transaction's blocks to the ring leader, or zero. Nil means zero.
+	NewTicket func() receipt.Ticket
 	// RecordsFileParents reports whether every peer keeps the ParentDirectory of a file up to date. Nil means true.
 	RecordsFileParents func() bool
 }
@@ -92,6 +95,9 @@ func New(config Config) *Tree {
 	}
 	if config.NeedsLease == nil {
 		config.NeedsLease = func(id.Identity) bool { return false }
+	}
+	if config.NewTicket == nil {
+		config.NewTicket = func() receipt.Ticket { return receipt.Ticket{} }
 	}
 	if config.RecordsFileParents == nil {
 		config.RecordsFileParents = func() bool { return true }

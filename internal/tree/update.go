@@ -98,8 +98,10 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 	transaction := &change.Transaction
 	transaction.Epoch = min(transaction.Epoch, t.Ring.GetEpoch())
 	for _, upload := range change.uploads {
-		if err := upload.Wait(ctx); err != nil {
-			return pointer.Commit{}, err
+		if transaction.UnsyncedBlocks == nil {
+			if err := upload.Wait(ctx); err != nil {
+				return pointer.Commit{}, err
+			}
 		}
 		transaction.Epoch = min(transaction.Epoch, upload.GetEpoch())
 	}
@@ -111,6 +113,7 @@ func (t *Tree) submitTransaction(ctx context.Context, change *Change) (pointer.C
 	}
 
 	commit, err := t.commitGuarded(ctx, change)
+	transaction.UnsyncedBlocks = nil // A merge stores further blocks.
 	if errors.Is(err, pointer.ErrEpochExpired) {
 		return commit, t.reconfirmUploads(ctx, change)
 	}

@@ -48,7 +48,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for _, peer := range cluster.Peers {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
-			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, Blocks: peer.Service, Versions: newVersionStore(peer.Service)}),
+			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(started.Close)

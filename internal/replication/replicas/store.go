@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/locator"
@@ -56,16 +58,27 @@ func New(config Config) *Service {
 
 // StoreAtPeer returns once target has synced blocks and published their buckets.
 func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block) (isSubstitute bool, err error) {
+	return s.StoreWithReceipts(target, blocks, nil)
+}
+
+// StoreWithReceipts is StoreAtPeer, after which target also sends receipts.
+func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Block, receipts map[receipt.Ticket]receipt.Copies) (isSubstitute bool, err error) {
 	if s.Lifetime.Err() != nil {
 		return false, peers.ErrClosed
 	}
 	ctx, cancel := context.WithTimeout(s.Lifetime, StoreTimeout)
 	defer cancel()
-	if target == s.Peers.Self {
-		return s.StoreLocally(ctx, blocks)
+	var receiptRequests []*replicationpb.ReceiptRequest
+	for ticket, copies := range receipts {
+		receiptRequests = append(receiptRequests, &replicationpb.ReceiptRequest{Ticket: ticket.ID[:], LeaderAddress: ticket.LeaderAddress, Copies: uint64(copies)})
 	}
+	if target == s.Peers.Self {
+		return s.storeAndSendReceipts(ctx, blocks, receiptRequests)
+	}
+	request := encodeStoreRequest(target, blocks)
+	request.Receipts = receiptRequests
 	var response replicationpb.StoreResponse
-	if err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, encodeStoreRequest(target, blocks), &response); err == nil {
+	if err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, request, &response); err == nil {
 		target.IsAlwaysOn.Store(response.IsAlwaysOn)
 	}
 	return response.IsSubstitute, err
@@ -92,9 +105,21 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 	}
 	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
 	if len(blocks) > 0 { // an empty request is a probe
-		response.IsSubstitute, err = s.StoreLocally(ctx, blocks)
+		response.IsSubstitute, err = s.storeAndSendReceipts(ctx, blocks, request.Receipts)
 	}
 	return response, err
+}
+
+func (s *Service) storeAndSendReceipts(ctx context.Context, blocks []blockstore.Block, requests []*replicationpb.ReceiptRequest) (isSubstitute bool, err error) {
+	if isSubstitute, err = s.StoreLocally(ctx, blocks); err != nil {
+		return false, err
+	}
+	for _, request := range requests {
+		ticket := receipt.Ticket{LeaderAddress: strings.Clone(request.LeaderAddress)} // The field aliases the request.
+		copy(ticket.ID[:], request.Ticket)
+		ticket.Send(s.Transport, receipt.Copies(request.Copies))
+	}
+	return isSubstitute, nil
 }
 
 // decodeStoreRequest returns verified blocks, which alias request.

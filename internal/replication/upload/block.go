@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
@@ -23,6 +24,9 @@ const (
 
 	// maxTargetCount limits the peers to which one round of attempts sends a block.
 	maxTargetCount = 16
+
+	// The receipts of a transaction have a bit for each of this many copies of this many blocks.
+	maxReceiptCopyCount, maxReceiptBlockCount = 4, 16
 
 	resolveTimeout = 5 * time.Second
 
@@ -57,6 +61,7 @@ type copyAttempt struct {
 	target    *peers.Peer
 	status    copyStatus
 	startTime time.Duration
+	copyBit   receipt.Copies // zero if the target sends no receipt
 }
 
 func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
@@ -70,6 +75,9 @@ type outgoingBlock struct {
 	lane      int
 	startTime time.Duration
 	done      chan struct{}
+	// ticket, unless it is zero, asks the first targets for receipts, whose bits start at firstCopyBit.
+	ticket       receipt.Ticket
+	firstCopyBit int
 
 	mu          sync.Mutex
 	block       blockstore.Block
@@ -91,37 +99,58 @@ func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
 	}
 }
 
-func (b *outgoingBlock) start() {
+// start returns the copies whose receipts prove the block durable, or zero.
+func (b *outgoingBlock) start() (required receipt.Copies) {
 	uploader := b.upload.uploader
-	if !uploader.Locator.IsVacant(b.bucket) {
-		b.startRound(nil)
-		return
+	if uploader.Locator.IsVacant(b.bucket) {
+		uploader.Locator.RecordMisses(locator.BulkLoadMissCount)
+		go b.resolveAndStartRound()
+		return 0
 	}
-	uploader.Locator.RecordMisses(locator.BulkLoadMissCount)
-	go b.resolveAndStartRound()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.startRoundLocked(nil)
+	targets := b.appendTargetsLocked(make([]*peers.Peer, 0, maxReceiptCopyCount), copyInFlight)
+	if b.ticket == (receipt.Ticket{}) || len(targets) > maxReceiptCopyCount || !b.isSafeOn(targets) {
+		return 0
+	}
+	for index := range b.attempts {
+		b.attempts[index].copyBit = 1 << (b.firstCopyBit + index)
+		required |= b.attempts[index].copyBit
+	}
+	return required
+}
+
+// isSafeOn reports whether copies on holders complete the block.
+func (b *outgoingBlock) isSafeOn(holders []*peers.Peer) bool {
+	return b.upload.uploader.Peers.CountCopies(holders) >= bucket.CopyCount && (!b.needsAlwaysOn || peers.HasAlwaysOn(holders))
 }
 
 func (b *outgoingBlock) resolveAndStartRound() {
 	uploader := b.upload.uploader
 	ctx, cancel := context.WithTimeout(uploader.Lifetime, resolveTimeout)
 	defer cancel()
-	b.startRound(uploader.ResolveMembers(ctx, b.bucket)) // without members, substitutes take the block
-}
-
-func (b *outgoingBlock) startRound(resolveErr error) {
+	err := uploader.ResolveMembers(ctx, b.bucket) // without members, substitutes take the block
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.startRoundLocked(err)
+}
+
+func (b *outgoingBlock) startRoundLocked(resolveErr error) {
 	b.attempts, b.lastError = make([]copyAttempt, 0, bucket.CopyCount), resolveErr
 	b.syncedCount, b.needsAlwaysOn = 0, b.upload.uploader.needsAlwaysOnCopy(b.bucket)
 	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelays[b.lane], b.hedgeLateCopies)
 	b.advanceLocked()
 }
 
-// getBlock returns the block, unless it needs no further copy.
-func (b *outgoingBlock) getBlock() (block blockstore.Block, isNeeded bool) {
+// getBlock returns the block and the bit of its receipt from target, unless it needs no further copy.
+func (b *outgoingBlock) getBlock(target *peers.Peer) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.block, !b.isFinished
+	if b.isFinished {
+		return block, 0, false
+	}
+	return b.block, b.attempts[b.findAttemptLocked(target)].copyBit, true
 }
 
 // recordResult is called once for each attempt.
@@ -186,7 +215,7 @@ func (b *outgoingBlock) advanceLocked() {
 	synced := b.appendTargetsLocked(make([]*peers.Peer, 0, maxTargetCount), copySynced)
 	syncedCount := uploader.Peers.CountCopies(synced)
 	isDurable := syncedCount >= bucket.CopyCount
-	if isDurable && (!b.needsAlwaysOn || peers.HasAlwaysOn(synced)) {
+	if b.isSafeOn(synced) {
 		b.finishLocked(nil)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -133,15 +134,20 @@ func (uploader *Uploader) runSender(key laneKey) {
 	goroutine.GrowStack()
 	for batch := uploader.lanes.takeBatch(key); len(batch) > 0; batch = uploader.lanes.takeBatch(key) {
 		blocks := make([]blockstore.Block, 0, len(batch))
+		receipts := map[receipt.Ticket]receipt.Copies{}
 		for _, queued := range batch {
-			if block, isNeeded := queued.getBlock(); isNeeded {
+			block, copyBit, isNeeded := queued.getBlock(target)
+			if isNeeded {
 				blocks = append(blocks, block)
+			}
+			if copyBit != 0 {
+				receipts[queued.ticket] |= copyBit
 			}
 		}
 		if len(blocks) == 0 {
 			continue
 		}
-		isSubstitute, err := uploader.Replicas.StoreAtPeer(target, blocks)
+		isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, receipts)
 		if err != nil {
 			target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
 		}

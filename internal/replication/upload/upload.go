@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
@@ -38,6 +39,7 @@ type Upload struct {
 	// corkedBlocks wait for the end of Cork, and are nil without one.
 	corkedBlocks []*outgoingBlock
 	firstFailure error
+	pendingCount int // of the values of blocks that are not nil
 }
 
 // UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
@@ -69,7 +71,7 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	uploader := u.uploader
 	cost := getBudgetCost(data)
 	if !uploader.uploadBudget.TryAcquire(cost) {
-		if u.uncork(); uploader.uploadBudget.Acquire(ctx, cost) != nil {
+		if u.Uncork(receipt.Ticket{}); uploader.uploadBudget.Acquire(ctx, cost) != nil {
 			return errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
 		}
 	}
@@ -84,6 +86,7 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 		uploader.openUploads.Store(u, nil)
 	}
 	u.blocks[hash] = block
+	u.pendingCount++
 	uploader.Pending.addBlock(hash, data)
 	uploader.uploadingBytes.Add(cost)
 	if u.corkedBlocks != nil {
@@ -96,26 +99,43 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	return nil
 }
 
-// Cork holds back the blocks of later Puts until uncork, so that each holder gets its share in one request.
-func (u *Upload) Cork() (uncork func()) {
+// Cork holds back the blocks of later Puts until Uncork, so that each holder gets its share in one request.
+func (u *Upload) Cork() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.corkedBlocks = make([]*outgoingBlock, 0, 4)
-	return u.uncork
 }
 
-func (u *Upload) uncork() {
+// Uncork sends the blocks. Unless ticket is zero, it asks their holders for receipts, and returns the copies whose receipts
+// prove all blocks of the upload durable, or zero if there are none such.
+func (u *Upload) Uncork(ticket receipt.Ticket) (required receipt.Copies) {
 	u.mu.Lock()
 	blocks := u.corkedBlocks
 	u.corkedBlocks = nil
+	isProvable := ticket != receipt.Ticket{} && len(blocks) == len(u.blocks) && len(blocks) <= maxReceiptBlockCount
 	u.mu.Unlock()
 	if len(blocks) == 0 {
-		return
+		return 0
 	}
 	defer u.uploader.holdSenders(u)()
-	for _, block := range blocks {
-		block.start()
+	for index, block := range blocks {
+		if isProvable {
+			block.ticket, block.firstCopyBit = ticket, index*maxReceiptCopyCount
+		}
+		copies := block.start()
+		required, isProvable = required|copies, isProvable && copies != 0
 	}
+	if !isProvable {
+		return 0
+	}
+	return required
+}
+
+// IsDurable reports whether Wait would succeed at once.
+func (u *Upload) IsDurable() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.firstFailure == nil && u.pendingCount == 0
 }
 
 func getBudgetCost(data []byte) int64 { return int64(len(data)) + replicationpb.BlockOverheadBytes }
@@ -130,6 +150,7 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 		uploader.uploadedBytes.Add(float64(len(block.Data)))
 	}
 	u.mu.Lock()
+	u.pendingCount--
 	if u.blocks[block.Hash] = nil; u.firstFailure == nil {
 		u.firstFailure = err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/receipt/receiptpb"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -46,23 +47,29 @@ type pendingCommit struct {
 // Commit implements pointer.Ring.
 func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
 	c.leases.BeginCommit(ctx, transaction)
-	commit, err := c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction))
+	commit, err := c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction), transaction.UnsyncedBlocks)
 	c.leases.EndCommit(transaction, commit, err)
 	return commit, err
 }
 
 // AdvanceEpoch implements pointer.Ring.
 func (c *Client) AdvanceEpoch(ctx context.Context, expected id.Epoch) (pointer.Commit, error) {
-	return c.commitEncoded(ctx, &ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)})
+	return c.commitEncoded(ctx, &ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)}, nil)
 }
 
-func (c *Client) commitEncoded(ctx context.Context, transaction *ringpb.Transaction) (pointer.Commit, error) {
+func (c *Client) commitEncoded(ctx context.Context, transaction *ringpb.Transaction, blocks *pointer.UnsyncedBlocks) (pointer.Commit, error) {
 	if err := transaction.Validate(); err != nil {
 		return pointer.Commit{}, err
 	}
 	pending := &pendingCommit{transaction: transaction, done: make(chan struct{})}
-	if !c.commits.enqueueIfBusy(pending) {
-		c.sendBatch(ctx, []*pendingCommit{pending})
+	if blocks != nil && !c.commits.activateIfIdle() {
+		if err := blocks.Wait(ctx); err != nil {
+			return pointer.Commit{}, err
+		}
+		blocks = nil
+	}
+	if blocks != nil || !c.commits.enqueueIfBusy(pending) {
+		c.sendBatch(ctx, []*pendingCommit{pending}, blocks)
 		if next := c.commits.takeNext(); next != nil {
 			go c.sendQueuedBatches(next)
 		}
@@ -133,7 +140,7 @@ func newOutcomeUnknownError(cause error) error {
 func (c *Client) sendQueuedBatches(commits []*pendingCommit) {
 	goroutine.GrowStack()
 	for ; commits != nil; commits = c.commits.takeNext() {
-		c.sendBatch(context.Background(), commits)
+		c.sendBatch(context.Background(), commits, nil)
 	}
 }
 
@@ -143,14 +150,23 @@ type batchSender struct {
 	commits []*pendingCommit
 	request *ringpb.Batch // not nil from an attempt that may have been applied; it is then repeated unchanged
 	result  *ringpb.BatchResult
+	// required is set during an attempt whose blocks may not be synced yet.
+	required *receiptpb.Receipt
 }
 
 // sendBatch commits a batch and sets the result of each of its transactions.
-func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit) {
+func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks *pointer.UnsyncedBlocks) {
 	sender := &batchSender{client: c, commits: commits}
-	err := c.callLeader(ctx, sender.sendAttempt)
+	var isSettled bool
+	var err error
+	if blocks != nil {
+		isSettled, err = sender.sendBeforeBlocksAreSynced(ctx, blocks)
+	}
+	if !isSettled {
+		err = c.callLeader(ctx, sender.sendAttempt)
+	}
 	// A batch with an unknown outcome outlasts an outage, for as long as a caller waits for the answer.
-	for isRetryable(err) && sender.request != nil && sender.hasCaller() && c.sleep(ctx, maxRetryDelay) {
+	for !isSettled && isRetryable(err) && sender.request != nil && sender.hasCaller() && c.sleep(ctx, maxRetryDelay) {
 		err = c.callLeader(ctx, sender.sendAttempt)
 	}
 	if err != nil && sender.request != nil {
@@ -191,7 +207,12 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 		method = ringpb.MethodCommitBulk
 	}
 	var response ringpb.CommitResponse
-	err := s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)
+	var err error
+	if s.required != nil {
+		err = s.callAfterReceipts(ctx, target, &response)
+	} else {
+		err = s.client.config.Transport.Call(ctx, target.address, method, s.request, &response)
+	}
 	switch errkind.Of(err) {
 	case errkind.None:
 		s.result = response.Result

@@ -59,6 +59,6 @@ func (c *Client) reportReleases() {
 	q.isReportScheduled = false
 	q.mutex.Unlock()
 	if isNeeded {
-		c.sendBatch(c.lifetime, nil) // after a failure the next batch carries the releases
+		c.sendBatch(c.lifetime, nil, nil) // after a failure the next batch carries the releases
 	}
 }

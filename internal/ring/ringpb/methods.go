@@ -26,6 +26,8 @@ var (
 	MethodCommit            = &rpc.Method{ID: 112, Name: "ring.Commit", Callers: anyNode, MaxRequestSize: MaxBatchSize}
 	MethodCommitBulk        = &rpc.Method{ID: 113, Name: "ring.CommitBulk", Callers: anyNode, MaxRequestSize: MaxBulkBatchSize, Bulk: true}
 
+	MethodCommitAfterReceipts = &rpc.Method{ID: 115, Name: "ring.CommitAfterReceipts", Callers: rpc.RolePeer, MaxRequestSize: MaxBatchSize}
+
 	MethodRead         = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 	MethodReadAt       = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}
 	MethodReadHistory  = &rpc.Method{ID: 122, Name: "ring.ReadHistory", Callers: anyNode}
