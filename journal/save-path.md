@@ -1,5 +1,7 @@
 # The save path
 
+[deferred-creates.md](deferred-creates.md), [commit-chain.md](commit-chain.md) and [busy-directories.md](busy-directories.md) continue this entry.
+
 ## Roofline
 
 One transaction is three sequential round trips (holders, leader, followers) and two sequential syncs (holders, log).
