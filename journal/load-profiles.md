@@ -107,6 +107,7 @@ files under the same paths, with another seed. The control has that seed and new
 |---|---|---|
 | ee657da | 633/1248, 529/1193, 612/1566 | 307/595, 290/881, 313/628 |
 | Ranges only after the names are resolved, and only headers for a file of another size (f13412e) | 534/1638, 493/964 | 281/611, 267/634 |
+| A name with another identity is not predicted, and gets the usual first block (7d73257) | 407/1027, 336/663, 387/740 | 288/632, 327/622, 337/1007 |
 
 **A wrong guess:** that the wasted bytes were the cost. Most of it was again the prefetching that a predicted name turned off.
 
@@ -116,3 +117,4 @@ profile a round trip and a half, and stalled a view, whose filler hides hits.
 
 With `--vary-tasks`, ee657da was no faster than afa10f0, whose whole blocks cover other ranges too: 654, 677 and 659 ms against 708, 654 and 680. After two
 unpredicted reads, the profile's files of up to 1 MiB are now loaded whole. That gave 587 and 574 against 642 and 559, and warm loads went from 469-618 to 306-358.
+On other machines it took 673, 626 and 670 against 717, 720 and 688, so the gain is small. The smaller first window was not timed by itself.
