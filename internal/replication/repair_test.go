@@ -246,10 +246,13 @@ func TestFullPeersStopCopying(t *testing.T) {
 				upload.Close()
 			}
 		}
-		time.Sleep(5 * time.Minute)
+		// Buckets move for some minutes, while the peers are unequally full.
 		initialBytes := sumCopiedBytes(t, c.Peers)
-		time.Sleep(5 * time.Minute)
-		require.Equal(t, initialBytes, sumCopiedBytes(t, c.Peers))
+		time.Sleep(20 * time.Minute)
+		settledBytes := sumCopiedBytes(t, c.Peers)
+		require.Less(t, int(settledBytes-initialBytes), 6<<20, "more was copied than the smallest peer can store")
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, settledBytes, sumCopiedBytes(t, c.Peers))
 	})
 }
 
