@@ -280,3 +280,5 @@ Switches in one build isolated it (`--rate 10 --duration 8s --shots 12 --max-fil
 spinner runs only while a core is idle, so a yield cannot give a time slice to a renderer. Profiles cost the rest: on loopback they hide no round trip. Recording
 was 31% of a lookup's handler, and matching save rules a quarter of an OPEN's. Trimming both, and not polling a live profile while a task is idle, halved the
 profile's messages and left the median at 239-242 against 179-255.
+
+With yielding back, and on a 32-core machine with Linux 7.3, a warm `search-path` took 170 ms against MooseFS's 1,039-1,240, and a first `ls -lR` 240 against 791-896.
