@@ -296,7 +296,12 @@ func TestCompletelyFullFileSystem(t *testing.T) {
 	require.Eventually(t, func() bool { return store.GetUsage().FreeBytes > 4<<20 }, time.Minute, 10*time.Millisecond)
 	for seed := range uint64(10) { // The compaction of the next segment takes some of the space again, until it ends.
 		kept = append(kept, newBlock(1000+seed, 100_000))
-		require.Eventually(t, func() bool { return store.Put(t.Context(), kept[len(kept)-1:]) == nil }, time.Minute, 10*time.Millisecond)
+		var err error
+		require.Eventually(t, func() bool {
+			err = store.Put(t.Context(), kept[len(kept)-1:])
+			return errkind.Of(err) != errkind.NoSpace
+		}, time.Minute, 10*time.Millisecond)
+		require.NoError(t, err)
 	}
 	require.NoError(t, store.Close())
 	requireBlocks(t, openStore(t, Config{Directory: directory + "/blocks"}), kept)
