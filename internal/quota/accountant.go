@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -39,7 +40,7 @@ type accountant struct {
 	ended         chan struct{}
 	countSignal   goroutine.Signal
 	// publishLock orders the rounds that read the ledger and write the records of quotas.
-	publishLock sync.Mutex
+	publishLock *semaphore.Weighted
 
 	mu sync.Mutex
 	// active answers. Until the first count has finished, it has only the deltas since the accountant's start, and
@@ -58,7 +59,7 @@ type accountant struct {
 }
 
 func newAccountant(s *Service) *accountant {
-	return &accountant{Service: s, ended: make(chan struct{}), countSignal: goroutine.NewSignal(), active: newLedger(0),
+	return &accountant{publishLock: semaphore.NewWeighted(1), Service: s, ended: make(chan struct{}), countSignal: goroutine.NewSignal(), active: newLedger(0),
 		baselines: map[id.Identity]int64{}, counted: make(chan struct{})}
 }
 
@@ -205,8 +206,10 @@ func (a *accountant) findParents(ctx context.Context, target *ledger) error {
 func (a *accountant) publishUsage(ctx context.Context, isExact bool) error {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	a.publishLock.Lock()
-	defer a.publishLock.Unlock()
+	if err := a.publishLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.publishLock.Release(1)
 	a.mu.Lock()
 	active, baselines := a.active, a.baselines
 	a.mu.Unlock()
