@@ -135,8 +135,8 @@ func TestTaskFailsWithItsPeerAndNeverSeesTheLocalDisk(t *testing.T) {
 	sh.MustRun(`mkdir $A/out; echo scene >$A/scene`)
 	task := startTask(t, sh, `--write $A/out`)
 	cluster.Kill("peer1")
-	require.Contains(t, task.runLine(`cat $A/scene`), "not connected")
-	require.Contains(t, task.runLine(`touch $A/out/frame`), "not connected")
+	require.Regexp(t, "not connected|connection abort", task.runLine(`cat $A/scene`)) // The kernel may still be ending the connection.
+	require.Regexp(t, "not connected|connection abort", task.runLine(`touch $A/out/frame`), "not connected")
 	sh.AssertFailure(`pumalo run -- true`, 4, "Start the peer")
 	cluster.Restart("peer1")
 	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
