@@ -118,3 +118,5 @@ profile a round trip and a half, and stalled a view, whose filler hides hits.
 With `--vary-tasks`, ee657da was no faster than afa10f0, whose whole blocks cover other ranges too: 654, 677 and 659 ms against 708, 654 and 680. After two
 unpredicted reads, the profile's files of up to 1 MiB are now loaded whole. That gave 587 and 574 against 642 and 559, and warm loads went from 469-618 to 306-358.
 On other machines it took 673, 626 and 670 against 717, 720 and 688, so the gain is small. The smaller first window was not timed by itself.
+
+The ranges no longer wait for the names: that delayed a right profile past its test's bound of 20 round trips. The figures for wrong profiles predate this.

@@ -133,8 +133,7 @@ func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []
 	return nodes
 }
 
-// loadBatch loads the roots of the recorded files at once, and then those of the names that turn out to have other
-// identities. The ranges wait for that, because those of a replaced file would delay the task's own reads.
+// loadBatch loads the recorded files at once, and then those whose names turn out to have other identities.
 func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirectories func()) {
 	identities, replacements := make([]id.Identity, len(batch)), make([]id.Identity, len(batch))
 	for index, access := range batch {
@@ -143,13 +142,16 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirec
 		}
 	}
 	recorded := p.loadNodes(ctx, identities)
+	for index, node := range recorded {
+		p.loadRanges(ctx, node, batch[index])
+	}
 	waitForDirectories()
 	for index := range batch {
 		access := &batch[index]
-		if entry := p.findEntry(ctx, access.Path); entry.Identity == access.Identity {
-			p.loadRanges(ctx, recorded[index], *access)
-		} else if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) {
-			replacements[index] = entry.Identity
+		if entry := p.findEntry(ctx, access.Path); entry.Identity != access.Identity {
+			if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) {
+				replacements[index] = entry.Identity
+			}
 		}
 	}
 	for index, node := range p.loadNodes(ctx, replacements) {
