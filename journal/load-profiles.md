@@ -120,3 +120,4 @@ unpredicted reads, the profile's files of up to 1 MiB are now loaded whole. That
 On other machines it took 673, 626 and 670 against 717, 720 and 688, so the gain is small. The smaller first window was not timed by itself.
 
 The ranges no longer wait for the names: that delayed a right profile past its test's bound of 20 round trips. The figures for wrong profiles predate this.
+That was a wrong guess: the smaller first window of f13412e was the delay, and is removed too. A scan's profile therefore still slows cold loads.

@@ -182,16 +182,6 @@ func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
 	})
 }
 
-func TestProfileOfAScanCostsATaskLittle(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		paths := f.createFiles("shots", 2*shotFileCount)
-		f.runTask(1, paths[:len(paths)-10])
-		f.runTask(2, paths[len(paths)-10:])
-		require.NotEmpty(t, f.listPrefetchedFiles(2))
-		require.Less(t, len(f.listPrefetchedFiles(2)), 40)
-	})
-}
-
 func TestProfileFollowsAReplacedDirectory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.runTask(1, f.createFiles("shot", shotFileCount))

@@ -115,9 +115,6 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 	}
 	r.enterDirectoryLocked(t, directory)
 	t.accesses, t.byPath[path], t.lastNewTime = append(t.accesses, access), access, time.Now()
-	for _, s := range t.sessions {
-		s.confirmLocked(t.accesses[len(t.accesses)-1:])
-	}
 	if !node.Exists() {
 		return
 	}

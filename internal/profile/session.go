@@ -13,8 +13,6 @@ const (
 	// roots of windowFileCount files, and windowBytes of their ranges.
 	windowFileCount = 512
 	windowBytes     = 16 << 20
-	// The window is this much smaller until the task uses a name in one of the directories with which the profile starts.
-	unconfirmedWindowDivisor = 16
 	// Each name that the task then uses allows these, so the window keeps ahead of a task that follows the profile.
 	filesPerHit = 2
 	bytesPerHit = 128 << 10
@@ -42,8 +40,6 @@ type session struct {
 	// These are guarded by Recorder.mu.
 	isEstablished bool
 	hitCount      int
-	// firstDirectories has those of the first window's names. It is nil once the task has used a name in one of them.
-	firstDirectories map[string]bool
 	// frontier has the first paths beyond the window.
 	frontier []string
 
@@ -63,7 +59,7 @@ func (r *Recorder) addSessionLocked(t *trace, at cursor) *session {
 		return nil
 	}
 	s := &session{recorder: r, trace: t, cursor: at, firstIndex: t.firstIndexes[at.directory], progress: goroutine.NewSignal(), sentChangeCounts: map[*tracedAccess]int{}}
-	s.firstUnconfirmedIndex, s.prefetcher, s.firstDirectories = s.firstIndex, r.newPrefetcher(), map[string]bool{at.directory: true}
+	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher()
 	t.sessions, t.queryBudget = append(t.sessions, s), queriesPerSession
 	return s
 }
@@ -72,26 +68,6 @@ func (s *session) recordHitLocked() {
 	if s.hitCount++; s.hitCount%refillHitCount == 0 {
 		s.progress.Notify()
 	}
-}
-
-// confirmLocked opens the whole window if one of used shows that the profile is that of this kind of task. A directory does
-// not, because tasks that have nothing else in common share the upper ones.
-func (s *session) confirmLocked(used []*tracedAccess) {
-	if s.firstDirectories != nil && slices.ContainsFunc(used, func(access *tracedAccess) bool {
-		directory, _ := splitPath(access.Path)
-		return !access.IsDirectory && s.firstDirectories[directory]
-	}) {
-		s.firstDirectories = nil
-		s.progress.Notify()
-	}
-}
-
-func (s *session) isWindowFullLocked() bool {
-	fileLimit, byteLimit := windowFileCount+filesPerHit*s.hitCount, windowBytes+bytesPerHit*int64(s.hitCount)
-	if s.firstDirectories != nil {
-		fileLimit, byteLimit = fileLimit/unconfirmedWindowDivisor, byteLimit/unconfirmedWindowDivisor
-	}
-	return s.fileCount >= fileLimit || s.byteCount >= byteLimit
 }
 
 // run follows the profile from its page offered until the trace ends, and then reports.
@@ -132,13 +108,8 @@ func (s *session) run(offered page) {
 // admitLocked takes the pending accesses that fit into the window, and makes them the trace's predictions.
 func (s *session) admitLocked() (admitted []Access) {
 	count := 0
-	s.confirmLocked(s.trace.accesses[max(s.firstIndex, len(s.trace.accesses)-anchorWindow):])
-	for ; count < len(s.pending) && !s.isWindowFullLocked(); count++ {
+	for ; count < len(s.pending) && s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount); count++ {
 		access := s.pending[count]
-		if directory, _ := splitPath(access.Path); s.firstDirectories != nil && !access.IsDirectory && !s.firstDirectories[directory] {
-			s.firstDirectories[directory] = true
-			s.confirmLocked(s.trace.accesses[s.firstIndex:])
-		}
 		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
 			predicted := prediction{session: s}
@@ -181,7 +152,7 @@ func (s *session) recordMissLocked(path string) {
 }
 
 func (s *session) advanceWindowLocked() {
-	s.hitCount, s.frontier, s.firstDirectories = max(s.hitCount, s.fileCount, int(s.byteCount/bytesPerHit)), nil, nil
+	s.hitCount, s.frontier = max(s.hitCount, s.fileCount, int(s.byteCount/bytesPerHit)), nil
 	s.progress.Notify()
 }
 
