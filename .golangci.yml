@@ -7,7 +7,9 @@ linters:
       exclude-functions: [crypto/rand.Read]
     forbidigo:
       analyze-types: true
-      forbid: [{pattern: '^tree\.Tree\.(Try)?Update$', msg: use namespace.Namespace.Update}]
+      forbid:
+        - {pattern: '^tree\.Tree\.(Try)?Update$', msg: use namespace.Namespace.Update}
+        - {pattern: '^testing\.(T|B|F|TB|common)\.Skip(f|Now)?$', msg: 'use testenv.SkipMissing, which fails in CI, or testenv.SkipOptional'}
     misspell:
       locale: US
     depguard:
@@ -15,7 +17,7 @@ linters:
       # fixture packages are exempt.
       rules:
         primitives:
-          files: ["**/internal/{atomicfile,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,receipt,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
+          files: ["**/internal/{atomicfile,blockcache,blockslice,blockstore,errkind,goroutine,health,id,loglimit,pointer,process,quantity,receipt,rpc,sliceutil,version}/**", "!$test", "!**/internal/*/*test/*"]
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
@@ -117,13 +119,14 @@ linters:
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/tree
         policy:
-          files: ["**/internal/{audit,policy}/**", "!$test"]
+          files: ["**/internal/{audit,location,policy}/**", "!$test"]
           list-mode: lax
           deny: *module
           allow:
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/policy
             - github.com/pumalo/pumalo/internal/tree
@@ -133,10 +136,12 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/audit
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/pointer
@@ -151,6 +156,7 @@ linters:
           deny: *module
           allow:
             - github.com/pumalo/pumalo/internal/bulk
+            - github.com/pumalo/pumalo/internal/quantity
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/id
@@ -185,12 +191,14 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/audit
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/gc
             - github.com/pumalo/pumalo/internal/goroutine
             - github.com/pumalo/pumalo/internal/history
             - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/location
             - github.com/pumalo/pumalo/internal/namespace
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/policy
@@ -198,6 +206,16 @@ linters:
             - github.com/pumalo/pumalo/internal/quota
             - github.com/pumalo/pumalo/internal/retention
             - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
+        readahead:
+          files: ["**/internal/readahead/**", "!$test", "!**/internal/*/*test/*"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         profile:
@@ -210,6 +228,7 @@ linters:
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/profile
+            - github.com/pumalo/pumalo/internal/readahead
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
@@ -218,6 +237,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - github.com/pumalo/pumalo/internal/atomicfile
             - github.com/pumalo/pumalo/internal/errkind
             - github.com/pumalo/pumalo/internal/filelock
             - github.com/pumalo/pumalo/internal/goroutine
@@ -244,6 +264,7 @@ linters:
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/profile
+            - github.com/pumalo/pumalo/internal/readahead
             - github.com/pumalo/pumalo/internal/ring/lease
             - github.com/pumalo/pumalo/internal/taskview
             - github.com/pumalo/pumalo/internal/tree
@@ -254,7 +275,7 @@ linters:
             - {pkg: github.com/hanwen/go-fuse, desc: FUSE belongs to internal/mount}
   exclusions:
     presets: [std-error-handling]
-    rules: [{linters: [forbidigo], path: '^internal/(namespace|tree)/|_test\.go$'}]
+    rules: [{linters: [forbidigo], path: '^internal/(namespace|tree)/|_test\.go$', text: namespace.Namespace.Update}]
 formatters:
   enable: [gofmt, goimports]
   settings:

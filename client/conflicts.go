@@ -10,11 +10,12 @@ import (
 // Conflict is content that was not saved, or that may have been overwritten unread. Its bytes are kept for the
 // retention period.
 type Conflict struct {
-	// Reason is "stale", "lock_lost", "checked_out", "killed", "stopped", "failed" or "overwritten"; see `pumalo conflicts --help`.
+	// Reason is "stale", "lock_lost", "checked_out", "quota", "no_space", "denied", "killed", "stopped", "failed" or "overwritten";
+	// see `pumalo conflicts --help`.
 	Reason       string
 	Path         string
 	Time         time.Time
-	VersionID    VersionID // holds the bytes
+	VersionID    VersionID // holds the bytes; zero if they were not kept
 	Size         int64
 	Author, Host string
 

@@ -39,6 +39,7 @@ var (
 	ErrNoSpace       error = errkind.NoSpace       // ENOSPC
 	ErrQuotaExceeded error = errkind.QuotaExceeded // EDQUOT
 	ErrInvalid       error = errkind.Invalid       // EINVAL
+	ErrTooLarge      error = errkind.TooLarge      // EFBIG
 )
 
 // peerError is an error that a request returned.

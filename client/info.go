@@ -33,7 +33,7 @@ type FileInfo struct {
 	CommitIndex CommitIndex
 	CommitTime  time.Time
 
-	Size          int64 // bytes, or the entry count of a directory
+	Size          int64 // bytes, or the entry count of a directory that the caller may list
 	Mode          fs.FileMode
 	UID, GID      uint32
 	LinkCount     uint32

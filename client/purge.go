@@ -19,8 +19,10 @@ type PurgeOptions struct {
 type PurgePlan struct {
 	// Paths are the present and former names of the files, and the top directory.
 	Paths []string
-	// KeptPaths are former names of what stays, because it has moved out of the directory or has a hard link outside it.
-	KeptPaths []string
+	// KeptPaths are the last names in the directory of what stays, because it has or had one of OutsidePaths.
+	KeptPaths, OutsidePaths []string
+	// RelatedPaths name editors' swap, backup and temporary files, present or deleted, that stay and may have a file's content.
+	RelatedPaths []string
 	// Snapshots lose a file or directory.
 	Snapshots []string
 
@@ -82,6 +84,7 @@ func decodePurgePlan(report *purgepb.Report) PurgePlan {
 	decodePath := func(path []byte) string { return string(path) }
 	return PurgePlan{
 		Paths: sliceutil.Map(report.Paths, decodePath), KeptPaths: sliceutil.Map(report.KeptPaths, decodePath), Snapshots: report.Snapshots,
+		OutsidePaths: sliceutil.Map(report.OutsidePaths, decodePath), RelatedPaths: sliceutil.Map(report.RelatedPaths, decodePath),
 		FileCount: report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
 		ConflictCount: report.ConflictCount, RecentVersionCount: report.RecentVersionCount, ByteCount: report.ByteCount,
 	}

@@ -32,7 +32,7 @@ func (c *Client) RemoveQuota(ctx context.Context, path string) error {
 	return c.callWrite(ctx, localapipb.RemoveQuotaMethod, &localapipb.QuotaRequest{Path: []byte(path)}, &localapipb.Empty{})
 }
 
-// ListQuotas returns the quotas of the directories that the caller can reach, in path order.
+// ListQuotas returns the quotas of the directories that the caller may list, in path order.
 func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	var list quotapb.QuotaList
 	err := c.callRead(ctx, localapipb.ListQuotasMethod, &localapipb.Empty{}, &list)
@@ -53,7 +53,7 @@ func (u Usage) GetTotalBytes() int64 { return u.CurrentBytes + u.HistoryBytes + 
 // DiskUsage is the usage of a directory, whose path is its Name, and of its parts, the largest first.
 type DiskUsage struct {
 	Usage
-	// Subdirectories lacks the deleted ones. Users are the authors of the versions.
+	// Subdirectories lacks the deleted ones, and no figure includes a directory that the caller may not list. Users are the authors of the versions.
 	Subdirectories, Users []Usage
 	// CountTime is when expired history was last subtracted.
 	CountTime time.Time

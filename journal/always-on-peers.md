@@ -21,15 +21,78 @@ silent, as after a power cut. These runs use a stand-in for the archive, except 
 Without a setting, a peer needs 96 hours of uptime. A workstation that is left on from Friday morning to Monday evening
 runs for 81.
 
-## Too few of them
+## A failure at night
 
-Giving every bucket an always-on member would send a copy of all the studio's saves through two links if only two
-machines were marked. So one is preferred only up to five times the mean number of buckets, and `status` counts the rest.
-Buckets leave it only at three times that limit or when it is nearly full, because each peer's estimate of the cluster's
-size differs, and equal thresholds would move buckets back and forth. Marking 3 of 24 running peers moved every bucket in
-34 s, and copied 0.83 times one copy of the data.
+With one always-on copy of each bucket, the night had no redundancy: the archive needs over half of its fragments, and repair
+waited for the morning. One failed render node of four made up to two thirds of the files unreadable.
 
-A save seeks an always-on copy only if its bucket has such a member. Any other would be handed over within seconds.
+`go test ./internal/archive -v -run NightSpace -night-peers 100 -night-always-on 40` stores 128 blocks of 256 KiB, switches the
+workstations off, and has one always-on peer read the blocks one by one. Bytes on always-on peers for each byte, copies + fragments:
+
+| Always on, of all | Release 1b1435e | Now | A read from copies: requests, bytes | From fragments |
+|---|---|---|---|---|
+| 4 of 12 | 1.00 + 0.57 | 2.00 + 0.57 | 75, 0.59 times | Too few fragments |
+| 12 of 24 | 1.39 + 0.93 | 2.00 + 1.31 | 105, 0.82 times | 1,742, 1.31 times |
+| 12 of 100 | 1.00 + 0.22 | 2.00 + 1.26 | 106, 0.83 times | 1,665, 1.25 times |
+| 40 of 100 | 1.30 + 0.73 | 2.00 + 1.17 | 120, 0.94 times | 5,008, 1.16 times |
+
+A read from copies is below 1 because the reader holds some blocks itself. No load was timed.
+
+| Option | Outcome |
+|---|---|
+| One copy, and enough fragments | Not built. It would save one byte of 3.2, but a new save has no fragments yet, few peers cannot hold a useful code, and after a failure that peer's blocks take 16 to 40 times the requests |
+| Two copies | Chosen for one failure. It covers a save from its acknowledgement, and two peers suffice |
+| Three copies, from twelve peers on | Not built. By calculation 3.7 instead of 3.2 bytes with 40 of 100, and about equal with 12. A render farm is often one zone, which would then have every copy |
+| Two copies, and enough fragments from twelve peers on | Chosen for two failures. Only the buckets that lose both copies are read from fragments, until they are restored |
+
+### Fewer always-on machines than a block needs fragments
+
+33 of 60 needs 35 machines with one slot each. The first answer gave one peer up to four slots of a group (commit fbb11cc). That
+looked free, and broke the promise about 30% of the peers. Share of 4,000 random such failures that left some group undecodable:
+
+| Always on, of all | 12 of 24 | 16 of 40 | 12 of 100 | 20 of 100 | 30 of 100 | 40 of 100 |
+|---|---|---|---|---|---|---|
+| No peer marked | 0 | 0 | 0.03% | 0.03% | 0.03% | 0.03% |
+| Several slots on a peer | 0.5% | 1.3% | 12.9% | 4.4% | 0.8% | 0 |
+
+Commit 116e0e9 replaced it with mirrors, which leave the slots on distinct machines. The always-on peers store as much as before, and
+the cluster stores the mirrors in addition: 0.38, 0.49, 1.02 and 0.76 times the data in the first four columns, and none in the last.
+A second, narrow code on the always-on peers was not built: 11 fragments of a 9-of-16 code add 1.22 times in every case.
+
+### Who encodes
+
+Two copies put two thirds of the encoding on the always-on peers, and the guess that this would not matter was wrong. Years to a loss of
+archived data in the studio's model (`test/durability`), where always-on peers leave for good as often as the others:
+
+| Always on, of 600 | 60 | 120 | 180 | 240 |
+|---|---|---|---|---|
+| One copy, any member encodes | 0.16 | 300,000 | 440,000 | 460,000 |
+| Two copies, any member encodes | 0.0008 | 0.017 | 3,400 | 110,000 |
+| Two copies, the workstation encodes | 54,000 | 110,000 | 100,000 | 150,000 |
+
+The busiest encoder falls behind the repair of fragments. So the workstation encodes while under two fifths of the peers are always
+on; above that, the workstations would be the busiest. The model has no mirrors, and was not run with fewer than 60.
+
+### Too few of them
+
+An always-on peer used to be preferred only up to five times the mean number of buckets, so that two marked machines would not carry
+every save. With 12 of 100, that leaves a tenth of the second copies unplaced although there is space. Commit a1e099d removed the
+limit: only space counts, and a peer that is nearly full gives up second copies before last ones. The cost is that few always-on peers bound the
+cluster's rate of saves. Marking 3 of 24 running peers moved every bucket in 33-38 s, and copied 1.9 to 2.1 times one copy of the data.
+
+A save seeks as many always-on copies as its bucket has such members, because any other would be handed over within seconds. A writer's
+cached members can predate a move. It then learns from their answers that they are substitutes, and adds always-on copies. For that
+reason it uses no receipts for a bucket that seems to lack one.
+
+That missed a writer whose list of always-on peers, refreshed about every 30 s, also predates the move. It used receipts, the former members
+sent them, and the leader committed a small save with no always-on copy, against the manual's promise of two.
+`TestReceiptsOfFormerMembersDoNotPrecedeTheAlwaysOnCopies` found none in 10 of 10 runs.
+
+| Option | Outcome |
+|---|---|
+| No receipts while fewer than two always-on peers are known | Not built: a cluster without such peers would lose them for every save |
+| No substitute sends a receipt | Not built: at night, nearly every save has an always-on substitute |
+| A substitute sends none unless it is always on | Chosen. The writer sends them itself once the block is complete, as it already did |
 
 ## When repair waits
 
@@ -52,7 +115,7 @@ and the last fifth of the morning was copied as soon as 80% were back, which nob
 | Repair also waits while the count is below 98% and has changed by over 2% in the last half hour | Chosen. It needs two numbers in the plan, and covers the morning |
 
 `go test ./internal/archive -v -run Gradual -evening-peers 100` has the real archive. 60 peers leave one by one over 90 grace periods,
-and then return. Copied over absent bytes, in three runs:
+and then return. Copied over absent bytes, in three runs with one always-on copy:
 
 | | Evening | Morning |
 |---|---|---|
@@ -61,8 +124,10 @@ and then return. Copied over absent bytes, in three runs:
 
 What remains is the first two peers of the evening and the last two of the morning.
 
-While repair waits, saves go to the one member and two substitutes, which cannot hand over to fewer than three members. They
-now push what the member lacks, or it would not be archived before morning.
+Only the third copy waits. A last copy is repaired at once, and a lost always-on copy after the grace period; neither recruits the third.
+
+While repair waits, saves also go to substitutes, which cannot hand over to fewer than three members. They
+now push what the members lack, or it would not be archived before morning.
 
 ## Saves right after a mass failure
 

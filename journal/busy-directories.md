@@ -63,5 +63,4 @@ say whether a request for attributes serves a permission check or a `stat`, whic
 A wrong guess: with two transactions for a frame and its sidecar instead of four, we expected half the time. But the first now starts
 only once the frame's data is synced, and both go through the batcher, where one took 37 ms under load against 11 for a save in place.
 
-500 writers were not measured again. Their exclusive creates cannot be deferred, because a contended directory is not delegated.
-Not built: the batcher could hold the delegation and reserve names for the others, and each origin could store its own file's root.
+500 writers were not measured again. Not built: each origin could store its own file's root.

@@ -22,10 +22,11 @@ A peer maps directories to the table's paths from the root down, and caches that
 changes what applies to a directory rewrites the head. Rewriting it for every move of a directory would have been simpler, but
 publishes by rename would then refuse a commit on every peer.
 
-Hard links, and files from before format level 2, record no parent. A checkout lists those below it by identity. It commits
-first and walks afterwards, when nobody else can add a link.
+Files with several names have [their own entry](file-locations.md).
 
-`TestRefusalsAgreeWithAModelOfPaths` compares 10,000 random changes through three peers with a model that knows only path strings.
+`TestRefusalsAgreeWithAModelOfPaths` compares 10,000 random changes through three peers with a model that knows only path strings. It was once
+cut to 6,000 when it gained hard links. At its full length it found that an unrecorded link which moved into nested checkouts was listed only in one of them,
+and lost its protection at that one's check-in.
 
 ## Refusing at open
 
@@ -61,6 +62,48 @@ With four writing peers on the simulated clock, the last save came 0.5 s after t
 Three ways around a quota needed rules of their own. An endless write never commits, so writes are checked too. A refused save
 used to be kept as a conflict, which would have stored the refused bytes for 48 hours. And a loop that ignores the error would upload
 what remains of the quota on each turn, so it is refused at once after eight.
+
+## While the accountant is away
+
+Only the accountant wrote a quota's record, and a peer forgot its own saves after 5 s. So while the accountant was paused, counting or unreachable,
+each peer could fill the free space again every 5 s.
+
+| Option | Verdict |
+|---|---|
+| Refuse saves without an accountant | Not built. One workstation's failure would stop every render under a quota, for as long as a count takes |
+| Lease each peer a share of the free space | Not built. A killed peer's share must expire, and then its unreported use is unknown again |
+| Add every save to the record | Not built. All saves of the cluster would conflict on the head |
+| **A transaction adds its peer's growth once that exceeds 1/128 of the free space** | The head orders these *charges*, so they are exact. Filling a quota takes about 128 ln(limit / file size) of them, each a refused commit on every saving peer. That cost was not timed |
+
+The record lists its charges by commit index, and a report says which it completes. So the accountant's figure plus the charges that it lacks is right in any
+order of arrival. A charge that stays unreported for 3 s starts a count, which also finds what a killed peer saved.
+
+Two more holes remained, with six writers on three mounts and a limit of 64 files:
+
+- Up to 66 files were saved. The batcher of a busy directory commits a directory's move and completes its charge, before the peer that filled the directory has
+  reported the files. The move's report now carries the measured size, and the ledger adds what it lacks of that. All nine faults then ended at exactly 64.
+- By reading: an accountant that had lost its lease still answered, with a ledger that lacked the charges which its successor had removed. It now answers
+  only within its lease, and ends instead of acquiring a new one.
+
+A restore asked the accountant about 16 files, and assumed that the rest were in the quota's history. Files that had been moved out were then restored against
+another file's history, up to twice the limit. Asking about each would take a round trip for each of 25,000, so it asks once for each 1/128 of the limit.
+
+Left as they are: only root renames a directory above a quota, because `mv show old; mkdir -p show/out` would otherwise escape it. And a peer that dies between
+a checkout's commit and its second scan can leave a racing link in two checkouts. Both users are then refused, whereas choosing by the recorded times could let
+the unacknowledged one win.
+
+## Refused appends, and a path that moves during its checkout
+
+A check with recorded clients found both. An append is buffered for a second, and a buffer that a checkout or quota refused was retried until its
+descriptor closed. Meanwhile every call that commits the buffer first got that refusal, also reads and the holder's saves. After the check-in it committed.
+
+| Option | Verdict |
+|---|---|
+| Keep the buffer, and hide its error from readers | Only on a full cluster. Under a quota it would block the truncation or rotation of a runaway log |
+| **Fail the buffer, as for a stale save** | It is listed in `conflicts`. The cost: that descriptor stays failed after the quota is raised |
+
+A checkout resolved its paths only before its commit, which does not depend on them. In 3 of about 270 contended checkouts another user's rename came in between, and both
+succeeded. The paths are now resolved again after the commit, and the checkout is undone if one is gone.
 
 ## Cost
 

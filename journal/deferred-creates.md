@@ -6,14 +6,14 @@
 was visible on other workstations as an empty file while it was written. [save-path.md](save-path.md) had rejected committing at
 the close, because `O_EXCL` and lock files need the name when `open` returns. But `tar`, `cp -a`, `rsync` and git all create with `O_EXCL`.
 
-## One winner without a commit
+## One winner without a commit (withdrawn)
 
 | Option | Cost for each file | Verdict |
 |---|---|---|
 | Reserve the name in a ring record | Two round trips and a sync, so 5 round trips in all instead of 6 | Not built. Other peers' lookups would also have to read the record, on the read path |
 | Reserve the name in the leader's memory | One round trip | Not built. A failover loses it, and a peer with a read lease on the directory never asks |
 | An exclusive lease in the leader's lease table | None | Not built. A new leader blocks swaps until the leases are reclaimed, which is when the holder must commit its names |
-| A delegation in the directory's version | None | Built |
+| A delegation in the directory's version | None | Built for 0.2.0. Commit 54b075a removed it |
 
 The delegation needs nothing new in the ring. Every change of the directory already swaps that version, and every lookup already
 has it, so a reader pays one comparison with nil. The holder needs no clock either: the ordinary read lease proves that the version is current.
@@ -25,15 +25,62 @@ name a moment before the removal. The mark ends new reservations, and each exist
 A first rule delegated every directory that was made within 250 ms of another. A publish would then have left each directory of a
 new shot delegated, for its first reader to recall. Now only exclusive creates of files start a burst.
 
+### Why it was wrong
+
+We assumed that each reservation commits within a second, and that fencing covers the rest. A paused, restarted or slowly uploading peer
+breaks the first, and two `O_EXCL` opens then both succeed. Fencing stops the loser's later changes, and nothing that it does outside the
+file system. The fault test missed this because 6db8a12 recorded the open with the outcome of its first close.
+
+An exclusive create now commits before `open` returns. Calls of the writing peer for each file, from its metrics while GNU tar unpacked 200
+files of 4 KiB into one directory, on five peers:
+
+| tar runs as | Commits in 0.2.0 | Commits now | They are | Block stores in 0.2.0 | Block stores now |
+|---|---|---|---|---|---|
+| An ordinary user | 1.01 | 2 | Name; content and times | 3.4 | 5.9 |
+| root, on its own files | 1 | 3, and one ring read | Also the mode | 3.3 | 8.6 |
+| root, on another user's files | 1 | 4 | Also the owner | 3.4 | 11.0 |
+
+Each commit already takes the [shortest chain](commit-chain.md#shorter-chains) that was built: its blocks are stored while the leader waits for
+their receipts. The directory's lease answers the lookup.
+
+| Cheaper | Verdict |
+|---|---|
+| Commit `fchmod` and `fchown` with the content | Not built. The name is visible by then, so other workstations would see the old mode, and a crash would drop a call that succeeded |
+| Commit the content with the `fchmod` | Not built. It would publish a file that its writer has not finished |
+| Grant a lease on the new file in its commit | Not built. It would save root's one read, which proves that an `fchown` changes nothing |
+
 ## A name that is taken meanwhile
 
 Refusing the loser, as first planned, breaks `open(lock, "w")` followed by `flock` on two workstations: both have a file of their own.
 So the loser's descriptor adopts the winner's identity, at an empty version before the winner's first. From there the existing rules
 apply: a lock moves it to the current version, and a save over content is stale and kept.
 
-## Gain
+At first the adoption dropped the loser's attribute calls, so a file that had been made private got the winner's mode. The calls are now
+recorded and applied to the winner's file. Copying the loser's attributes instead would undo the winner's own calls. The adoption is refused if
+a call is not permitted there, would apply to the winner's content, or lets more users read either side's bytes. A discarded file takes no
+lock, which would exclude nobody.
 
-`TestUnpackingCommitsOnceForEachFile` counts 20 commits for 20 files. `pumalo bench unpack --files 200` made 861 commits in its four phases:
+## A directory that is removed meanwhile
+
+Other workstations see the directory of a frame in progress as empty, so `find -empty -delete` removed it and the frame was refused.
+
+| Option | Verdict |
+|---|---|
+| Commit the file empty after a second | Not built. A killed writer would leave an empty frame, and the first second stays open |
+| A ring record that makes `rmdir` fail | Not built. It costs commits for each frame, and must expire, so a pause defeats it and a crash blocks `rm -r` |
+| Bring the directory back with its identity | Not built. Reads rely on a replaced pointer never returning, and a kernel keeps a removed directory's inode dead |
+| Create it again at its last path, from its last version | Built. It costs nothing unless the directory is removed |
+
+The result is that of `rmdir`, `mkdir -p` and the create, in that order. A working directory in the removed one stays removed. A lookup of
+the file's path on its own mount also recreates the directory, so that a writer can rename its open file.
+
+`rm -r` sends the same `rmdir` as a prune, so the directory returns after it too. The writer needs no permission on the parent, because farms
+write to directories that root has made for them, and on a local disk the `rmdir` would have failed. At first that also let a directory
+return into a parent that had been write-protected since. A parent whose mode or owner has changed since the removal is now checked.
+
+## Gain in 0.2.0
+
+Unpacking 20 files made 20 commits. `pumalo bench unpack --files 200` made 861 commits in its four phases:
 600 for chmod, rename and unlink, and 261 for 200 files in 13 directories. Each directory takes four, because each of its three
 attribute calls is an acknowledgement. The times are in [commit-chain.md](commit-chain.md).
 

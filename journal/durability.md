@@ -78,7 +78,8 @@ peers evicted their fragments and could recruit no member. The model assumes fre
 
 The third run failed its check of the copied bytes, which allowed 25%. The model does not rebalance, and real peers do. The
 check now requires 0.9 to 1.5 times the prediction, and the studio's link share counts 1.5 times. The fourth run passed that check. Two attempts before it were
-abandoned: one had a full disk again, and one exceeded the wait for the first archiving, which is now five minutes.
+abandoned: one had a full disk again, and one exceeded the wait for the first archiving, of three minutes. Commit c5dd1a9 raised it for all
+trials, and 3ccb48a restored it.
 
 A loss of archived data was too rare even here, so only the direct simulation checks the splitting.
 

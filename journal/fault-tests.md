@@ -310,3 +310,13 @@ lifetimes that one task saw must overlap after its start.
 | 20 s, planted: a busy view is shared although what it showed has changed | 11,885 | 7 |
 
 The rule for locks now needs a fault that began at least 15 s before the overlap, instead of at any time up to it.
+
+## The swarm, on starved cores
+
+| Run, by a model that had not written the code | Calls | Violations |
+|---|---|---|
+| 5 minutes, 23 faults, on f207107 | 166,678 | 0 |
+| 4 faults on three overloaded cores, seed 9538510498949696355, on 845e919 | 66,486 | 0, but the test failed |
+
+In the second run all holders of some buckets were wiped, and after three minutes 66 of 416 recreated buckets were still unverified. They followed
+about 40 s later. No bucket was verified during two minutes that overlap a collection of 102 s. The cause is not isolated.

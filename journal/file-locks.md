@@ -59,6 +59,20 @@ one of which creates the session.
 The bytes are all the peers' traffic for each waiter, arrival included. They grow with the number of waiting peers,
 because every listing returns every queue. Only a new query in the ring could return just the first.
 
+## Hand-overs within one peer
+
+On 32 cores with a load average of 170, 1,000 `flock` waiters on one mount were not served in 10 s: only 689 were. Each hand-over
+waited for a synced commit, 4.3 ms on average in another loaded run, although only the lock's owner changed. No other peer depends on the owner of a `flock` lock.
+
+| Option | Peer's CPU seconds, before and after, in three alternating runs | Result |
+|---|---|---|
+| Encode each waiter once, not in every schedule | 2.7, 3.2, 3.2 and 2.4, 2.9, 3.1 | Dropped. The profile suggested it, but the elapsed time did not fall |
+| Grant on the local clock alone | | Not built. A session that the ring has already expired would give a second holder |
+| Read the session record instead of committing | 2.5, 2.8, 2.6 and 1.9, 1.7, 1.8 | Chosen. Commits for each hand-over fall from 1.0 to 0.00 with 1 × 1,000 waiters, and from 1.2 to 0.5 with 30 × 10 |
+
+The order holds, because the records were read after the waiter's own commit, and so list every earlier waiter.
+`fcntl` locks still commit: other peers use their owners to detect deadlocks.
+
 ## Fairness causes deadlocks
 
 Linux grants a shared lock while a writer waits. In strict order, `flock -s f flock -s f true` hangs for good if a writer

@@ -122,3 +122,15 @@ and thawing its processes, such an answer can be stale for the rest of that time
 Without a ring majority a peer cannot tell a dead majority from one that commits elsewhere, so reads of the current tree
 failed. `serve_last_known` answered them from the newest reachable index instead, and was off because those answers can be stale.
 [Witnesses](witnesses.md) replaced it; d22556c is the last commit that has it.
+
+## Watches of a file with several inodes
+
+An `inotify` watch belongs to one kernel inode. A save beside an open reader goes through a second inode, so a watch of the file
+missed it. A watch of the directory never did.
+
+| Option | Verdict |
+|---|---|
+| Give the writer the watched inode, with direct I/O | Not built. The inode has one size, so the truncation would end the reader's mapping |
+| A FUSE notification | There is none that raises `IN_MODIFY` or `IN_CLOSE_WRITE` |
+| The daemon makes the calls of a save on the other inodes, through the file's own name | Not built. It would unhash the writer's entry, and directory watches would get each event twice |
+| The same through a name in `.pumalo` that only its own thread finds | Built. It runs in the background, and only for a file that has several inodes |

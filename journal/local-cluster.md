@@ -7,7 +7,7 @@ from a 32-core virtual machine shared with other jobs, at a load average of 30 t
 
 The guess was memory. A trial with 200 peers showed 25.5 threads per peer, because Go sizes its scheduler for all 32
 cores. 1,000 such peers would take 25,000 of Linux's default 32,768 process IDs. The launcher now sets `GOMAXPROCS` to a
-share of the cores, at least 2, once there are more than 16 peers. Peers with mounts share only among themselves.
+share of the cores, at least 2 (now 1: [connections](connections.md)), once there are more than 16 peers. Peers with mounts share only among themselves.
 
 | 200 peers, 5 s after the start, one run each | Default | `GOMAXPROCS=2` |
 |---|---|---|

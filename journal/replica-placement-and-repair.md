@@ -109,5 +109,5 @@ reported every failed batch as an unknown outcome, also one that had failed befo
 ## Limits
 
 A block that went to three substitutes, or to the members of a recreated bucket, is hidden without a report if they all
-leave before another holder has it. Only `fsck` finds those. A bucket that was placed while a zone was absent moves into
+leave before another holder has it. Only `fsck` finds those, and a read [reports them as unavailable](lost-blocks.md). A bucket that was placed while a zone was absent moves into
 that zone only through ordinary rebalancing.

@@ -72,9 +72,33 @@ does not model membership changes or the high-water mark.
 
 Five members with two empty disks did not finish in 15 minutes.
 
+## A bare majority after an orderly shutdown
+
+Three rebooted members of five used to wait for a fourth, even if every machine had been stopped in order.
+
+| Option | Why not, or why |
+|---|---|
+| Trust a "stopped cleanly" marker | Copies are taken from stopped members, so they have the marker too |
+| Members record each other's stops | A, D and E restart, commit and stop, and A returns with its earlier disk. B and C see exactly what they would see had A never restarted. No rule among the members alone lets any majority work |
+| Deposit the mark with others when stopping | The last machine to stop has nobody to tell |
+| The inode or change time of the marker | A snapshot of the volume keeps them |
+| A seal that can be spent once, at registers on members and always-on peers | Chosen. The peers break the tie between two majorities that share only A. The seal names its own registrars, so no quorum is ever reconfigured |
+
+The evidence is positive, a random value that the registrar still has, so a wiped one vouches for nothing. A seal must be spent even when
+the mark or a poll verifies the member, or a copy from that stop would stay valid. That is its cost: a member that was stopped in order
+needs half of the always-on peers or three other members before it votes, where the mark alone used to suffice. A cluster without
+always-on peers writes no seal, because its registrars might never return.
+
+The first version kept a peer as a registrar for an hour after it had ceased to be a witness, for shutdowns that begin with the peers.
+The simulation changes which peers are always on, and 3 of 12 seeds then found too few. A new always-on peer now ends that wait.
+
+`TestOnlyTheCurrentDiskIsProved` runs the real code against earlier copies, wiped registrars and late requests. It is random, not exhaustive.
+
 ## Limits
 
 - After every member has rebooted, no disk is proved. Members wait 3 s for all voters and then rely on four of five. A
   commit is lost if two disks were rolled back unnoticed at once and its third holder stays away.
-- Three of five after a reboot prove nothing. They wait for a fourth, or for `pumalo ring trust`.
+- Three of five after a power cut prove nothing: a copy from the middle of a run looks the same, unless a third party syncs with every
+  commit. They wait for a fourth, or for `pumalo ring trust`.
+- A seal gives a wrong proof if the registers that refute it were rolled back too.
 - Restoring a virtual machine together with its memory also restores the mark, and is not detected.

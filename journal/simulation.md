@@ -61,6 +61,8 @@ which the planted-bug test does not count.
 | A read failed in 50 ms although one copy was reachable | The partition had healed 0.6 s earlier, so the holder was in no routing table, and an outdated member denied the block |
 | No leader ever again, after a member's removal and a power loss | The removal's commit index was not synced, so the others waited for the removed member |
 | A block lost after two holders failed | Inferred from the trace, and reproduced in a unit test: the third copy had a flipped bit in its record header. Reads and the scrub checked only the data, so it counted as good until a restart dropped it |
+| No leader after an orderly shutdown, because a member that had recovered from corruption 50 s earlier had no log | I suspected the seal, but it was proved, and rightly did not match an empty log. The header of the member's only log segment, number 21, was damaged and taken for a torn write. The new log began at segment 1, so every later start took it for the obsolete segments before a gap, and deleted it. The member knew of each loss and did not vote before it had caught up, which hid the fault while a leader existed. Such a header now counts as damage, and the log is quarantined. Deleting the file would also work, but would report nothing |
+| Archived blocks were readable, but had no whole copy five minutes after their bucket had lost all members | Writes to the bucket went to substitutes. The coordinator skipped it because it had holders, and each substitute withdrew when its blocks were collected, before the grace period after which it would have become a member. The status reply now tells substitutes from members. Repeating the search would not bound the time, because a busy bucket always has some substitute |
 
 ## False alarms
 
@@ -68,5 +70,13 @@ which the planted-bug test does not count.
   since it was read. The product allows that, because it overwrites nothing.
 - One seed never ended. Pebble retried reading a corrupt table in a loop, and simulated reads took no time, so the timer
   that would have let the member close it never fired. Some reads now take time.
+- One seed grew to 24 peers and lost one. The check expected the code for 23 peers, of 16 fragments, but a code of 24 waits
+  for a second lost slot by design. The check now also accepts such a code, if every peer has a different, correct fragment.
+  That was too loose at first: it took the repair threshold from the product, and ignored whether the cluster had shrunk. It
+  passed two planted bugs that the earlier check caught: a threshold of half the parity, and a code of 24 on 23 peers from the
+  start. It now has the documented thresholds and the peak peer count, and catches both.
+  It was also too strict: after one of 24 peers was replaced, it rejected the 23 fragments that the design keeps. It now reads the
+  stored plan, and excuses exactly the slots of removed machines while they are below the threshold. In one scripted run each, it accepted
+  one replaced, one removed and two replaced peers of 24, and rejected a threshold that was one too high and a code of 24 on 23 peers.
 - 294 of 1,000 seeds ended without a message. A ring member with a full disk had begun to call `os.Exit` instead of
   panicking, which ended the whole simulator. An exit now ends only that node's process, and all 1,000 then passed.

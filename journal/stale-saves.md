@@ -54,6 +54,20 @@ view, and deletes the log.
 | Make `-shm` or `-wal` exclusive to a workstation | Too late: by then the connection holds a version of the database that a checkpoint elsewhere can outdate |
 | Read the header at SQLite's first lock, and make a WAL database exclusive to one kernel inode | Chosen. Four writers on two mounts, with `VACUUM`, keep 60 of 60 rows |
 
+A failed save corrupted such a database for good. With `synchronous=normal` the log's frames are unsaved until a checkpoint. When a quota refused
+them, a new connection got the log's saved version, but shared the index that still named the lost frames, and checkpointed other bytes in their place.
+
+| Option | Verdict |
+|---|---|
+| Let new connections share the failed view of the log | Their synced commits would follow a gap in the saved log, where recovery stops |
+| Treat the database's lock as lost | It fences every other save of the process too, such as an artist's scene |
+| Fail the writes of all connections to the three files, and make new ones busy until those have closed | Chosen. The next connection recovers as after a power loss |
+
+The test of that found half of a transaction in the next connection. We had assumed that the kernel drops the pages of a write that fails; Linux 7.3
+keeps them. A failed write now invalidates them.
+
+With `synchronous=off` the database and the log are saved by two commits at the close, and a failure between them is SQLite's own power-loss case.
+
 ## Which close saves
 
 - Closing an idle writable descriptor, as `touch` does, published another process's partial save. A close now saves only if

@@ -53,6 +53,7 @@ stalls. The model now has the leader's reads and both halves of the rule, and `T
 |---|---|
 | Stopping a whole cluster in order needs nothing new | The stopped peers were still the witnesses, so a majority that was started alone could not commit. A stopping peer now has itself replaced |
 | That replacement is then enough | Members store their commit index only with the next entry, so after a restart the old set applied again. The leader now appends an entry after each set |
+| And that is enough for any shutdown | Peers that stop together with the members have nobody to replace them. With 8 witnesses and 3 always-on peers, four of five members could not exclude the fifth. No message at the stop can help, because the last member has nobody to tell, and looks like a standby beyond a partition. The always-on peers are now at least half of the witnesses, which also covers a power cut. The cost is that a standby needs one of them. No rule of the model changed: it allows any witnesses |
 | Refusing the commit refuses the write | `echo x > f` succeeded, because its `open` now worked and the shell ignores the result of `close`. Opening for writing now needs a leader. So does a restore that changes nothing |
 | The library's transfer of leadership still works | It waits for acknowledgements, which are held until the leader's own stalled sync ends. The leader now tells a follower to campaign |
 

@@ -2,15 +2,14 @@ package main
 
 import (
 	"context"
-	"math"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/workload"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 // posixWorkload is a subcommand of bench. It has a flag for each field that is set in defaults.
@@ -65,7 +64,7 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 		flags.Float64Var(&config.Rate, "rate", config.Rate, "frames per second on all mounts together")
 	}
 	if config.ReadRate != 0 {
-		flags.Var((*byteCountFlag)(&config.ReadRate), "read-rate", "bytes read per second on all mounts together")
+		flags.Var(byteCountFlag{&config.ReadRate, quantity.ParseRate}, "read-rate", "bytes read per second on all mounts together")
 	}
 	if config.ReadCount != 0 {
 		flags.IntVar(&config.ReadCount, "reads", config.ReadCount, "reads of each mount")
@@ -75,7 +74,7 @@ func (w posixWorkload) newCommand(env *environment) *cobra.Command {
 		addMetricsFlag(command, &config.Options)
 	}
 	if config.FileSize != 0 {
-		flags.Var((*byteCountFlag)(&config.FileSize), "size", "size of each file")
+		flags.Var(byteCountFlag{&config.FileSize, quantity.ParseSize}, "size", "size of each file")
 	}
 	if w.savesFiles {
 		flags.BoolVar(&config.SaveByRename, "rename", false, "save by temporary file and rename instead of in place")
@@ -107,16 +106,3 @@ func (e *environment) importIntoMount(ctx context.Context, localDirectory string
 	_, err = peer.Import(ctx, localDirectory, treePaths[0], client.TransferOptions{Overwrite: true})
 	return err
 }
-
-// byteCountFlag is a flag whose value is a size such as 64MiB.
-type byteCountFlag int64
-
-func (f *byteCountFlag) Set(text string) error {
-	byteCount, err := humanize.ParseBytes(text)
-	*f = byteCountFlag(min(byteCount, math.MaxInt64))
-	return err
-}
-
-func (f *byteCountFlag) String() string { return formatSize(int64(*f)) }
-
-func (*byteCountFlag) Type() string { return "size" }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/shotload"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 func init() { registerWorkload(newShotLoadCommand, newHotShotCommand, newShotTaskCommand) }
@@ -28,8 +31,12 @@ Every byte is checked, and every version against the saves that were acknowledge
 mounts a further phase loads pinned trees.
 
 With --tasks each load is a new process, whose start counts. On Pumalo it is started by "pumalo run", and must see
-one tree. A further phase then repeats a shot on each mount once a second, in turn with a copy in TMPDIR.`,
-		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b --rate 10 --duration 30s",
+one tree. A further phase then repeats a shot on each mount once a second, in turn with a copy in TMPDIR.
+
+` + productionHelp,
+		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b --rate 10 --duration 30s\n" +
+			"  pumalo bench shot-load --mounts /mnt/a,/mnt/b --shot-size 1GiB --rounds 3\n" +
+			"  pumalo bench shot-load --mounts /mnt/a --farm --run-name farm1 --machine-count 32 --machine-index 7 --address ws7:7420",
 	}
 	config := shotload.NewConfig()
 	flags := command.Flags()
@@ -43,22 +50,25 @@ one tree. A further phase then repeats a shot on each mount once a second, in tu
 	flags.BoolVar(&config.VariesTasks, "vary-tasks", false, "make the loads of a shot read different ranges, and differ in a fifth of their files")
 	flags.DurationVar(&config.TargetP99, "target-p99", 0, "search for the highest rate, from --rate, whose p99 is at most this")
 	useHistoryDirectory := flags.Bool("history-directory", false, "load pinned trees under .pumalo/at instead of through pinned mounts")
-	usesTasks := flags.Bool("tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
+	configureTasks := addTaskFlags(flags, &config)
 	addShotFlags(command, &config)
+	production := addProductionFlags(flags, nil)
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
 		config.Timeout = env.timeout
+		program, err := configureTasks(mounts)
+		if err != nil {
+			return nil, err
+		}
+		if production.isSelected() {
+			return production.runBenchmark(ctx, config, program, mounts)
+		} else if name := production.findChangedFlag(); name != "" {
+			return nil, newUsageError("--%s needs --shot-size", name)
+		}
 		pinned := pinnedMounts{env: env}
 		if isInPumaloMount(mounts[0]) {
 			config.PinMount = func(ctx context.Context, localIndex int) (bench.FileSystem, error) {
 				return pinned.pinMount(ctx, mounts[localIndex], *useHistoryDirectory)
 			}
-		}
-		if *usesTasks {
-			program, err := os.Executable()
-			if err != nil {
-				return nil, err
-			}
-			config.GetTask = func(localIndex int) shotload.Task { return newShotTask(program, mounts, localIndex) }
 		}
 		report, err := shotload.Run(ctx, config, bench.ConvertMounts(mounts))
 		return report, errors.Join(err, pinned.removeAll())
@@ -66,8 +76,22 @@ one tree. A further phase then repeats a shot on each mount once a second, in tu
 	return command
 }
 
-func newShotTask(program string, mounts []bench.Mount, localIndex int) shotload.Task {
-	task := shotload.Task{Arguments: []string{program, "bench", "shot-task"}}
+// addTaskFlags returns a function that applies the flags to config, and returns the pumalo program to run.
+func addTaskFlags(flags *pflag.FlagSet, config *shotload.Config) func([]bench.Mount) (string, error) {
+	usesTasks := flags.Bool("tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
+	pumaloProgram := flags.String("program", "", "`path` of the pumalo program to run, to match an older peer (default this one)")
+	return func(mounts []bench.Mount) (string, error) {
+		ownProgram, err := os.Executable()
+		program := cmp.Or(*pumaloProgram, ownProgram)
+		if *usesTasks {
+			config.GetTask = func(localIndex int) shotload.Task { return newShotTask(program, ownProgram, mounts, localIndex) }
+		}
+		return program, err
+	}
+}
+
+func newShotTask(program, ownProgram string, mounts []bench.Mount, localIndex int) shotload.Task {
+	task := shotload.Task{Arguments: []string{ownProgram, "bench", "shot-task"}}
 	if localIndex < 0 {
 		return task
 	}
@@ -111,7 +135,7 @@ busiest peer sent with the mean, in the round where that ratio was highest.`,
 func addShotFlags(command *cobra.Command, config *shotload.Config) {
 	flags := command.Flags()
 	flags.IntVar(&config.FilesPerShot, "files-per-shot", config.FilesPerShot, "files of each shot, library assets included")
-	flags.Var((*byteCountFlag)(&config.MaxFileSize), "max-file-size", "size of the largest file")
+	flags.Var(byteCountFlag{&config.MaxFileSize, quantity.ParseSize}, "max-file-size", "size of the largest file")
 	addMetricsFlag(command, &config.Options)
 }
 

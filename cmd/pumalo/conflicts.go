@@ -18,7 +18,7 @@ type conflictJSON struct {
 	Reason    string              `json:"reason"`
 	Path      jsonName            `json:"path"`
 	Time      time.Time           `json:"time"`
-	VersionID string              `json:"version_id"`
+	VersionID string              `json:"version_id,omitempty"` // absent if the bytes were not kept
 	Size      int64               `json:"size"`
 	Author    jsonName            `json:"author"`
 	Host      jsonName            `json:"host"`
@@ -41,11 +41,15 @@ that at or below that path. Root sees every user's. The reasons are:
   stale        Someone else had saved or deleted the file first.
   lock_lost    The program held a lock that had expired.
   checked_out  Another user checked the file out while the program had it open.
+  quota        A quota had no room. The bytes are not kept.
+  no_space     The cluster's disks had no room. The bytes are kept only if they fit.
+  denied       The program lacked a permission.
   killed       The program died of a signal while it saved.
   stopped      The peer was stopped while the program saved.
   failed       The cluster did not confirm the save. It may have arrived all the same.
   overwritten  A program that had read an older version replaced this one, perhaps unread. Both authors see it.
 
+A save that fails during an outage is listed once the cluster answers again.
 The bytes are kept for the retention period. Those that were never saved are readable only by their author and root.`,
 		Example: `  pumalo conflicts
   pumalo get --version "$(pumalo conflicts /shots/010 --json | jq -r '.[0].version_id')" recovered.blend`,
@@ -74,8 +78,11 @@ The bytes are kept for the retention period. Those that were never saved are rea
 
 func newConflictJSON(conflict client.Conflict) conflictJSON {
 	result := conflictJSON{
-		Reason: conflict.Reason, Path: jsonName(conflict.Path), Time: conflict.Time, VersionID: conflict.VersionID.String(), Size: conflict.Size,
+		Reason: conflict.Reason, Path: jsonName(conflict.Path), Time: conflict.Time, Size: conflict.Size,
 		Author: jsonName(conflict.Author), Host: jsonName(conflict.Host),
+	}
+	if !conflict.VersionID.IsZero() {
+		result.VersionID = conflict.VersionID.String()
 	}
 	if conflict.WinnerHost != "" {
 		result.Winner = &conflictWinnerJSON{Author: jsonName(conflict.WinnerAuthor), Host: jsonName(conflict.WinnerHost)}
@@ -90,6 +97,9 @@ func newConflictJSON(conflict client.Conflict) conflictJSON {
 var conflictDescriptions = map[string]struct{ label, cause string }{
 	"lock_lost":   {"Refused", "the program held a lock that had expired"},
 	"checked_out": {"Refused", "another user had checked it out"},
+	"quota":       {"Refused", "a quota had no room for it"},
+	"no_space":    {"Refused", "the cluster had no room for it"},
+	"denied":      {"Refused", "the program lacked a permission"},
 	"killed":      {"Unsaved", "the program died of a signal"},
 	"stopped":     {"Unsaved", "the peer was stopped"},
 	"failed":      {"Unsaved", "the cluster did not confirm the save"},
@@ -118,6 +128,10 @@ func printConflicts(output io.Writer, conflicts []conflictJSON) {
 		default:
 			printLine(output, "  Winner:\tnone; the file had been deleted or replaced")
 		}
-		printLine(output, "  Recover:\tpumalo get --version %s LOCAL", conflict.VersionID)
+		if conflict.VersionID == "" {
+			printLine(output, "  Recover:\tthe bytes were not kept; save the file again")
+		} else {
+			printLine(output, "  Recover:\tpumalo get --version %s LOCAL", conflict.VersionID)
+		}
 	}
 }

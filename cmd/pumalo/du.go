@@ -44,7 +44,7 @@ func newDiskUsageCommand(env *environment) *cobra.Command {
 		Short: "Show the space that a directory takes, by subdirectory and by user",
 		Long: `Du shows what quotas count below a directory, for one copy: the current files, the replaced and deleted versions of the
 retention period, and the older ones that snapshots keep. A version counts for the user who saved it. The default PATH
-is the working directory in a mount, and otherwise the tree's root.
+is the working directory in a mount, and otherwise the tree's root. Directories that you may not list are left out.
 
 It answers from accounting that lags saves by a few seconds, and expired history by about an hour. The cluster's first
 du or quota waits for a count of the whole tree.`,

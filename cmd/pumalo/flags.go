@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io/fs"
 	"syscall"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 // versionFlag is a flag whose value is a version ID. An empty value, as from an unset shell variable, is refused.
@@ -49,26 +51,54 @@ func (f *whenFlag) String() string { return string(*f) }
 
 func (*whenFlag) Type() string { return "WHEN" }
 
-// durationFlag extends a duration flag to the forms of history.ParseDuration.
-type durationFlag struct{ pflag.Value }
+// byteCountFlag is a flag whose value is a size such as 64MiB, or a rate.
+type byteCountFlag struct {
+	value *int64
+	parse func(string) (int64, error)
+}
 
-func (f durationFlag) Set(text string) error {
-	duration, err := history.ParseDuration(text)
+func (f byteCountFlag) Set(text string) (err error) {
+	*f.value, err = f.parse(text)
+	return err
+}
+
+// String returns "0" for zero, which pflag leaves out of the help text.
+func (f byteCountFlag) String() string {
+	if *f.value == 0 {
+		return "0"
+	}
+	return formatSize(*f.value)
+}
+
+func (byteCountFlag) Type() string { return "size" }
+
+// quantityFlag gives one of pflag's own types the syntax of parse. pflag would read 010 as 8, and accept NaN.
+type quantityFlag[Quantity any] struct {
+	pflag.Value
+	parse func(string) (Quantity, error)
+}
+
+func (f quantityFlag[Quantity]) Set(text string) error {
+	value, err := f.parse(text)
 	if err != nil {
 		return err
 	}
-	return f.Value.Set(duration.String())
+	return f.Value.Set(fmt.Sprint(value))
 }
 
-// extendDurationFlags makes every duration flag that command defines a durationFlag.
-func extendDurationFlags(command *cobra.Command) {
+// wrapQuantityFlags makes every duration and number flag that command defines a quantityFlag.
+func wrapQuantityFlags(command *cobra.Command) {
 	for _, flags := range []*pflag.FlagSet{command.Flags(), command.PersistentFlags()} {
 		flags.VisitAll(func(flag *pflag.Flag) {
-			if flag.Value.Type() != "duration" {
-				return
-			}
-			if flag.Value = (durationFlag{flag.Value}); flag.DefValue == "0s" {
-				flag.DefValue = "0" // which pflag leaves out of the help text for any type
+			switch flag.Value.Type() {
+			case "int", "int32", "int64", "uint", "uint32", "uint64":
+				flag.Value = quantityFlag[uint64]{flag.Value, quantity.ParseCount}
+			case "float64":
+				flag.Value = quantityFlag[float64]{flag.Value, quantity.ParseNumber}
+			case "duration":
+				if flag.Value = (quantityFlag[time.Duration]{flag.Value, quantity.ParseDuration}); flag.DefValue == "0s" {
+					flag.DefValue = "0" // which pflag leaves out of the help text for any type
+				}
 			}
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/quantity"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ Running it again replaces an expired certificate, and leaves an existing configu
 	var peer node.PeerConfig
 	command.Flags().StringVar(&peer.Mount, "mount", "/mnt/pumalo", "peer: `directory` to mount the tree at; empty for none")
 	command.Flags().StringVar(&peer.Zone, "zone", "", "peer: name of a group of machines that may fail together, such as a room")
-	command.Flags().Var(&peer.Capacity, "capacity", "peer: disk space for the cluster's blocks (default: half of the file system)")
+	command.Flags().Var(byteCountFlag{(*int64)(&peer.Capacity), quantity.ParseSize}, "capacity", "peer: disk space for the cluster's blocks (default: half of the file system)")
 	command.Flag("capacity").DefValue = "" // keeps "(default 0B)" out of the help text
 	isAlwaysOn := command.Flags().Bool("always-on", false, "peer: whether this machine stays on at night (default: its observed uptime decides)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -39,9 +39,13 @@ func registerCommand(groupID string, newCommand func(*environment) *cobra.Comman
 }
 
 func main() {
-	ctx, stopNotification := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	// The first signal cancels ctx so that the command can clean up. A second one ends the process.
-	context.AfterFunc(ctx, stopNotification)
+	ctx := context.Background()
+	if !isTaskCommandLine(os.Args[1:]) { // A signal that `run` had caught would be lost at its exec.
+		var stopNotification func()
+		ctx, stopNotification = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		// The first signal cancels ctx so that the command can clean up. A second one ends the process.
+		context.AfterFunc(ctx, stopNotification)
+	}
 	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 
@@ -90,7 +94,7 @@ or starts at the tree's root. WHEN is an RFC 3339 or local time, a duration ago 
 	flags := root.PersistentFlags()
 	flags.StringVar(&env.socketPath, "socket", "", "`path` of the peer's Unix socket")
 	flags.DurationVar(&env.timeout, "timeout", client.DefaultTimeout, "how long each request waits through a failover")
-	extendDurationFlags(root)
+	wrapQuantityFlags(root)
 	for _, registration := range commandRegistrations {
 		command := registration.newCommand(env)
 		command.GroupID = registration.groupID
@@ -106,7 +110,7 @@ func prepareCommand(env *environment, command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		prepareCommand(env, subcommand)
 	}
-	extendDurationFlags(command)
+	wrapQuantityFlags(command)
 	run := command.RunE
 	if run == nil {
 		command.Args = cobra.NoArgs
@@ -119,6 +123,9 @@ func prepareCommand(env *environment, command *cobra.Command) {
 			return errkind.Invalid.Errorf("--timeout is %v, expected a positive duration such as 30s", env.timeout)
 		}
 		env.hasStarted = true
+		if err := selectTaskTree(command, arguments, env.timeout); err != nil {
+			return err
+		}
 		return run(command, arguments)
 	}
 }

@@ -32,7 +32,10 @@ func newAcceptLossCommand(env *environment) *cobra.Command {
 		Short: "Declare that the absent holders of unreachable and recreated buckets will not return",
 		Long: `When all holders of a bucket are absent, "pumalo status" reports it as unreachable or recreated until one returns. If
 their disks are lost, this command ends that report for the whole cluster, and "pumalo fsck" then lists the affected
-files. It deletes nothing: the blocks of a holder that does return become readable again.`,
+files. It deletes nothing: the blocks of a holder that does return become readable again.
+
+A missing block is unavailable, and not lost, while any enrolled peer is absent. This command also exempts the peers
+that are absent now from that rule, until they return.`,
 		Example: "  pumalo peer accept-loss && pumalo fsck",
 		Args:    requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -23,6 +23,8 @@ type purgeJSON struct {
 	IsPurged           bool              `json:"is_purged"`
 	Paths              []jsonName        `json:"paths"`
 	KeptPaths          []jsonName        `json:"kept_paths"`
+	OutsidePaths       []jsonName        `json:"outside_paths"`
+	RelatedPaths       []jsonName        `json:"related_paths"`
 	Snapshots          []jsonName        `json:"snapshots"`
 	FileCount          int64             `json:"file_count"`
 	DirectoryCount     int64             `json:"directory_count"`
@@ -46,7 +48,8 @@ type sharingFileJSON struct {
 func newPurgeJSON(result client.PurgeResult, isPurged bool) purgeJSON {
 	convertName := func(name string) jsonName { return jsonName(name) }
 	return purgeJSON{
-		isPurged, sliceutil.Map(result.Paths, convertName), sliceutil.Map(result.KeptPaths, convertName), sliceutil.Map(result.Snapshots, convertName),
+		isPurged, sliceutil.Map(result.Paths, convertName), sliceutil.Map(result.KeptPaths, convertName),
+		sliceutil.Map(result.OutsidePaths, convertName), sliceutil.Map(result.RelatedPaths, convertName), sliceutil.Map(result.Snapshots, convertName),
 		result.FileCount, result.DirectoryCount, result.CurrentCount, result.VersionCount, result.RecentVersionCount, result.ConflictCount, result.ByteCount,
 		sliceutil.Map(result.SharingFiles, func(file client.SharingFile) sharingFileJSON {
 			return sharingFileJSON{jsonName(file.Path), file.Version}
@@ -70,8 +73,8 @@ An absent peer erases them when it returns. It shows what it will remove, and as
 recorded in ` + "`pumalo audit`" + `.
 
 For a file, it covers every file that has had that path, under all of its names, and the backups NAME~, NAME.blend@
-and NAME.blend1. For a directory, it covers what is or was below it, but not what has moved out. Copies under other
-paths stay, and are listed afterwards.
+and NAME.blend1. It lists editors' other swap and backup files. For a directory, it covers what is or was below it,
+unless that has or had a path outside. Copies under other paths stay, and are listed afterwards.
 
 Every peer empties its read cache and rewrites its store, so purge a directory rather than each of its files.`,
 		Example: "  pumalo purge /shows/a/leaked.mov --dry-run\n  pumalo purge /shows/a/runaway --accept-data-loss --yes",
@@ -142,14 +145,16 @@ func askConfirmation(ctx context.Context, env *environment, prompt string) bool 
 
 func printPurgePlan(output io.Writer, plan client.PurgePlan) {
 	if plan.VersionCount+plan.ConflictCount+plan.CurrentCount == 0 {
-		printLine(output, "The path has been purged before, and has no version. A purge only repeats the erasure.")
-		return
+		printLine(output, "The path has no version to remove. The purge is recorded, and repeats the erasure.")
+	} else {
+		printLine(output, "The purge removes %d versions of %d files and %d directories, and %d conflicts: %s. The current tree loses %d names.",
+			plan.VersionCount, plan.FileCount, plan.DirectoryCount, plan.ConflictCount, formatSize(plan.ByteCount), plan.CurrentCount)
 	}
-	printLine(output, "The purge removes %d versions of %d files and %d directories, and %d conflicts: %s. The current tree loses %d names.",
-		plan.VersionCount, plan.FileCount, plan.DirectoryCount, plan.ConflictCount, formatSize(plan.ByteCount), plan.CurrentCount)
 	printNames(output, "", plan.Paths)
 	printNames(output, "It changes these snapshots:", plan.Snapshots)
-	printNames(output, "It keeps what had these paths, and has moved out or has a hard link elsewhere:", plan.KeptPaths)
+	printNames(output, "It keeps the content and history of these, because they have or had a path outside:", plan.KeptPaths)
+	printNames(output, "To remove them, purge those paths too:", plan.OutsidePaths)
+	printNames(output, "It keeps these swap, backup and temporary files, whose history may have the content; purge them too:", plan.RelatedPaths)
 }
 
 func printPurgeResult(output io.Writer, result client.PurgeResult) {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
-	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/quantity"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -40,13 +40,13 @@ func newQuotaSetCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set DIRECTORY SIZE",
 		Short: "Give a directory a quota, or change it",
-		Long: `Set is for root, and is recorded. Quotas can be nested, and each applies. The directory can then be renamed only by
-root, and cannot be removed. The cluster's first quota or du waits for a count of the whole tree.`,
+		Long: `Set is for root, and is recorded. Quotas can be nested, and each applies. Only root can then rename the directory or
+one above it, and nobody can remove it. The cluster's first quota or du waits for a count of the whole tree.`,
 		Example: "  pumalo quota set /shows/a/renders 500GiB",
 		Args:    requireArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var limit node.ByteSize
-			if err := limit.Set(arguments[1]); err != nil {
+			limit, err := quantity.ParseSize(arguments[1])
+			if err != nil {
 				return newUsageError("SIZE: %w", err)
 			}
 			peer, treePath, err := env.connectToPath(command.Context(), arguments[0])
@@ -54,7 +54,7 @@ root, and cannot be removed. The cluster's first quota or du waits for a count o
 				return err
 			}
 			status := env.startProgress("Counting")
-			quota, err := peer.SetQuota(command.Context(), treePath, int64(limit))
+			quota, err := peer.SetQuota(command.Context(), treePath, limit)
 			if status.stop(); err != nil {
 				return err
 			}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/health"
-	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/quantity"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -120,9 +120,9 @@ func newRingRetentionCommand(env *environment) *cobra.Command {
 	env.addJSONFlag(command)
 	return env.administer(command, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {
 		if len(arguments) > 0 {
-			retention, err := history.ParseDuration(arguments[0])
+			retention, err := quantity.ParseDuration(arguments[0])
 			if err != nil {
-				return newUsageError("DURATION is %q, expected a duration such as 72h or 7d", arguments[0])
+				return newUsageError("DURATION: %w", err)
 			}
 			if err := administrator.SetRetention(ctx, retention); err != nil {
 				return err

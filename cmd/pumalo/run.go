@@ -1,7 +1,7 @@
 package main
 
 import (
-	"os/signal"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +10,18 @@ import (
 
 func init() { registerCommand(groupHistory, newTaskCommand) }
 
+// isTaskCommandLine reports whether arguments select `pumalo run`. As in cobra, a flag before it without "=" takes the next argument.
+func isTaskCommandLine(arguments []string) bool {
+	for index := 0; index < len(arguments); index++ {
+		if !strings.HasPrefix(arguments[index], "-") {
+			return arguments[index] == "run"
+		} else if !strings.Contains(arguments[index], "=") {
+			index++
+		}
+	}
+	return false
+}
+
 func newTaskCommand(env *environment) *cobra.Command {
 	var when whenFlag
 	var writeDirectories []string
@@ -17,7 +29,7 @@ func newTaskCommand(env *environment) *cobra.Command {
 		Use:   "run [--at WHEN] [--write DIRECTORY]... -- COMMAND...",
 		Short: "Run a command that sees one unchanging tree at the mount's own path",
 		Long: `Run executes COMMAND as you, in a mount namespace in which the mount shows one tree, read-only: the one at
-WHEN, or else one that has every save from before the start. Each --write DIRECTORY must exist, and stays live and
+WHEN, or else the one at the start, or that of the outer task. Each --write DIRECTORY must exist, and stays live and
 writable. The kernel caches the whole tree, and keeps what has not changed for your next task.
 
 COMMAND replaces this process, so it receives its signals and determines its exit code. That is 127 if COMMAND
@@ -28,13 +40,9 @@ is not found, and 126 if it cannot be executed. The tree is retained until the l
 	command.Flags().SetInterspersed(false)
 	command.Flags().Var(&when, "at", "the time, commit index or snapshot to show (default now)")
 	command.Flags().StringArrayVar(&writeDirectories, "write", nil, "a `directory` that stays live and writable; may be repeated")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if launch.EarlyError != nil {
 			return launch.EarlyError
-		}
-		signal.Reset() // A signal now ends this process, or is ignored, as it would be by the command.
-		if err := command.Context().Err(); err != nil {
-			return err
 		}
 		return launch.Run(launch.Options{SocketPath: env.socketPath, Timeout: env.timeout, When: string(when), WriteDirectories: writeDirectories, Arguments: arguments})
 	}

@@ -19,7 +19,7 @@ func newStatusCommand(env *environment) *cobra.Command {
 		Use:   "status",
 		Short: "Show the cluster's state, what is wrong and what to do",
 		Long: `Ask every ring member and peer for its state. This needs no ring majority. The exit code is 0 whenever the local
-peer answers, also if the report lists problems.`,
+peer answers, also if the report lists problems. Space is rounded by up to 1 GiB, except for root and the peer's own user.`,
 		Example: "  pumalo status --peers\n  pumalo status --json | jq -r .ring.leader",
 		Args:    requireArguments(0, 0),
 	}
@@ -84,7 +84,8 @@ func printAlwaysOn(output io.Writer, storage health.Storage) {
 	if storage.AlwaysOnPeerCount == 0 {
 		printLine(output, "Always on:\tno peer; set always_on on the machines that run at night")
 	} else {
-		printLine(output, "Always on:\t%d of the peers, with a copy of %d buckets", storage.AlwaysOnPeerCount, storage.BucketCount-storage.BucketsWithoutAlwaysOn)
+		printLine(output, "Always on:\t%d of the peers, with two copies of %d buckets", storage.AlwaysOnPeerCount,
+			storage.BucketCount-storage.BucketsWithoutAlwaysOn-storage.BucketsWithOneAlwaysOn)
 	}
 }
 

@@ -33,7 +33,7 @@ func TestNewBlocksAreArchivedWithinTheDelayAndThenCostNoTraffic(t *testing.T) {
 		require.Less(t, f.getSentBytes("archive.Add"), uint64(status.FragmentBytes))
 
 		time.Sleep(2 * time.Minute)
-		methods := []string{"archive.Add", "archive.List", "archive.Survey", "archive.Fetch"}
+		methods := []string{"archive.Add", "archive.List", "archive.Survey", "archive.Probe", "archive.Fetch"}
 		sentBytes := f.getSentBytes(methods...)
 		time.Sleep(10 * time.Minute)
 		require.Equal(t, sentBytes, f.getSentBytes(methods...))
@@ -373,7 +373,22 @@ func TestPlansOfTwoPartitionsMerge(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, 6, f.getStatus().Code.Width)
 		f.Network.Heal()
-		f.waitForFragmentCount(hashes, 12, 10*time.Minute)
+		// Six fragments on each side are twelve too, so the count alone can hold before the partitions have merged.
+		f.waitUntil("twelve fragments of each block, all of width 12", 10*time.Minute, func() bool {
+			for _, hash := range hashes {
+				var widths []uint8
+				for _, attached := range f.archives {
+					for _, stored := range attached.GetLocalFragments(hash) {
+						widths = append(widths, stored.Width)
+					}
+				}
+				if !slices.Equal(widths, slices.Repeat([]uint8{12}, 12)) {
+					return false
+				}
+			}
+			return true
+		})
+		require.Equal(t, 12, f.getStatus().Code.Width)
 		require.Equal(t, len(hashes), f.countReconstructed(hashes))
 	})
 }

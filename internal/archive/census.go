@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/placement"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // census is the replies to one announcement, and what follows from them.
@@ -46,6 +47,7 @@ func (c *census) addReply(reply overlay.Reply, announcedID placement.PlanID) {
 	c.peers = append(c.peers, placement.Peer{
 		Member: placement.Member{ID: contact.ID, Address: contact.Address, IsAlwaysOn: message.IsAlwaysOn}, Machine: c.getMachine(contact),
 		CapacityBytes: message.CapacityBytes, SpareBytes: message.SpareBytes, FragmentBytes: message.FragmentBytes, IsDraining: message.IsDraining,
+		SupportsMirrors: message.MirrorCount != nil,
 	})
 	planID := placement.DecodePlanID(message.PlanId)
 	if c.hasOutdatedPeer = c.hasOutdatedPeer || planID != announcedID; planID.Compare(c.newestPlanID) > 0 {
@@ -63,6 +65,17 @@ func (c *census) hasLostPeer(last *census) bool {
 	})
 }
 
+// hasDivergentPlan reports whether a peer has plan with other mirrors, as after an upgrade from a release without them.
+func (c *census) hasDivergentPlan(plan *placement.Plan) bool {
+	mirrorCount := uint32(plan.CountMirrors())
+	for _, reply := range c.replies {
+		if reply.MirrorCount != nil && *reply.MirrorCount != mirrorCount && placement.DecodePlanID(reply.PlanId) == plan.ID {
+			return true
+		}
+	}
+	return false
+}
+
 // evaluate returns the plan and the findings to announce. last is this coordinator's previous census, or nil.
 func (c *census) evaluate(current *view, last *census, acceptsLoss bool) (*placement.Plan, *archivepb.Findings) {
 	var elapsed time.Duration
@@ -75,9 +88,13 @@ func (c *census) evaluate(current *view, last *census, acceptsLoss bool) (*place
 	policy := placement.Policy{GroupCount: 1 << c.groupBits, RepairGracePeriod: c.RepairGracePeriod}
 	plan, machineCount := policy.Revise(current.plan, placement.Census{
 		Time: c.time, Peers: c.peers, Absences: absences, MayGrow: c.time.Sub(c.growthTime) >= minCensusInterval, AcceptsLoss: acceptsLoss,
+		HasDivergentPlan: c.hasDivergentPlan(current.plan),
 	})
 
-	findings := &archivepb.Findings{}
+	alwaysOnCount := len(sliceutil.Filter(c.peers, func(present placement.Peer) bool { return present.IsAlwaysOn }))
+	// A peer of release 1b1435e would rank the encoders differently, and a bucket could have none.
+	areAllUpgraded := !slices.ContainsFunc(c.peers, func(present placement.Peer) bool { return !present.SupportsMirrors })
+	findings := &archivepb.Findings{AlwaysOnEncodesLast: areAllUpgraded && placement.ShouldAlwaysOnEncodeLast(alwaysOnCount, len(c.peers))}
 	for position, member := range plan.ListMembers() {
 		if duration, isAbsent := absences[member.ID]; isAbsent {
 			findings.Absences = append(findings.Absences, &archivepb.Absence{Member: uint32(position), DurationMilliseconds: duration.Milliseconds()})
@@ -96,11 +113,12 @@ func (c *census) evaluate(current *view, last *census, acceptsLoss bool) (*place
 
 // computeTokens hashes, for each group, what its encoders must react to.
 func (c *census) computeTokens(plan *placement.Plan) (tokens []uint64) {
-	for _, slots := range plan.Groups {
+	for group, slots := range plan.Groups {
 		var text []byte
-		for _, member := range slots {
+		for _, member := range slices.Concat(slots, plan.GetMirrors(group)) {
 			reply := c.replies[member.ID]
-			text = fmt.Appendln(append(text, member.ID[:]...), reply.GetSession(), reply.GetLossCount(), reply.GetSpareBytes() > 0)
+			text = fmt.Appendln(append(text, member.ID[:]...), reply.GetSession(), reply.GetLossCount(), reply.GetSpareBytes() > 0,
+				member.IsAlwaysOn)
 		}
 		hash := id.HashBlock(text)
 		tokens = append(tokens, binary.BigEndian.Uint64(hash[:]))
@@ -111,16 +129,18 @@ func (c *census) computeTokens(plan *placement.Plan) (tokens []uint64) {
 // getState describes the worst group.
 func (c *census) getState(plan *placement.Plan, machineCount int, hasFragments bool) archivepb.State {
 	state := archivepb.State_STATE_STARTING
-	for _, slots := range plan.Groups {
-		presentCount, acceptingCount := 0, 0
-		for _, member := range slots {
+	for group, slots := range plan.Groups {
+		presentCount, acceptingCount, mirroredCount := 0, 0, 0
+		for index, member := range slots {
 			if reply := c.replies[member.ID]; reply != nil {
 				if presentCount++; reply.SpareBytes > 0 {
 					acceptingCount++
 				}
+			} else if mirrors := plan.GetMirrors(group); mirrors != nil && c.replies[mirrors[index].ID] != nil {
+				mirroredCount++
 			}
 		}
-		c.hasReadableGroup = c.hasReadableGroup || hasFragments && presentCount >= plan.Code.DataCount
+		c.hasReadableGroup = c.hasReadableGroup || hasFragments && presentCount+mirroredCount >= plan.Code.DataCount
 		switch quorum := plan.Code.GetWriteQuorum(); {
 		case presentCount < quorum:
 			state = archivepb.State_STATE_PEERS_ABSENT
@@ -139,5 +159,6 @@ func (c *census) getState(plan *placement.Plan, machineCount int, hasFragments b
 // hasNews reports whether the peers should hear of next before the next census.
 func hasNews(last, next *archivepb.Findings) bool {
 	return last.GetState() != next.State || !slices.Equal(last.GetGroupTokens(), next.GroupTokens) || last.GetMovingGroups() != next.MovingGroups ||
-		last.GetDrainingGroups() != next.DrainingGroups || !bytes.Equal(last.GetArchivedBuckets(), next.ArchivedBuckets)
+		last.GetDrainingGroups() != next.DrainingGroups || last.GetAlwaysOnEncodesLast() != next.AlwaysOnEncodesLast ||
+		!bytes.Equal(last.GetArchivedBuckets(), next.ArchivedBuckets)
 }

@@ -158,7 +158,7 @@ func (c *coordinator) takeCensus(ctx context.Context, announcement *archivepb.An
 	return taken, nil
 }
 
-// scheduleRecreation has the buckets without a holder recreated, one grace period after a peer was lost. Their new
+// scheduleRecreation has the buckets without a member recreated, one grace period after a peer was lost. Their new
 // members then restore them, which nobody else would.
 func (c *coordinator) scheduleRecreation(taken *census) {
 	if c.lossTime.IsZero() && (taken.hasLostPeer(c.last) || c.mustRecreate.Swap(false)) {

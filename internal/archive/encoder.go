@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type bucketRecord struct {
 
 	storedBytes, unarchivedBytes int64
 	orphans                      []blockstore.Entry
+	lacksAlwaysOnFragments       bool
 }
 
 // encoder keeps the fragments of buckets in line with this peer's whole copies.
@@ -45,6 +47,7 @@ type encoder struct {
 	*peer
 	reader           *reader
 	partnerTable     *partnerTable
+	holderClient     *holderClient
 	garbagePredicate atomic.Pointer[func(blockstore.Entry) bool]
 	// backgroundLimiter paces encoding. urgentLimiter paces the work for blocks that have lost whole copies.
 	backgroundLimiter, urgentLimiter *rate.Limiter
@@ -53,9 +56,10 @@ type encoder struct {
 	records map[uint32]bucketRecord
 }
 
-func newEncoder(p *peer, r *reader) *encoder {
+func newEncoder(p *peer) *encoder {
+	client := newHolderClient(p)
 	return &encoder{
-		peer: p, reader: r, partnerTable: newPartnerTable(p), records: map[uint32]bucketRecord{},
+		peer: p, reader: newReader(p, client), partnerTable: newPartnerTable(p), holderClient: client, records: map[uint32]bucketRecord{},
 		backgroundLimiter: rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond)/BackgroundRateDivisor, backgroundBurstCost),
 		urgentLimiter:     rate.NewLimiter(rate.Limit(p.RepairBytesPerSecond), urgentBurstCost),
 	}
@@ -97,7 +101,8 @@ func (e *encoder) scanBucket(number uint32, visit func(blockstore.Entry)) (diges
 
 // runRounds starts an ordinary round after each delay. After an announcement it only restores, or helps a drain.
 func (e *encoder) runRounds() {
-	for nextRoundTime := e.getNextRoundTime(); e.views.encoderSignal.WaitWithTimeout(e.lifetime, time.Until(nextRoundTime)); {
+	// The first round is spread over most of a period, because peers that start together would otherwise stay in phase.
+	for nextRoundTime := e.getNextRoundTime().Add(-rand.N(e.Delay/2 + 1)); e.views.encoderSignal.WaitWithTimeout(e.lifetime, time.Until(nextRoundTime)); {
 		options := roundOptions{restores: true, limiter: e.backgroundLimiter, deadline: time.Now().Add(max(e.Delay, minRoundDuration))}
 		if time.Now().Before(nextRoundTime) {
 			if options.isSelected = e.needsPromptRound; e.views.get().findings.GetDrainingGroups() == 0 {
@@ -172,10 +177,12 @@ func (e *encoder) runRound(ctx context.Context, options roundOptions) (isFinishe
 	}
 	r := newRound(e, current, buckets, options)
 	r.run(ctx)
+	mirrorRound := e.runMirrorRound(ctx, current, buckets, options)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, compared := range r.buckets {
-		e.records[compared.number] = r.buildRecord(compared, e.records[compared.number])
+		last := e.records[compared.number]
+		e.records[compared.number] = mirrorRound.addMirrorResults(r.buildRecord(compared, last), compared.number, last)
 	}
 	return !slices.ContainsFunc(r.buckets, (*comparison).hasUnsentNewBlock)
 }

@@ -16,7 +16,13 @@ func (s *Service) VisitFragments(visit func(blockstore.Entry)) error {
 	return s.peer.fragments.VisitHeaders(func(h fragment.Header) { visit(describeEncodedCopy(h)) })
 }
 
-// EraseFragments is fragmentstore.Store.Erase. Unlike RemoveGarbage, it depends on no other peer.
-func (s *Service) EraseFragments(ctx context.Context, isGarbage func(blockstore.Entry) bool, isRepeated bool) error {
-	return s.peer.fragments.Erase(ctx, func(h fragment.Header) bool { return isGarbage(describeEncodedCopy(h)) }, isRepeated)
+// DeleteFragments deletes this peer's fragments of the copies that isGarbage accepts. Unlike RemoveGarbage, it depends on no
+// other peer.
+func (s *Service) DeleteFragments(isGarbage func(blockstore.Entry) bool) error {
+	return s.peer.fragments.DeleteMatching(func(h fragment.Header) bool { return isGarbage(describeEncodedCopy(h)) })
+}
+
+// EraseDeletedFragments is fragmentstore.Store.EraseDeleted.
+func (s *Service) EraseDeletedFragments(ctx context.Context, isRepeated bool) error {
+	return s.peer.fragments.EraseDeleted(ctx, isRepeated)
 }

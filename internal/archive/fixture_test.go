@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/simnet"
@@ -53,6 +54,8 @@ type fixture struct {
 
 	// garbageLimits makes a block garbage in the copies and fragments with an older stamp, as a mark does.
 	garbageLimits sync.Map // id.Hash to id.Epoch
+	// dialedLinks has both addresses of each direct call that carried fragments to or from a peer that was no overlay neighbor.
+	dialedLinks sync.Map
 	// intercept, if set, runs in place of each call of an archive.
 	intercept atomic.Pointer[interceptor]
 }
@@ -61,10 +64,15 @@ type interceptor func(method *rpc.Method, request rpc.Message, call func() error
 
 type observedTransport struct {
 	rpc.Transport
+	overlay *overlay.Node
 	fixture *fixture
 }
 
 func (o observedTransport) Call(ctx context.Context, address string, method *rpc.Method, request, response rpc.Message) error {
+	if (method.Name == "archive.Add" || method.Name == "archive.Fetch") && address != o.Address() &&
+		!slices.ContainsFunc(o.overlay.GetNeighbors(), func(neighbor overlay.Contact) bool { return neighbor.Address == address }) {
+		o.fixture.dialedLinks.Store([2]string{o.Address(), address}, true)
+	}
 	call := func() error { return o.Transport.Call(ctx, address, method, request, response) }
 	if intercept := o.fixture.intercept.Load(); intercept != nil {
 		return (*intercept)(method, request, call)
@@ -89,7 +97,7 @@ func runWithFixture(t *testing.T, settings options, test func(*testing.T, *fixtu
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) }) // messages in flight arrive after the peers have stopped
 		f := &fixture{options: settings, t: t, random: rand.New(rand.NewPCG(1, 2)), archives: map[*testPeer]*archivetest.Peer{}}
 		f.Cluster = replicationtest.Start(t, replicationtest.Options{PeerCount: settings.peerCount, Network: network, Configure: func(index int, config *replicationtest.PeerConfig) {
-			config.Replication.AlwaysOn = new(index < settings.alwaysOnCount)
+			config.Replication.AlwaysOn = new(index < f.alwaysOnCount)
 			config.Replication.RepairGracePeriod = testGracePeriod
 			config.Overlay.ProbeInterval = 5 * time.Second
 			if settings.capacity != 0 {
@@ -110,7 +118,7 @@ func (f *fixture) isGarbage(entry blockstore.Entry) bool {
 
 func (f *fixture) startArchive(peer *testPeer) {
 	attached := archivetest.Attach(f.t, peer, func(config *archive.Config) {
-		config.Transport, config.Metrics = observedTransport{peer.Endpoint, f}, peer.Metrics
+		config.Transport, config.Metrics = observedTransport{peer.Endpoint, peer.Overlay, f}, peer.Metrics
 		config.Delay, config.RepairGracePeriod = max(f.delay, testDelay), testGracePeriod
 	})
 	attached.SetGarbagePredicate(f.isGarbage)

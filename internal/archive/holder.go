@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -44,6 +45,7 @@ type holder struct {
 func newHolder(p *peer) *holder {
 	h := &holder{peer: p, session: rand.Uint64()}
 	rpc.Handle(p.Transport, surveyMethod, h.handleSurvey)
+	rpc.Handle(p.Transport, probeMethod, h.handleProbe)
 	rpc.Handle(p.Transport, listMethod, h.handleList)
 	rpc.Handle(p.Transport, addMethod, h.handleAdd)
 	rpc.Handle(p.Transport, removeMethod, h.handleRemove)
@@ -64,7 +66,8 @@ func (h *holder) getSpace() (spareBytes, excessBytes int64) {
 }
 
 func (h *holder) isAssigned(current *view, set fragmentstore.Set) bool {
-	return current.plan.IsAssigned(h.self.ID, h.getGroup(set.Bucket), set.Width, set.Index)
+	group := h.getGroup(set.Bucket)
+	return current.plan.IsAssigned(h.self.ID, group, set.Width, set.Index) || current.plan.IsMirror(h.self.ID, group, set.Width, set.Index)
 }
 
 // describeSelf returns this peer's reply to a census.
@@ -73,7 +76,7 @@ func (h *holder) describeSelf() *archivepb.CensusReply {
 	reply := &archivepb.CensusReply{
 		PlanId: current.plan.ID.Encode(), Session: h.session, LossCount: h.fragments.GetLossCount() + h.rejectionCount.Load(),
 		CapacityBytes: h.Store.GetUsage().Capacity, FragmentBytes: h.fragments.GetDiskBytes(),
-		IsDraining: h.isDraining.Load(), IsAlwaysOn: h.Replicas.IsAlwaysOn(),
+		IsDraining: h.isDraining.Load(), IsAlwaysOn: h.Replicas.IsAlwaysOn(), MirrorCount: new(uint32(current.plan.CountMirrors())),
 	}
 	reply.SpareBytes, _ = h.getSpace()
 	for _, set := range h.fragments.ListSets() {
@@ -132,6 +135,10 @@ func (h *holder) publishGroups() {
 	}
 }
 
+func (h *holder) handleProbe(ctx context.Context, caller *rpc.Caller, request *archivepb.SurveyRequest) (*archivepb.SurveyResponse, error) {
+	return h.handleSurvey(ctx, caller, &archivepb.SurveyRequest{Target: request.Target})
+}
+
 func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archivepb.SurveyRequest) (*archivepb.SurveyResponse, error) {
 	if !bytes.Equal(request.Target, h.self.ID[:]) {
 		return nil, errkind.Unavailable.Errorf("the request is for node %x, but %s is node %s", request.Target, h.self.Address, h.self.ID)
@@ -172,6 +179,8 @@ func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.
 	}
 	current, isAdded := h.views.get(), map[fragmentstore.Set]bool{}
 	additions := make([]fragmentstore.Addition, len(request.Additions))
+	write, token := h.Replicas.GetFence().BeginWrite(), purgefence.DecodeToken(request.PurgeToken)
+	defer write.End()
 	for position, message := range request.Additions {
 		addition, err := h.decodeAddition(message)
 		if err != nil {
@@ -180,13 +189,16 @@ func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.
 		if !h.isAssigned(current, addition.Set) || h.isDraining.Load() {
 			return nil, errkind.Stale.Errorf("peer %s does not have slot %d of %d for bucket %d", h.self.Name, addition.Set.Index, addition.Set.Width, addition.Set.Bucket)
 		}
+		if slices.ContainsFunc(addition.Fragments, func(f fragment.Fragment) bool { return !write.Admits(token, f.Hash, f.Epoch) }) {
+			return nil, purgefence.ErrRefused
+		}
 		if isAdded[addition.Set] {
 			return nil, errkind.Invalid.Errorf("request has two additions for bucket %d", addition.Set.Bucket)
 		}
 		additions[position], isAdded[addition.Set] = addition, true
 	}
 	digests, err := h.fragments.Add(additions)
-	if err != nil {
+	if err != nil && h.lifetime.Err() == nil { // The transport outlives the store at a shutdown.
 		h.Logger.Error("cannot store fragments", "error", err)
 		h.writeFailureTime.Store(new(time.Now()))
 	}
@@ -236,7 +248,7 @@ func (h *holder) handleFetch(ctx context.Context, _ *rpc.Caller, request *archiv
 	if err != nil {
 		return nil, err
 	}
-	response := &archivepb.FetchResponse{}
+	response := &archivepb.FetchResponse{PurgeToken: h.Replicas.GetFence().GetToken().Encode()}
 	for _, hash := range hashes {
 		if err := ctx.Err(); err != nil {
 			return nil, err

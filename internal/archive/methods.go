@@ -24,6 +24,10 @@ var (
 	addMethod    = &rpc.Method{ID: 902, Name: "archive.Add", Callers: rpc.RolePeer, MaxRequestSize: 16 << 20}
 	removeMethod = &rpc.Method{ID: 903, Name: "archive.Remove", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 	fetchMethod  = &rpc.Method{ID: 904, Name: "archive.Fetch", Callers: rpc.RolePeer, Bulk: true}
+	// probeMethod is a survey without buckets that needs no worker. Most calls of a peer with new blocks are probes.
+	probeMethod = &rpc.Method{ID: 905, Name: "archive.Probe", Callers: rpc.RolePeer, Inline: true}
+	// restoreMethod is fetchMethod on the connection for small messages, which the overlay keeps open.
+	restoreMethod = &rpc.Method{ID: fetchMethod.ID, Name: fetchMethod.Name, Callers: rpc.RolePeer}
 )
 
 func encodeSet(set fragmentstore.Set) *archivepb.Set {

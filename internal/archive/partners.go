@@ -47,28 +47,23 @@ func listPartners(buckets []replication.BucketMembers) (partners []overlay.Conta
 	return partners
 }
 
-// probePartners records the capabilities of partners, and returns those that did not answer, and whether any other
-// has blocks left to encode.
-func (t *partnerTable) probePartners(ctx context.Context, partners []overlay.Contact, timeout time.Duration) (isSilent map[overlay.ID]bool, hasNewBlocks bool) {
+// probeResult is a partner's answer to a survey without buckets.
+type probeResult struct{ isSilent, isRefused, hasNewBlocks bool }
+
+func (p *peer) probePartners(ctx context.Context, partners []overlay.Contact, method *rpc.Method, timeout time.Duration) map[overlay.ID]probeResult {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isSilent = map[overlay.ID]bool{}
+	var mutex sync.Mutex
+	results := make(map[overlay.ID]probeResult, len(partners))
 	goroutine.RunInParallel(partners, func(partner overlay.Contact) {
 		var response archivepb.SurveyResponse
-		err := t.Transport.Call(ctx, partner.Address, surveyMethod, &archivepb.SurveyRequest{Target: partner.ID[:]}, &response)
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		switch {
-		case errors.Is(err, rpc.ErrTransport) || err != nil && ctx.Err() != nil:
-			isSilent[partner.ID] = true
-		case err == nil:
-			hasNewBlocks = hasNewBlocks || response.HasNewBlocks
-			t.capabilities[partner.ID] = capability{true, time.Now().Add(surveyLifetime)}
-		default: // an upgrade may follow
-			t.capabilities[partner.ID] = capability{false, time.Now().Add(t.Delay)}
-		}
+		err := p.Transport.Call(ctx, partner.Address, method, &archivepb.SurveyRequest{Target: partner.ID[:]}, &response)
+		isSilent := errors.Is(err, rpc.ErrTransport) || err != nil && ctx.Err() != nil
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[partner.ID] = probeResult{isSilent: isSilent, isRefused: err != nil && !isSilent, hasNewBlocks: response.HasNewBlocks}
 	})
-	return isSilent, hasNewBlocks
+	return results
 }
 
 // getRank orders the members of a bucket. It differs between buckets, so that the members share the work.
@@ -86,12 +81,26 @@ func (t *partnerTable) selectOwnBuckets(ctx context.Context, buckets []replicati
 	})
 	unknown := slices.DeleteFunc(partners, func(partner overlay.Contact) bool { return now.Before(t.capabilities[partner.ID].expiry) })
 	t.mu.Unlock()
-	t.probePartners(ctx, unknown, capabilityProbeTimeout)
+	results := t.probePartners(ctx, unknown, surveyMethod, capabilityProbeTimeout)
 
+	alwaysOnEncodesLast := t.views.get().findings.GetAlwaysOnEncodesLast()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for partner, result := range results {
+		if result.isRefused { // an upgrade may follow
+			t.capabilities[partner] = capability{false, time.Now().Add(t.Delay)}
+		} else if !result.isSilent {
+			t.capabilities[partner] = capability{true, time.Now().Add(surveyLifetime)}
+		}
+	}
 	return slices.DeleteFunc(buckets, func(bucket replication.BucketMembers) bool {
+		isLast := func(member overlay.ID) bool {
+			return alwaysOnEncodesLast && slices.Contains(bucket.AlwaysOnMembers, member)
+		}
 		return !bucket.IsComplete || slices.ContainsFunc(bucket.Members, func(member overlay.Contact) bool {
+			if isLast(member.ID) != isLast(t.self.ID) {
+				return t.capabilities[member.ID].canEncode && isLast(t.self.ID)
+			}
 			return t.capabilities[member.ID].canEncode && getRank(member.ID, bucket.Bucket) < getRank(t.self.ID, bucket.Bucket)
 		})
 	})

@@ -12,6 +12,8 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 const (
@@ -27,13 +29,22 @@ const (
 type reader struct {
 	*peer
 	budget *semaphore.Weighted // blocks
+	// holderClient is nil in the reader that programs wait for, which dials every holder.
+	holderClient *holderClient
 }
 
-func newReader(p *peer) *reader {
-	return &reader{peer: p, budget: semaphore.NewWeighted(maxReconstructingBlocks)}
+func newReader(p *peer, client *holderClient) *reader {
+	return &reader{peer: p, budget: semaphore.NewWeighted(maxReconstructingBlocks), holderClient: client}
 }
 
-func (r *reader) reconstructBlocks(ctx context.Context, hashes []id.Hash) [][]byte {
+func (r *reader) fetchFragments(ctx context.Context, holder overlay.ID, address string, request, response rpc.Message) error {
+	if r.holderClient != nil {
+		return r.holderClient.callHolder(ctx, holder, address, restoreMethod, request, response)
+	}
+	return r.Transport.Call(ctx, address, fetchMethod, request, response)
+}
+
+func (r *reader) reconstructBlocks(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
 	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
 	defer cancel()
 	positionsByGroup := make([][]int, 1<<r.groupBits)
@@ -45,7 +56,7 @@ func (r *reader) reconstructBlocks(ctx context.Context, hashes []id.Hash) [][]by
 	for _, positions := range positionsByGroup {
 		batches = slices.AppendSeq(batches, slices.Chunk(positions, blocksPerFetch))
 	}
-	blocks := make([][]byte, len(hashes))
+	blocks, tokens := make([][]byte, len(hashes)), make([]purgefence.Token, len(hashes))
 	goroutine.RunInParallel(batches, func(positions []int) {
 		if r.budget.Acquire(ctx, int64(len(positions))) != nil {
 			return
@@ -55,17 +66,19 @@ func (r *reader) reconstructBlocks(ctx context.Context, hashes []id.Hash) [][]by
 		for index, position := range positions {
 			batch[index] = hashes[position]
 		}
-		for index, block := range r.reconstructBatch(ctx, batch) {
-			blocks[positions[index]] = block
+		batchBlocks, batchTokens := r.reconstructBatch(ctx, batch)
+		for index, position := range positions {
+			blocks[position], tokens[position] = batchBlocks[index], batchTokens[index]
 		}
 	})
-	return blocks
+	return blocks, tokens
 }
 
 // fetchResult is the answer of one holder, or that of the overlay.
 type fetchResult struct {
 	address   string
 	fragments []fragment.Fragment
+	token     purgefence.Token
 	located   []overlay.Location
 	isAwaited bool
 }
@@ -84,16 +97,16 @@ type reconstruction struct {
 	sources                    map[*byte]string // the address from which each fragment came, by its first byte
 }
 
-func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byte {
+func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &reconstruction{reader: r, view: r.views.get(), results: make(chan fetchResult), isAsked: map[string]bool{}, sources: map[*byte]string{}}
-	decoders, blocks := make([]fragment.Decoder, len(hashes)), make([][]byte, len(hashes))
+	decoders, blocks, tokens := make([]fragment.Decoder, len(hashes)), make([][]byte, len(hashes)), make([]purgefence.Token, len(hashes))
 	for index := range hashes {
 		decoders[index].Hash, c.request.Hashes = hashes[index], append(c.request.Hashes, hashes[index][:])
 	}
 	group := r.getGroup(r.getBucket(hashes[0]))
-	for _, member := range c.view.plan.GetSlots(group) {
+	for _, member := range slices.Concat(c.view.plan.GetSlots(group), c.view.plan.GetMirrors(group)) {
 		c.askHolder(ctx, member.ID, member.Address)
 	}
 	// The publications also name the holders of an earlier plan, and serve a peer that has no plan yet.
@@ -111,7 +124,9 @@ func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byt
 				continue
 			}
 			for _, f := range result.fragments {
-				decoders[index].Add(f)
+				if decoders[index].Add(f); f.Hash == hashes[index] {
+					tokens[index] = max(tokens[index], result.token)
+				}
 			}
 			var wrong []fragment.Fragment
 			if blocks[index], wrong = decoders[index].Decode(); blocks[index] != nil {
@@ -121,7 +136,7 @@ func (r *reader) reconstructBatch(ctx context.Context, hashes []id.Hash) [][]byt
 			}
 		}
 	}
-	return blocks
+	return blocks, tokens
 }
 
 func (c *reconstruction) startRequest(ctx context.Context, isAwaited bool, run func() fetchResult) {
@@ -146,9 +161,10 @@ func (c *reconstruction) askHolder(ctx context.Context, holder overlay.ID, addre
 	c.startRequest(ctx, !c.view.isAbsent(holder), func() fetchResult {
 		result := fetchResult{address: address}
 		var response archivepb.FetchResponse
-		if c.Transport.Call(ctx, address, fetchMethod, &c.request, &response) != nil {
+		if c.fetchFragments(ctx, holder, address, &c.request, &response) != nil {
 			return result
 		}
+		result.token = purgefence.DecodeToken(response.PurgeToken)
 		for _, encoded := range response.Fragments {
 			if f, err := fragment.Parse(encoded); err == nil {
 				result.fragments = append(result.fragments, f)

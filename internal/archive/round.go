@@ -40,6 +40,8 @@ type roundOptions struct {
 	limiter    *rate.Limiter // nil: send no fragment
 	deadline   time.Time     // for restoring and sending
 
+	isForMirrors bool // see runMirrorRound
+
 	// An urgent round sends only the blocks that have too few fragments, and skips the peers in isSilent.
 	isUrgent      bool
 	isSilent      map[overlay.ID]bool
@@ -103,6 +105,11 @@ func (r *round) getConcurrency() int {
 	return maxConcurrentCalls
 }
 
+// waitForBytes waits for limiter and, unless the round is urgent, for the peer's throttle. It reports false if ctx ended.
+func (r *round) waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) bool {
+	return (r.isUrgent || r.Replicas.GetThrottle().WaitForBytes(ctx, byteCount)) && goroutine.WaitForTokens(ctx, limiter, byteCount)
+}
+
 func runConcurrently[Item any](items []Item, limit int, run func(Item)) {
 	var group errgroup.Group
 	group.SetLimit(limit)
@@ -119,7 +126,7 @@ func (r *round) callHolder(ctx context.Context, holder *remoteHolder, method *rp
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if err := r.Transport.Call(ctx, holder.address, method, request, response); err != nil {
+	if err := r.holderClient.callHolder(ctx, holder.id, holder.address, method, request, response); err != nil {
 		r.Logger.Debug("a fragment holder failed", "address", holder.address, "error", err)
 		holder.hasFailed = true
 	}
@@ -135,7 +142,7 @@ func (r *round) locateFormerHolders(ctx context.Context) map[int][]overlay.Locat
 			groups, keys = append(groups, group), append(keys, getGroupKey(group))
 		}
 	}
-	if len(groups) == 0 || r.isUrgent {
+	if len(groups) == 0 || r.isUrgent || r.isForMirrors {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, overlayTimeout)
@@ -198,7 +205,7 @@ func (r *round) surveyHolders(ctx context.Context) {
 				continue
 			} else if r.view.plan.IsAssigned(holder.id, r.getGroup(set.Bucket), set.Width, set.Index) {
 				compared.slots[set.Index].digest = summary.GetDigest()
-			} else {
+			} else if !r.isForMirrors && !r.view.plan.IsMirror(holder.id, r.getGroup(set.Bucket), set.Width, set.Index) {
 				compared.formerSets = append(compared.formerSets, &remoteSet{set, holder, summary.GetDigest()})
 			}
 		}
@@ -254,13 +261,16 @@ func (r *round) restoreBlocks(ctx context.Context) {
 		for index, entry := range entries {
 			hashes[index], size = entry.Hash, size+int(entry.Size)
 		}
-		if time.Now().After(r.deadline) || r.Store.GetUsage().FreeBytes < int64(size) || !goroutine.WaitForTokens(ctx, r.urgentLimiter, 2*size) {
+		if time.Now().After(r.deadline) || r.Store.GetUsage().FreeBytes < int64(size) || !r.waitForBytes(ctx, r.urgentLimiter, 2*size) {
 			return
 		}
 		var blocks []blockstore.Block
 		size = 0
-		for index, data := range r.reader.reconstructBlocks(ctx, hashes) {
-			if data != nil && !r.isGarbage(entries[index]) {
+		reconstructed, tokens := r.reader.reconstructBlocks(ctx, hashes)
+		write := r.Replicas.GetFence().BeginWrite()
+		defer write.End()
+		for index, data := range reconstructed {
+			if data != nil && !r.isGarbage(entries[index]) && write.Admits(tokens[index], hashes[index], entries[index].Epoch) {
 				blocks, size = append(blocks, blockstore.Block{Hash: hashes[index], Data: data, Epoch: entries[index].Epoch}), size+len(data)
 			}
 		}
@@ -302,6 +312,8 @@ func (r *round) buildRecord(compared *comparison, last bucketRecord) bucketRecor
 		record.unarchivedBytes = max(record.unarchivedBytes, last.unarchivedBytes)
 	}
 	record.unarchivedBytes = min(record.unarchivedBytes, record.storedBytes)
+	record.lacksAlwaysOnFragments = compared.isUnknown && last.lacksAlwaysOnFragments ||
+		r.lacksAlwaysOnFragments(compared, last.lacksAlwaysOnFragments)
 	record.isSettled = !hasWork && !compared.hasFailure && !compared.isIncomplete && len(compared.restorable) == 0
 	return record
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
-	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -34,6 +34,7 @@ type delivery struct {
 
 // batch is the fragments of some blocks, by holder.
 type batch struct {
+	token      purgefence.Token // from before the blocks were read
 	cost       int
 	holders    []*remoteHolder
 	deliveries map[*remoteHolder][]*delivery
@@ -49,7 +50,7 @@ func (r *round) sendFragments(ctx context.Context) {
 	queue = slices.DeleteFunc(queue, func(work *blockWork) bool { return work.sendMask == 0 })
 	slices.SortStableFunc(queue, func(a, b *blockWork) int { return bits.OnesCount64(b.lackingMask) - bits.OnesCount64(a.lackingMask) })
 	for isFirst := true; len(queue) > 0 && ctx.Err() == nil && (isFirst || time.Now().Before(r.deadline)); isFirst = false {
-		next := &batch{deliveries: map[*remoteHolder][]*delivery{}, bySet: map[*remoteSet]*delivery{}}
+		next := &batch{token: r.Replicas.GetFence().GetToken(), deliveries: map[*remoteHolder][]*delivery{}, bySet: map[*remoteSet]*delivery{}}
 		for ; len(queue) > 0 && next.cost < batchCost; queue = queue[1:] {
 			r.encodeBlock(queue[0], next)
 		}
@@ -100,11 +101,11 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 		responses[holder] = &archivepb.AddResponse{}
 	}
 	runConcurrently(sent.holders, r.getConcurrency(), func(holder *remoteHolder) {
-		request := &archivepb.AddRequest{}
+		request := &archivepb.AddRequest{PurgeToken: sent.token.Encode()}
 		for _, d := range sent.deliveries[holder] {
 			request.Additions = append(request.Additions, &d.addition)
 		}
-		if goroutine.WaitForTokens(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
+		if r.waitForBytes(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
 			r.metrics.sentBytes.Add(float64(request.SizeVT()))
 		}
 	})

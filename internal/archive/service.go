@@ -31,6 +31,8 @@ import (
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -46,6 +48,8 @@ type Replicas interface {
 	// RecreateUnreachableBuckets gives new, empty members to the buckets that have no reachable holder.
 	RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error)
 	IsAlwaysOn() bool
+	GetFence() *purgefence.Fence
+	GetThrottle() *throttle.Throttle
 }
 
 // Config configures a Service. Zero sizes and durations select the defaults.
@@ -87,8 +91,8 @@ type peer struct {
 
 // getStoreState returns a number that changes when a block is added or deleted. It is zero for an empty store.
 func (p *peer) getStoreState() int64 {
-	usage := p.Store.GetUsage()
-	return usage.BlockCount<<40 + usage.LiveBytes
+	blockCount, liveBytes := p.Store.CountBlocks()
+	return blockCount<<40 + liveBytes
 }
 
 func (p *peer) hasNewBlocks() bool { return p.getStoreState() != p.encodedState.Load() }
@@ -131,9 +135,9 @@ func New(config Config) (_ *Service, err error) {
 		return nil, err
 	}
 	p.views, p.metrics = newViewKeeper(p), newMetrics(p)
-	s := &Service{peer: p, holder: newHolder(p), reader: newReader(p)}
+	s := &Service{peer: p, holder: newHolder(p), reader: newReader(p, nil)}
 	p.lifetime, s.stop = context.WithCancel(context.Background())
-	s.encoder, s.coordinator = newEncoder(p, s.reader), newCoordinator(p, s.holder)
+	s.encoder, s.coordinator = newEncoder(p), newCoordinator(p, s.holder)
 	config.Overlay.HandleMulticast(statusTopic, s.handleStatus)
 	return s, nil
 }
@@ -158,6 +162,12 @@ func (s *Service) Close() error {
 // Reconstruct returns blocks that it has verified against hashes, with nil for each that has too few reachable fragments.
 // It takes at most reconstructionTimeout.
 func (s *Service) Reconstruct(ctx context.Context, hashes []id.Hash) [][]byte {
+	blocks, _ := s.reader.reconstructBlocks(ctx, hashes)
+	return blocks
+}
+
+// ReconstructWithTokens is Reconstruct, with the highest token of the holders that sent a fragment of each block.
+func (s *Service) ReconstructWithTokens(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
 	return s.reader.reconstructBlocks(ctx, hashes)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/archive/placement"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication"
@@ -36,6 +37,9 @@ type Status struct {
 	UnarchivedBytes, FragmentBytes int64
 	// ReportedBucketCount buckets have a holder that runs a release with the archive. UnarchivedBytes omits the others.
 	ReportedBucketCount int
+	// WithoutAlwaysOnFragmentsBucketCount buckets have archived blocks that the always-on peers, less any two, cannot
+	// restore. It is zero while fewer than placement.MinAlwaysOnCount always-on machines answer.
+	WithoutAlwaysOnFragmentsBucketCount int
 }
 
 // GetStatus asks every peer by multicast.
@@ -48,6 +52,7 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	status := Status{State: StateStarting, Code: current.plan.Code}
 	hasReplied, machines := map[overlay.ID]bool{}, map[string]bool{}
 	storedBytes, unarchivedBytes := map[uint32]int64{}, map[uint32]int64{}
+	alwaysOnMachines, lackingBuckets := map[string]bool{}, map[uint32]bool{}
 	for _, reply := range result.Replies {
 		if hasReplied[reply.Contact.ID] {
 			continue
@@ -58,7 +63,13 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 			return Status{}, fmt.Errorf("archive status of peer %s: %w", reply.Contact.Name, err)
 		}
 		status.FragmentBytes += message.GetFragmentBytes()
+		if message.IsAlwaysOn {
+			alwaysOnMachines[s.peer.getMachine(reply.Contact)] = true
+		}
 		for _, bucket := range message.Buckets {
+			if bucket.GetLacksAlwaysOnFragments() {
+				lackingBuckets[bucket.Bucket] = true
+			}
 			storedBytes[bucket.GetBucket()] = max(storedBytes[bucket.GetBucket()], bucket.GetStoredBytes())
 			if bucket.UnarchivedBytes != nil {
 				unarchivedBytes[bucket.Bucket] = max(unarchivedBytes[bucket.Bucket], *bucket.UnarchivedBytes)
@@ -73,6 +84,9 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 		status.UnarchivedBytes += byteCount
 	}
 	status.ReportedBucketCount = len(storedBytes)
+	if len(alwaysOnMachines) >= placement.MinAlwaysOnCount {
+		status.WithoutAlwaysOnFragmentsBucketCount = len(lackingBuckets)
+	}
 	if state, isKnown := states[current.findings.GetState()]; status.Code.Width == 0 && len(machines) < fragment.MinWidth {
 		status.State = StateTooSmall
 	} else if isKnown && status.Code.Width > 0 {
@@ -82,7 +96,7 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 }
 
 func (s *Service) handleStatus(context.Context, []byte) []byte {
-	reply := &archivepb.StatusReply{FragmentBytes: new(s.peer.fragments.GetDiskBytes())}
+	reply := &archivepb.StatusReply{FragmentBytes: new(s.peer.fragments.GetDiskBytes()), IsAlwaysOn: s.peer.Replicas.IsAlwaysOn()}
 	for _, held := range s.peer.Replicas.ListHeldBuckets() {
 		reply.Buckets = append(reply.Buckets, s.encoder.describeBucket(held))
 	}
@@ -96,6 +110,7 @@ func (e *encoder) describeBucket(held replication.BucketMembers) *archivepb.Buck
 	if !isKnown {
 		return status
 	}
+	status.LacksAlwaysOnFragments = record.lacksAlwaysOnFragments
 	var storedBytes int64
 	digest, _ := e.scanBucket(held.Bucket, func(entry blockstore.Entry) { storedBytes += int64(entry.Size) }) // a closed store has no blocks
 	if status.UnarchivedBytes = new(record.unarchivedBytes); digest != record.digest {

@@ -85,7 +85,14 @@ func (w *watch) checkPartners() bool {
 		probedBuckets = slices.Concat(probedBuckets, w.buckets)
 		probed = listPartners(probedBuckets)
 	}
-	isSilent, hasNewBlocks := w.partnerTable.probePartners(w.lifetime, probed, probeTimeout)
+	isSilent, hasNewBlocks := map[overlay.ID]bool{}, false
+	for partner, result := range w.probePartners(w.lifetime, probed, probeMethod, probeTimeout) {
+		if result.isSilent {
+			isSilent[partner] = true
+		}
+		// A partner of the previous release lacks probeMethod, and may have new blocks.
+		hasNewBlocks = hasNewBlocks || result.hasNewBlocks || result.isRefused
+	}
 	wasSilent := w.getSilentPartners()
 	w.silentPartners.Store(&isSilent)
 	var endangered []uint32

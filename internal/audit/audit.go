@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
@@ -31,12 +32,13 @@ const (
 
 // Event is one act.
 type Event struct {
-	Time   time.Time `json:"-"` // that of its commit
-	Action Action    `json:"action"`
-	Path   []byte    `json:"path"`
-	User   string    `json:"user"`
-	Host   string    `json:"host"`
-	Detail string    `json:"detail"`
+	Time   time.Time      `json:"-"` // that of its commit
+	Index  id.CommitIndex `json:"-"`
+	Action Action         `json:"action"`
+	Path   []byte         `json:"path"`
+	User   string         `json:"user"`
+	Host   string         `json:"host"`
+	Detail string         `json:"detail"`
 }
 
 // recordValue is described in docs/formats/records.md.
@@ -67,7 +69,7 @@ func ListEvents(ctx context.Context, ring pointer.Ring) ([]Event, error) {
 		if err := record.CheckFormatVersion(value.FormatVersion, formatVersion); err != nil {
 			return nil, err
 		}
-		value.Time = record.Time
+		value.Time, value.Index = record.Time, record.Revision
 		events[index] = value.Event
 	}
 	return events, nil

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,6 +40,10 @@ type Cache struct {
 	memory           memoryTier
 	disk             *diskTier
 	diskHits, misses prometheus.Counter
+
+	// clearCount keeps a disk read that began before a Clear out of the memory tier.
+	clearMutex sync.RWMutex
+	clearCount int
 }
 
 // Open opens the cache in config.Directory, and creates it if necessary.
@@ -83,7 +88,7 @@ func (c *Cache) GetFromMemory(hash id.Hash) (blockslice.Slice, bool) { return c.
 
 // Get returns the whole block, or else a slice that answers request, from either tier.
 func (c *Cache) Get(request blockslice.Request) (blockslice.Slice, bool) {
-	hash := request.Hash
+	hash, clearCount := request.Hash, c.getClearCount()
 	content, isInMemory := c.memory.get(hash)
 	if isInMemory && content.Answers(request) {
 		return content, true
@@ -95,7 +100,7 @@ func (c *Cache) Get(request blockslice.Request) (blockslice.Slice, bool) {
 		content, isOnDisk = c.disk.getSlices(hash)
 	}
 	if isOnDisk {
-		if content = c.memory.put(hash, content); content.Answers(request) {
+		if content = c.promoteToMemory(hash, content, clearCount); content.Answers(request) {
 			c.diskHits.Inc()
 			return content, true
 		}
@@ -131,6 +136,10 @@ func (c *Cache) Put(hash id.Hash, content blockslice.Slice) blockslice.Slice {
 func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.Slice {
 	return c.memory.put(hash, content)
 }
+
+// IsBacklogged reports, without locking, whether the disk tier's queue is more than half full. A prefetcher that pauses
+// meanwhile, with less than MaxQueuedBytes/2 in flight, loses no block. It stays true while a write to the disk hangs.
+func (c *Cache) IsBacklogged() bool { return c.disk.queuedBytes.Load() > MaxQueuedBytes/2 }
 
 // Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
 // it calls Flush at least every MaxQueuedBytes.

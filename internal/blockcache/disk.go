@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,17 +33,18 @@ type diskTier struct {
 		segments  []diskSegment // oldest first; changed only by the writer
 		size      int64
 
-		queue       []queuedBlock
-		queuedData  map[id.Hash][]byte // the queue and the batch that is being written
-		queuedBytes int64
-		isClosed    bool
+		queue      []queuedBlock
+		queuedData map[id.Hash][]byte // the queue and the batch that is being written
+		isClosed   bool
 	}
 
+	queuedBytes atomic.Int64 // of queuedData; changed under mu
 	queueSignal chan struct{}
 	requests    chan func()
 	stop        context.CancelFunc
 	stopped     chan struct{}
 	writer      segmentWriter
+	direct      directWriter
 }
 
 type diskSegment struct {
@@ -75,15 +77,14 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 	}
 	var numbers []uint32
 	for _, name := range names {
-		numberText, suffix, _ := strings.Cut(name, ".")
-		number, err := strconv.ParseUint(numberText, 10, 32)
-		if err != nil {
+		number, suffix, isSegment := parseSegmentName(name)
+		if !isSegment {
 			continue
 		}
-		if suffix = "." + suffix; suffix != dataSuffix && suffix != indexSuffix {
+		if suffix != dataSuffix && suffix != indexSuffix {
 			return nil, errkind.Unsupported.Errorf("file %q has an unknown format version: empty the directory, which holds only cached copies", name)
 		}
-		numbers = append(numbers, uint32(number))
+		numbers = append(numbers, number)
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
@@ -98,6 +99,12 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 	d.stop = stop
 	go d.runWriter(ctx)
 	return d, nil
+}
+
+func parseSegmentName(name string) (number uint32, suffix string, isSegment bool) {
+	numberText, extension, _ := strings.Cut(name, ".")
+	parsed, err := strconv.ParseUint(numberText, 10, 32)
+	return uint32(parsed), "." + extension, err == nil
 }
 
 func (d *diskTier) getPath(segment uint32, suffix string) string {
@@ -178,14 +185,17 @@ func (d *diskTier) get(hash id.Hash, verify func(data []byte) bool) ([]byte, boo
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if isIntact {
+	switch {
+	case d.mu.locations[getKey(hash)] != location: // It was evicted or cleared meanwhile.
+	case isIntact:
 		d.enqueueLocked(hash, data)
-		return data, true
-	}
-	if d.mu.locations[getKey(hash)] == location {
+	default:
 		delete(d.mu.locations, getKey(hash))
 	}
-	return nil, false
+	if !isIntact {
+		return nil, false
+	}
+	return data, true
 }
 
 // readBlock opens the data file for each read, so eviction needs no coordination with readers.
@@ -215,14 +225,13 @@ func (d *diskTier) enqueueLocked(hash id.Hash, data []byte) {
 		return
 	}
 	size := int64(len(data)) + entryOverhead
-	if d.mu.queuedBytes+size > MaxQueuedBytes {
+	if d.queuedBytes.Load()+size > MaxQueuedBytes {
 		d.skippedBytes.Add(float64(len(data)))
 		return
 	}
 	d.mu.queue = append(d.mu.queue, queuedBlock{hash, data})
 	d.mu.queuedData[hash] = data
-	d.mu.queuedBytes += size
-	if len(d.mu.queue) == 1 {
+	if d.queuedBytes.Add(size) >= batchSize || len(d.mu.queue) == 1 {
 		select {
 		case d.queueSignal <- struct{}{}:
 		default:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/goroutine"
 )
 
@@ -24,10 +25,8 @@ func (s *Store) EraseDeleted(ctx context.Context, isRepeated bool) error {
 			return ctx.Err()
 		}
 	}
-	for slot := range quarantineSlots {
-		if err := s.removeFile(fmt.Sprintf(quarantineNameFormat, slot)); err != nil {
-			return err
-		}
+	if err := s.removeQuarantineFiles(ctx); err != nil {
+		return err
 	}
 	if err := s.appendLock.acquire(ctx); err != nil {
 		return err
@@ -41,6 +40,19 @@ func (s *Store) EraseDeleted(ctx context.Context, isRepeated bool) error {
 	defer s.mu.Unlock()
 	s.mu.lastErasedSegment = s.writer.lastSegmentNumber
 	return nil
+}
+
+func (s *Store) removeQuarantineFiles(ctx context.Context) error {
+	if err := s.quarantineLock.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.quarantineLock.release()
+	for slot := range quarantineSlots {
+		if err := s.removeFile(fmt.Sprintf(quarantineNameFormat, slot)); err != nil {
+			return err
+		}
+	}
+	return atomicfile.SyncDirectory(s.config.FS, s.config.Directory)
 }
 
 func (s *Store) hasSegmentToRewrite() bool {

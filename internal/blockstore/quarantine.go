@@ -20,6 +20,10 @@ const (
 
 // quarantineBlock deletes the copy that corruptEntry locates, and keeps its bytes in a quarantine file.
 func (s *Store) quarantineBlock(corruptEntry indexEntry, data []byte, cause error) {
+	if s.quarantineLock.acquire(s.lifetime) != nil {
+		return
+	}
+	defer s.quarantineLock.release()
 	hash := corruptEntry.Hash
 	deletedCount, err := s.deleteEntries(s.lifetime, []id.Hash{hash}, func(entry indexEntry) bool {
 		return entry.segment == corruptEntry.segment && entry.offset == corruptEntry.offset

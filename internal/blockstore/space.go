@@ -96,6 +96,13 @@ func (s *Store) GetUsage() Usage {
 	}
 }
 
+// CountBlocks returns Usage.BlockCount and Usage.LiveBytes. Unlike GetUsage it never waits for the disk.
+func (s *Store) CountBlocks() (blockCount, liveBytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mu.blockCount, s.mu.liveBytes
+}
+
 // CheckSpace fails with errkind.NoSpace if a Put of blocks with the sizes of entries would.
 func (s *Store) CheckSpace(entries []Entry) error {
 	class, newBytes := smallClass, int64(0)

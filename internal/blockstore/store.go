@@ -80,6 +80,8 @@ type Store struct {
 	writer     writerState
 	// syncLock is held by the one caller that syncs a commit on behalf of all of its writers.
 	syncLock semaphore
+	// quarantineLock is held from the deletion of a corrupt block until its quarantine file is written. It precedes appendLock.
+	quarantineLock semaphore
 
 	mu struct {
 		sync.RWMutex
@@ -128,6 +130,7 @@ func Open(config Config) (*Store, error) {
 		fileLock:          fileLock,
 		appendLock:        make(semaphore, 1),
 		syncLock:          make(semaphore, 1),
+		quarantineLock:    make(semaphore, 1),
 		maintenanceSignal: goroutine.NewSignal(),
 	}
 	s.mu.segments = map[uint32]*segment{}

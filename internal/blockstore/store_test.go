@@ -18,6 +18,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // withSyncHook runs hook before each sync of a segment.
@@ -273,7 +274,7 @@ func TestStoreLeavesFreeSpaceOnFileSystem(t *testing.T) {
 func TestCompletelyFullFileSystem(t *testing.T) {
 	directory := t.TempDir()
 	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=48m"); err != nil {
-		t.Skipf("cannot mount a tmpfs: %v", err)
+		testenv.SkipMissing(t, "cannot mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, 0)) })
 	store := openStore(t, Config{Directory: directory + "/blocks", Capacity: 40 << 20})

@@ -83,6 +83,9 @@ func (a *application) createParents(ctx context.Context, target destination) (tr
 
 // applyEntry returns the directory that entry names afterwards, if it is one.
 func (a *application) applyEntry(ctx context.Context, parent tree.Node, entry *Entry) (_ tree.Node, err error) {
+	if entry.Template != nil && entry.Template.IsLost {
+		return tree.Node{}, tree.NewLostError()
+	}
 	target := namespace.Location{Parent: parent, Node: parent}
 	if entry.Name != "" {
 		if target, err = a.change.Lookup(ctx, parent, entry.Name); err != nil {
@@ -157,7 +160,7 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 	if a.canSaveInPlace(template, current) {
 		a.change.SetDirectory(target.Parent.Identity)
 		err = a.change.Modify(ctx, current, func(_ *namespace.Credentials, root *version.Root) error {
-			root.Content = template.Content
+			a.change.SetContent(root, template)
 			a.setFileAttributes(root, target.Parent, template)
 			return nil
 		})
@@ -176,7 +179,7 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 // canSaveInPlace reports whether current may keep its identity. A file with other names keeps it only for one of its
 // own earlier versions, because those names would change too.
 func (a *application) canSaveInPlace(template *version.Root, current tree.Node) bool {
-	return current.Exists() && current.Root.Kind == version.KindFile && template.Kind == version.KindFile &&
+	return current.Exists() && !current.IsLost() && current.Root.Kind == version.KindFile && template.Kind == version.KindFile &&
 		(current.Root.LinkCount == 1 || current.Identity == template.Identity) && a.Credentials.CheckAccess(current.Root, namespace.AccessWrite) == nil
 }
 
@@ -228,7 +231,7 @@ func checkBase(entry *Entry, current tree.Node) error {
 func (a *application) createNode(ctx context.Context, target namespace.Location, template *version.Root) (tree.Node, error) {
 	root := &version.Root{Identity: id.NewIdentity(), Kind: template.Kind, Device: template.Device}
 	if template.Kind != version.KindDirectory {
-		root.Content = template.Content
+		a.change.SetContent(root, template)
 	}
 	return a.change.Create(ctx, target, root, func(_ *namespace.Credentials, root *version.Root) error {
 		if a.setFileAttributes(root, target.Parent, template); root.Kind == version.KindDirectory {

@@ -142,7 +142,9 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 	_, commit, err := b.Namespace.Update(ctx, b.Credentials, func(change *namespace.Change) error {
 		change.AllowMerges()
 		change.RequireUpload(b.Upload)
-		change.RequireSource(b.SourceIndex)
+		if change.RequireSource(b.SourceIndex); b.SourceIndex != 0 {
+			change.MarkAsRestore()
+		}
 		for _, entry := range b.Entries {
 			if entry.Template != nil {
 				change.RequireUnpurged(entry.Template.Identity)

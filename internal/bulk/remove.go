@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -16,6 +17,8 @@ const (
 	maxRemovalsPerTransaction = 4096
 	removalPageSize           = 1024
 )
+
+var errUnlistable = errors.New("a block of the directory is lost")
 
 // RemoveSubtree commits one step of a recursive removal. A directory that is emptied within the step is only
 // deleted, never rewritten, so a step stores few blocks however many entries it removes.
@@ -50,16 +53,20 @@ func (r *removalStep) removeEntry(ctx context.Context, target namespace.Location
 		return false, nil
 	}
 	err := r.credentials.CheckRemoval(target.Parent, target.Node)
-	hasEntries := target.Node.IsDirectory() && target.Node.Root.Content.Size > 0
+	hasEntries := target.Node.IsDirectory() && !target.Node.IsLost() && target.Node.Root.Content.Size > 0
 	if err == nil && hasEntries {
 		err = r.credentials.CheckAccess(target.Node.Root, namespace.AccessRead|namespace.AccessExecute)
 	}
+	isUnlistable := false
 	if err == nil && hasEntries {
-		if isEmptied, err := r.removeChildren(ctx, target.Node, path); err != nil || !isEmptied {
+		isEmptied, err := r.removeChildren(ctx, target.Node, path)
+		if isUnlistable = errors.Is(err, errUnlistable); !isUnlistable && (err != nil || !isEmptied) {
 			return false, err
 		}
 	}
-	if err == nil {
+	if isUnlistable {
+		err = r.change.RemoveUnlistable(ctx, target)
+	} else if err == nil {
 		err = r.change.Remove(ctx, target, target.Node.IsDirectory(), namespace.Base{})
 	}
 	if err != nil {
@@ -72,7 +79,9 @@ func (r *removalStep) removeEntry(ctx context.Context, target namespace.Location
 func (r *removalStep) removeChildren(ctx context.Context, directory tree.Node, path string) (bool, error) {
 	for after := ""; ; {
 		entries, err := r.versions.ListEntries(ctx, directory.Root.Content, after, removalPageSize)
-		if err != nil || len(entries) == 0 {
+		if errors.Is(err, version.ErrLost) {
+			return false, errUnlistable
+		} else if err != nil || len(entries) == 0 {
 			return err == nil, tree.ClassifyBlockError(err)
 		}
 		identities := make([]id.Identity, len(entries))

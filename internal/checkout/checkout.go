@@ -4,7 +4,6 @@ package checkout
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -18,14 +17,13 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
-	"github.com/pumalo/pumalo/internal/tree"
 )
 
 // Every peer that saves keeps all checkouts in memory.
 const (
-	maxCheckoutCount = 20_000
-	maxMessageBytes  = 1024
-	maxPathCount     = 1000 // of one request
+	maxCheckoutsPerUser = 20_000
+	maxMessageBytes     = 1024
+	maxPathCount        = 1000 // of one request
 )
 
 const modeSticky = 0o1000
@@ -84,51 +82,122 @@ func checkMayChange(credentials *namespace.Credentials, location namespace.Locat
 	return nil
 }
 
+func (r *Registry) findChangeablePaths(ctx context.Context, credentials *namespace.Credentials, paths []string) ([]string, error) {
+	return r.findPaths(ctx, credentials, paths, func(location namespace.Location) error { return checkMayChange(credentials, location) })
+}
+
+// confirmPaths fails unless the canonical paths still exist, are canonical, and may be changed by the user.
+func (r *Registry) confirmPaths(ctx context.Context, credentials *namespace.Credentials, paths []string) error {
+	current, err := r.findChangeablePaths(ctx, credentials, paths)
+	if err == nil && !slices.Equal(current, paths) {
+		return errkind.Stale.Errorf("a symlink replaced part of a path during the checkout; repeat it")
+	}
+	return err
+}
+
 // CheckOut reserves all of paths for the user, or none. A path that the user has already keeps its time, and its message
 // unless a new one is given. It reads the root block of every file below a directory.
 func (r *Registry) CheckOut(ctx context.Context, credentials *namespace.Credentials, paths []string, message string) ([]*policypb.Checkout, error) {
 	if len(message) > maxMessageBytes || !utf8.ValidString(message) {
 		return nil, errkind.Invalid.Errorf("the message has %d bytes, expected at most %d of UTF-8 text", len(message), maxMessageBytes)
 	}
-	paths, err := r.findPaths(ctx, credentials, paths, func(location namespace.Location) error { return checkMayChange(credentials, location) })
+	paths, err := r.findChangeablePaths(ctx, credentials, paths)
+	if err != nil {
+		return nil, err
+	}
+	checkouts, err := r.reservePaths(ctx, credentials, paths, message)
+	return checkouts, r.namespace.Policy.DescribeRefusal(ctx, credentials, err)
+}
+
+// reservePaths scans the paths before its commit, so that a refusal takes no file from its holder even briefly. It scans them
+// again afterwards, when no other user can change a name there, for the links, checkouts and removals that came in between.
+func (r *Registry) reservePaths(ctx context.Context, credentials *namespace.Credentials, paths []string, message string,
+) ([]*policypb.Checkout, error) {
+	enforcer, uid := r.namespace.Policy, credentials.UID
+	previous, err := enforcer.Refresh(ctx)
+	if err == nil {
+		err = checkOverlaps(previous, uid, paths)
+	}
+	if err != nil {
+		return nil, err
+	}
+	files, err := r.scanPaths(ctx, enforcer.RepairCheckouts(ctx, previous), uid, paths)
 	if err != nil {
 		return nil, err
 	}
 	author, now := r.namespace.GetAuthor(credentials), r.namespace.Tree.Now()
 	var checkouts []*policypb.Checkout
 	var newPaths []string
-	err = r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
-		for other := range table.ListCheckouts() {
-			otherPath := string(other.Path)
-			if other.Uid != credentials.UID && slices.ContainsFunc(paths, func(path string) bool { return overlaps(path, otherPath) }) {
-				return policy.NewCheckedOutError(other)
-			}
-		}
-		checkouts, newPaths = nil, nil
+	err = enforcer.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		previous, checkouts, newPaths = table, nil, nil
 		for _, path := range paths {
-			checkout := &policypb.Checkout{Path: []byte(path), Uid: credentials.UID, User: []byte(author.User), Host: author.Host, UnixNano: now.UnixNano(), Message: message}
+			checkout := &policypb.Checkout{
+				Path: []byte(path), Uid: uid, User: []byte(author.User), Host: author.Host, UnixNano: now.UnixNano(), Message: message,
+			}
 			if held := table.GetCheckout(path); held == nil {
 				newPaths = append(newPaths, path)
 			} else if checkout = proto.CloneOf(held); message != "" {
 				checkout.Message = message
 			}
-			checkouts = append(checkouts, checkout)
+			checkout.IsListComplete, checkouts = r.namespace.Tree.RecordsLinks(), append(checkouts, checkout)
 			edit.SetCheckout(path, checkout)
+			edit.ListFiles(checkout, files[path])
 		}
-		if count := table.CountCheckouts() + len(newPaths); count > maxCheckoutCount {
-			return errkind.TooLarge.Errorf("the cluster would have %d checkouts, and the limit is %d; check out directories instead of their files", count, maxCheckoutCount)
+		if count := table.CountCheckouts(credentials.UID) + len(newPaths); count > maxCheckoutsPerUser {
+			return errkind.TooLarge.Errorf("user %q would have %d checkouts, and the limit is %d; check out directories instead of their files",
+				author.User, count, maxCheckoutsPerUser)
 		}
-		return nil
+		return checkOverlaps(table, uid, paths)
 	})
 	if err != nil {
 		return nil, err
 	}
-	// No other user can link a file there any more, so a later tree has every file that needs listing.
-	if err := r.listParentlessFiles(ctx, credentials.UID, paths); err != nil {
-		return nil, r.undoCheckouts(ctx, credentials.UID, newPaths, err)
+	// Only earlier checkouts count, so that one of two concurrent ones wins.
+	if files, err = r.scanPaths(ctx, previous, uid, paths); err == nil {
+		err = r.confirmPaths(ctx, credentials, paths)
+	}
+	if err == nil {
+		err = r.listFiles(ctx, uid, files)
+	}
+	if err != nil {
+		return nil, r.undoCheckouts(ctx, uid, newPaths, enforcer.DescribeRefusal(ctx, credentials, err))
 	}
 	policy.WaitForPeers(ctx)
 	return checkouts, nil
+}
+
+func checkOverlaps(table *policy.Table, uid uint32, paths []string) error {
+	for other := range table.ListCheckouts() {
+		otherPath := string(other.Path)
+		if other.Uid != uid && slices.ContainsFunc(paths, func(path string) bool { return overlaps(path, otherPath) }) {
+			return policy.NewCheckedOutError(other)
+		}
+	}
+	return nil
+}
+
+// scanPaths returns the linked files of each of paths, and fails if another user holds one of them in table.
+func (r *Registry) scanPaths(ctx context.Context, table *policy.Table, uid uint32, paths []string) (map[string]policy.LinkedFiles, error) {
+	snapshot, err := r.namespace.Tree.Pin(ctx)
+	files := map[string]policy.LinkedFiles{}
+	for index := 0; err == nil && index < len(paths); index++ {
+		if files[paths[index]], err = policy.ScanPath(ctx, snapshot, paths[index]); err == nil {
+			err = r.namespace.Policy.CheckFiles(ctx, table, uid, files[paths[index]])
+		}
+	}
+	return files, err
+}
+
+// listFiles commits only if a checkout lacks one of its files.
+func (r *Registry) listFiles(ctx context.Context, uid uint32, filesByPath map[string]policy.LinkedFiles) error {
+	return r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		for path, files := range filesByPath {
+			if held := table.GetCheckout(path); held != nil && held.Uid == uid {
+				edit.ListFiles(held, files)
+			}
+		}
+		return nil
+	})
 }
 
 // undoCheckouts returns cause, which is errkind.OutcomeUnknown if the checkouts may remain.
@@ -154,10 +223,11 @@ func (r *Registry) undoCheckouts(ctx context.Context, uid uint32, paths []string
 func (r *Registry) CheckIn(ctx context.Context, credentials *namespace.Credentials, paths []string, isForced bool) (ended []*policypb.Checkout, err error) {
 	author := r.namespace.GetAuthor(credentials)
 	err = r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
-		// A path that has become unreachable or a symlink is still checked in by its name.
+		// A path that has become unreachable or a symlink is still checked in by its name. For other users that would reveal it.
 		var literal, others []string
 		for _, given := range paths {
-			if cleaned := path.Clean("/" + given); table.GetCheckout(cleaned) != nil {
+			cleaned := path.Clean("/" + given)
+			if held := table.GetCheckout(cleaned); held != nil && (held.Uid == credentials.UID || isForced) {
 				literal = append(literal, cleaned)
 			} else {
 				others = append(others, given)
@@ -186,7 +256,7 @@ func (r *Registry) CheckIn(ctx context.Context, credentials *namespace.Credentia
 		}
 		return nil
 	})
-	return ended, err
+	return ended, r.namespace.Policy.DescribeRefusal(ctx, credentials, err)
 }
 
 func newNotCheckedOutError(table *policy.Table, given string) error {
@@ -198,8 +268,8 @@ func newNotCheckedOutError(table *policy.Table, given string) error {
 	return errkind.NotFound.Errorf("%q is not checked out", given)
 }
 
-// List returns, in path order, the checkouts at, above and below a path. It omits other users' in the directories that
-// the user cannot list.
+// List returns, in path order, the checkouts at, above and below a path. It omits other users' whose paths the user
+// has not given and may not see.
 func (r *Registry) List(ctx context.Context, credentials *namespace.Credentials, given string) ([]*policypb.Checkout, error) {
 	paths, err := r.findPaths(ctx, credentials, []string{given}, nil)
 	if err != nil {
@@ -209,35 +279,26 @@ func (r *Registry) List(ctx context.Context, credentials *namespace.Credentials,
 	if err != nil {
 		return nil, err
 	}
+	snapshot, err := r.namespace.Tree.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var checkouts []*policypb.Checkout
-	isHidden := map[string]bool{}
 	for checkout := range table.ListCheckouts() {
 		checkedOut := string(checkout.Path)
 		if !overlaps(paths[0], checkedOut) {
 			continue
 		}
-		directory := path.Dir(checkedOut)
-		isOpen := credentials.IsRoot() || checkout.Uid == credentials.UID || isWithin(paths[0], checkedOut)
-		if _, isKnown := isHidden[directory]; !isKnown && !isOpen {
-			if isHidden[directory], err = r.isHidden(ctx, credentials, directory); err != nil {
+		isVisible := credentials.IsRoot() || checkout.Uid == credentials.UID || isWithin(paths[0], checkedOut)
+		if !isVisible {
+			if isVisible, err = policy.IsPathVisible(ctx, snapshot, credentials, checkedOut); err != nil {
 				return nil, err
 			}
 		}
-		if isOpen || !isHidden[directory] {
+		if isVisible {
 			checkouts = append(checkouts, checkout)
 		}
 	}
 	slices.SortFunc(checkouts, func(a, b *policypb.Checkout) int { return bytes.Compare(a.Path, b.Path) })
 	return checkouts, nil
-}
-
-func (r *Registry) isHidden(ctx context.Context, credentials *namespace.Credentials, directory string) (bool, error) {
-	location, err := r.namespace.Resolve(ctx, credentials, directory, true)
-	if err == nil && tree.RequireDirectory(location.Node) == nil {
-		err = credentials.CheckAccess(location.Node.Root, namespace.AccessRead)
-	}
-	if isDenied := errors.Is(err, errkind.AccessDenied); isDenied || errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.NotDirectory) {
-		return isDenied, nil
-	}
-	return false, err
 }

@@ -17,8 +17,12 @@ const (
 	FormatLevelPatches = 2
 	// FormatLevelWitnesses allows in-sync sets in the ring's log, which a leader of an earlier release would ignore.
 	FormatLevelWitnesses = 2
+	// FormatLevelSeals allows the seal of a stopped ring member, which an earlier release would start from without spending it.
+	FormatLevelSeals = 3
 	// FormatLevelControl allows checkouts, quotas and purges.
 	FormatLevelControl = 2
+	// FormatLevelLinks allows format version 4 of internal/version, in which a file records the directories of all its names.
+	FormatLevelLinks = 3
 
 	clusterLevelKey = "format/cluster"
 	nodeLevelPrefix = "format/node/" // followed by the hexadecimal public key

@@ -93,12 +93,22 @@ func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
 		{Action: pointer.DeleteRecord, Key: enrolledPrefix + name, ExpectedRevision: records[0].Revision},
 		{Key: getRevocationKey(node.PublicKey), Value: records[0].Value, ExpectedRevision: pointer.AnyRevision},
 		{Action: pointer.DeleteRecord, Key: getNodeLevelKey(node.PublicKey), ExpectedRevision: pointer.AnyRevision},
+		{Action: pointer.DeleteRecord, Key: lostPrefix + name, ExpectedRevision: pointer.AnyRevision},
 	}})
 	return err
 }
 
 // ListNodes returns the enrolled nodes in name order, or the revoked ones. It needs a ring majority.
 func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, error) {
+	nodes, err := listNodeRecords(ctx, ring, isRevoked)
+	if err != nil || isRevoked {
+		return nodes, err
+	}
+	return nodes, loadNodeLevels(ctx, ring, nodes)
+}
+
+// listNodeRecords is ListNodes without Node.FormatLevel.
+func listNodeRecords(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, error) {
 	prefix := enrolledPrefix
 	if isRevoked {
 		prefix = revokedPrefix
@@ -113,8 +123,5 @@ func ListNodes(ctx context.Context, ring pointer.Ring, isRevoked bool) ([]Node, 
 			return nil, err
 		}
 	}
-	if isRevoked {
-		return nodes, nil
-	}
-	return nodes, loadNodeLevels(ctx, ring, nodes)
+	return nodes, nil
 }

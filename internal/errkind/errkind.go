@@ -45,6 +45,7 @@ const (
 	Deadlock
 	CheckedOut // another user has checked the path out
 	QuotaExceeded
+	TooManyLinks
 )
 
 var descriptions = [...]struct {
@@ -81,6 +82,7 @@ var descriptions = [...]struct {
 	Deadlock:       {"waiting for the lock would deadlock", syscall.EDEADLK},
 	CheckedOut:     {"another user has checked it out", syscall.EACCES},
 	QuotaExceeded:  {"quota exceeded", syscall.EDQUOT},
+	TooManyLinks:   {"too many links", syscall.EMLINK},
 }
 
 // normalize maps a kind from a later release to Internal.

@@ -19,7 +19,9 @@ import (
 )
 
 const (
+	// These apply to each user of this peer. maxHeldLocks keeps one from filling the ring's record table.
 	maxRequestsPerFile = 16384
+	maxHeldLocks       = 16384
 	// cleanupTimeout is how long a canceled call or Close waits for the ring.
 	cleanupTimeout = time.Second
 )
@@ -111,6 +113,10 @@ func (c *Client) TestLock(ctx context.Context, identity id.Identity, lock Lock) 
 	if c.session != nil && !c.session.IsLost() {
 		session = c.session.name
 	}
+	if file := c.files[identity]; lock.IsFlock && file != nil && file.session == c.session && session != "" {
+		_, others := records.locks.splitBySession(session)
+		records.locks = slices.Concat(others, file.held) // After a local hand-over, the ring names an earlier owner.
+	}
 	c.mu.Unlock()
 	waiter := (&request{Lock: lock}).encodeWaiter(session)
 	if records.locks.findConflict(waiter) != nil {
@@ -132,7 +138,8 @@ func (c *Client) TestLock(ctx context.Context, identity id.Identity, lock Lock) 
 
 // TryLock takes lock in place of its owner's locks in that range, and returns the session that holds it. It fails with
 // errkind.WouldBlock if another owner holds a conflicting lock or is being handed one, with errkind.TooManyLocks if
-// the file has 512, and with ErrSessionLost if it finds that the owner's locks on the file have expired.
+// the user has 512 on the file or maxHeldLocks on this peer,
+// and with ErrSessionLost if it finds that the owner's locks on the file have expired.
 //
 // After an error the owner has no new lock. A downgrade that fails because of the ring or ctx may still take effect.
 func (c *Client) TryLock(ctx context.Context, identity id.Identity, lock Lock) (*Session, error) {
@@ -214,16 +221,42 @@ func (c *Client) addRequest(identity id.Identity, request *request) (*lockedFile
 		return nil, errClosed
 	}
 	file := c.files[identity]
+	if request.Type != Unlock {
+		if err := c.checkUserLimitsLocked(file, request.UID); err != nil {
+			return nil, err
+		}
+	}
 	if file == nil {
 		file = &lockedFile{client: c, identity: identity, wakeup: goroutine.NewSignal()}
 		c.files[identity] = file
 		c.background.Go(file.serveRequests)
 	}
-	if len(file.requests) >= maxRequestsPerFile && request.Type != Unlock {
-		return nil, errkind.TooManyLocks.Errorf("%d lock requests of this peer wait for the file, which is the limit", len(file.requests))
-	}
 	c.requestCount++
 	request.sequence, file.requests = c.requestCount, append(file.requests, request)
 	file.wakeup.Notify()
 	return file, nil
+}
+
+// checkUserLimitsLocked admits one more lock request on file, which may be nil.
+func (c *Client) checkUserLimitsLocked(file *lockedFile, uid uint32) error {
+	requestCount, heldCount := 0, 0
+	if file != nil && len(file.requests) >= maxRequestsPerFile {
+		for _, pending := range file.requests {
+			if pending.Type != Unlock && pending.UID == uid {
+				requestCount++
+			}
+		}
+	}
+	if len(c.files)*maxLocksPerFile >= maxHeldLocks {
+		for _, other := range c.files {
+			heldCount += other.held.countLocksOf(uid)
+		}
+	}
+	switch {
+	case requestCount >= maxRequestsPerFile:
+		return errkind.TooManyLocks.Errorf("%d lock requests of uid %d on this peer wait for the file, which is the limit", requestCount, uid)
+	case heldCount >= maxHeldLocks:
+		return errkind.TooManyLocks.Errorf("uid %d holds %d locks on this peer, and the limit is %d", uid, heldCount, maxHeldLocks)
+	}
+	return nil
 }

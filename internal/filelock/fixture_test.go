@@ -38,9 +38,10 @@ type cluster struct {
 	observer pointer.Ring
 
 	readCount, commitCount atomic.Int64
-	// editTransaction and editRecords, if set, plant a fault between every peer and the ring.
+	// editTransaction, editRecords and editReadRecords, if set, plant a fault between every peer and the ring.
 	editTransaction func(*pointer.Transaction)
 	editRecords     func(reader string, records []pointer.Record) []pointer.Record
+	editReadRecords func(reader string, records []pointer.Record)
 }
 
 type peer struct {
@@ -109,7 +110,11 @@ func (r instrumentedRing) Commit(ctx context.Context, transaction *pointer.Trans
 
 func (r instrumentedRing) ReadRecords(ctx context.Context, keys []string) ([]pointer.Record, error) {
 	r.cluster.readCount.Add(1)
-	return r.Ring.ReadRecords(ctx, keys)
+	records, err := r.Ring.ReadRecords(ctx, keys)
+	if err == nil && r.cluster.editReadRecords != nil {
+		r.cluster.editReadRecords(r.address, records)
+	}
+	return records, err
 }
 
 func (r instrumentedRing) ListRecords(ctx context.Context, prefix string, lastKnown bool) ([]pointer.Record, error) {

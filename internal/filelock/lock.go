@@ -22,7 +22,7 @@ type Lock struct {
 	IsFlock    bool
 	Type       Type
 	Start, End uint64
-	PID        uint32
+	PID, UID   uint32
 	// CacheID identifies, on this workstation, the page cache through which the owner uses the file.
 	CacheID uint64
 	// ExcludesOtherCaches makes the request conflict with every lock of another page cache, whatever its range and type.
@@ -32,7 +32,7 @@ type Lock struct {
 func (l Lock) encode(session string) *filelockpb.Lock {
 	return &filelockpb.Lock{
 		Session: session, Owner: l.Owner, IsFlock: l.IsFlock, IsExclusive: l.Type == Exclusive, Start: l.Start, End: l.End,
-		Pid: l.PID, CacheId: l.CacheID, NotifiesWaiters: true,
+		Pid: l.PID, Uid: &l.UID, CacheId: l.CacheID, NotifiesWaiters: true,
 	}
 }
 
@@ -75,6 +75,15 @@ func (l lockList) findConflict(waiter *filelockpb.Waiter) *filelockpb.Lock {
 
 func (l lockList) hasOwner(owner ownerID) bool {
 	return slices.ContainsFunc(l, func(held *filelockpb.Lock) bool { return getOwnerID(held) == owner })
+}
+
+func (l lockList) countLocksOf(uid uint32) (count int) {
+	for _, held := range l {
+		if held.Uid != nil && *held.Uid == uid {
+			count++
+		}
+	}
+	return count
 }
 
 // removeRange returns l without the locks that the owner of request has in its range. It splits those that extend beyond it.
@@ -126,7 +135,7 @@ func (l lockList) splitBySession(session string) (own, others lockList) {
 func copyWithRange(lock *filelockpb.Lock, start, end uint64) *filelockpb.Lock {
 	return &filelockpb.Lock{
 		Session: lock.Session, Owner: lock.Owner, IsFlock: lock.IsFlock, IsExclusive: lock.IsExclusive, Start: start, End: end,
-		Pid: lock.Pid, CacheId: lock.CacheId, NotifiesWaiters: lock.NotifiesWaiters,
+		Pid: lock.Pid, Uid: lock.Uid, CacheId: lock.CacheId, NotifiesWaiters: lock.NotifiesWaiters,
 	}
 }
 

@@ -18,7 +18,8 @@ const updateTimeout = 30 * time.Second
 
 // lockedFile is the state of an identity on which this peer has locks or requests. One goroutine serves all requests,
 // and commits together those that arrive together. held is what callers were told. The ring has at least those locks,
-// and each update makes it have exactly those, which also undoes a grant whose caller has given up.
+// and each update makes it have exactly those, which also undoes a grant whose caller has given up. After a local
+// hand-over, the ring's lock names an earlier owner.
 type lockedFile struct {
 	client   *Client
 	identity id.Identity

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/filelock/filelockpb"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
@@ -67,7 +69,7 @@ func TestLockLimitCountsOnlyLivePeersAndGivesENOLCK(t *testing.T) {
 		const maxLockCount = 512
 		table := &filelockpb.LockTable{FormatVersion: 1}
 		for index := range maxLockCount {
-			table.Locks = append(table.Locks, &filelockpb.Lock{Session: strconv.Itoa(index)})
+			table.Locks = append(table.Locks, &filelockpb.Lock{Session: strconv.Itoa(index), Uid: new(uint32(0))})
 		}
 		c.putMessage(tableKey, table)
 		for owner := range uint64(maxLockCount) {
@@ -75,6 +77,27 @@ func TestLockLimitCountsOnlyLivePeersAndGivesENOLCK(t *testing.T) {
 		}
 		require.Equal(t, syscall.ENOLCK, errkind.Of(c.peers[1].tryLock(t, newRangeLock(1, filelock.Shared, 0, 0))).Errno())
 		c.peers[0].requireLock(t, file, newRangeLock(1, filelock.Shared, 0, 1))
+	})
+}
+
+func TestLockLimitsApplyToEachUser(t *testing.T) {
+	runOnCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		client := c.peers[0]
+		tryLock := func(uid uint32, fileIndex int, owner uint64) error {
+			_, err := client.TryLock(t.Context(), id.Identity{1, byte(fileIndex)}, filelock.Lock{UID: uid, Owner: owner, Type: filelock.Shared})
+			return err
+		}
+		for fileIndex := range 32 {
+			var group errgroup.Group
+			for owner := range uint64(512) {
+				group.Go(func() error { return tryLock(1000, fileIndex, owner) })
+			}
+			require.NoError(t, group.Wait())
+			require.ErrorIs(t, tryLock(1000, fileIndex, 512), errkind.TooManyLocks)
+			require.NoError(t, tryLock(0, fileIndex, 513))
+		}
+		require.ErrorContains(t, tryLock(1000, 32, 0), "holds 16384 locks")
+		require.NoError(t, tryLock(1001, 32, 0))
 	})
 }
 

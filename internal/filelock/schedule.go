@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// maxLocksPerFile applies to each user, so that a reader cannot keep others from their shared locks.
 	maxLocksPerFile = 512
 	// maxPublishedWaiters bounds a queue record. Further waiters are published as earlier ones leave.
 	maxPublishedWaiters = 512
@@ -95,8 +96,9 @@ func mergeWaiters(records *fileRecords, session string, requests []*request) []w
 
 func (s *schedule) grantLock(next waiter) {
 	locks := s.locks.addLock(next.Lock)
-	if len(locks) > max(maxLocksPerFile, len(s.locks)) {
-		s.refusals[next.request] = errkind.TooManyLocks.Errorf("the file has %d locks; the limit is %d", len(s.locks), maxLocksPerFile)
+	uid := next.request.UID
+	if count := s.locks.countLocksOf(uid); locks.countLocksOf(uid) > max(maxLocksPerFile, count) {
+		s.refusals[next.request] = errkind.TooManyLocks.Errorf("uid %d has %d locks on the file; the limit is %d", uid, count, maxLocksPerFile)
 		return
 	}
 	s.locks, s.granted = locks, append(s.granted, next.request)

@@ -112,6 +112,15 @@ func (s *Session) RefreshCheck(ctx context.Context) error {
 	return nil
 }
 
+// verifyExists fails with ErrSessionLost if a linearizable read finds that s has expired.
+func (s *Session) verifyExists(ctx context.Context) error {
+	if err := s.RefreshCheck(ctx); err != nil {
+		return err
+	}
+	_, err := s.GetCheck()
+	return err
+}
+
 // commitWrites commits writes on the condition that s has not expired.
 func (s *Session) commitWrites(ctx context.Context, writes []pointer.RecordWrite) (commit pointer.Commit, err error) {
 	err = s.retryAfterRenewal(ctx, func(check pointer.RecordWrite) (err error) {

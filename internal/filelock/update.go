@@ -112,8 +112,8 @@ func (u *update) buildSchedule() *schedule {
 	return newSchedule(f.records, f.session.name, f.held, u.requests, f.findBlockersLocked)
 }
 
-// commitSchedule returns a zero Commit if nothing needed one. A grant always does, because it must check the session,
-// and so does a new waiter, whose position is the commit's index.
+// commitSchedule returns a zero Commit if nothing needed one. A grant does unless it is a local hand-over, because it
+// must check the session, and so does a new waiter, whose position is the commit's index.
 func (u *update) commitSchedule(ctx context.Context, planned *schedule) (pointer.Commit, error) {
 	f, session := u.file, u.file.session.name
 	held, _ := planned.locks.splitBySession(session)
@@ -123,6 +123,10 @@ func (u *update) commitSchedule(ctx context.Context, planned *schedule) (pointer
 		return pointer.Commit{}, nil
 	}
 	previous, _ := f.records.locks.splitBySession(session)
+	if len(planned.granted) == 1 && planned.granted[0].isQueued() && !planned.hasNewWaiter() && len(f.records.expiredSessions) == 0 &&
+		isLocalHandOver(previous, held, f.records.queues[session].GetWaiters(), queue.Waiters) {
+		return pointer.Commit{}, f.session.verifyExists(ctx)
+	}
 	isOnlyAddition := len(f.records.queues)+len(queue.Waiters)+len(f.records.expiredSessions) == 0 && held.containsAll(previous)
 	commit, err := f.session.commitWrites(ctx, writes)
 	f.hasSentCommit, f.hasUnknownCommit = true, errkind.Of(err) == errkind.OutcomeUnknown
@@ -132,6 +136,20 @@ func (u *update) commitSchedule(ctx context.Context, planned *schedule) (pointer
 		f.records.locks, f.records.tableRevision = planned.locks, commit.Index
 	}
 	return commit, err
+}
+
+// isLocalHandOver reports whether this peer has one lock and one published waiter both before and after a grant, and all
+// are the same exclusive flock lock. Only their owners change then, which no decision of another peer depends on.
+func isLocalHandOver(previous, held lockList, previousWaiters, waiters []*filelockpb.Waiter) bool {
+	if len(previous) != 1 || len(held) != 1 || len(previousWaiters) != 1 || len(waiters) != 1 {
+		return false
+	}
+	expected := lockKey{start: held[0].Start, end: held[0].End, cacheID: held[0].CacheId, isFlock: true, isExclusive: true}
+	return !slices.ContainsFunc(lockList{previous[0], held[0], previousWaiters[0].Lock, waiters[0].Lock}, func(lock *filelockpb.Lock) bool {
+		key := getLockKey(lock)
+		key.owner = 0
+		return key != expected
+	})
 }
 
 // finishRequests applies planned to the file. commitErr is nil, or means that the commit's outcome is unknown.

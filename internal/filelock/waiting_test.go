@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/pointer"
 )
 
 // expiryTimeout is the session timeout, and the time for the ring and a waiter to notice it.
@@ -61,6 +62,50 @@ func TestManyWaitersAreServedAtAConstantCost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLocalHandOverMakesNoCommitAndKeepsTheOrder(t *testing.T) {
+	runOnCluster(t, 1, 2, func(t *testing.T, c *cluster) {
+		local, remote := c.peers[0], c.peers[1]
+		local.requireLock(t, file, newFlock(1, filelock.Exclusive))
+		second := local.startWait(t, file, newFlock(2, filelock.Exclusive))
+		third := remote.startWait(t, file, newFlock(3, filelock.Exclusive))
+		fourth := local.startWait(t, file, newFlock(4, filelock.Exclusive))
+
+		c.commitCount.Store(0)
+		require.NoError(t, local.Unlock(t.Context(), file, newFlock(1, filelock.Unlock)))
+		second.requireResult(t, settleTime, nil)
+		require.Zero(t, c.commitCount.Load())
+		conflict, err := local.TestLock(t.Context(), file, newFlock(1, filelock.Exclusive))
+		require.NoError(t, err)
+		require.Equal(t, filelock.Exclusive, conflict.Type)
+		require.False(t, third.isDoneWithin(settleTime))
+
+		require.NoError(t, local.Unlock(t.Context(), file, newFlock(2, filelock.Unlock)))
+		third.requireResult(t, settleTime, nil)
+		require.False(t, fourth.isDoneWithin(settleTime))
+		require.NoError(t, remote.Unlock(t.Context(), file, newFlock(3, filelock.Unlock)))
+		fourth.requireResult(t, settleTime, nil)
+	})
+}
+
+func TestLocalHandOverChecksTheSession(t *testing.T) {
+	runOnCluster(t, 1, 2, func(t *testing.T, c *cluster) {
+		local, remote := c.peers[0], c.peers[1]
+		session := local.requireLock(t, file, newFlock(1, filelock.Exclusive))
+		second := local.startWait(t, file, newFlock(2, filelock.Exclusive))
+		local.startWait(t, file, newFlock(3, filelock.Exclusive))
+		check, err := session.GetCheck()
+		require.NoError(t, err)
+		check.Action = pointer.DeleteRecord
+		_, err = c.observer.Commit(t.Context(), &pointer.Transaction{RecordWrites: []pointer.RecordWrite{check}})
+		require.NoError(t, err)
+		remote.requireLock(t, file, newFlock(4, filelock.Exclusive))
+
+		require.NoError(t, local.Unlock(t.Context(), file, newFlock(1, filelock.Unlock)))
+		require.True(t, session.IsLost())
+		require.False(t, second.isDoneWithin(time.Second))
+	})
 }
 
 func TestDeadHolderAndDeadWaitersCostOneSessionTimeout(t *testing.T) {

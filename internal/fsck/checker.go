@@ -23,22 +23,29 @@ import (
 
 // The kinds of problem. Scripts rely on these names.
 const (
-	missingBlock    = "missing_block"
-	malformedBlock  = "malformed_block"
-	underReplicated = "under_replicated"
-	corruptCopy     = "corrupt_copy"
-	corruptFragment = "corrupt_fragment"
-	unverifiedPeer  = "unverified_peer"
-	danglingEntry   = "dangling_entry"
-	unreadableEntry = "unreadable_entry"
-	notRetained     = "not_retained"
-	wrongKind       = "wrong_kind"
-	wrongParent     = "wrong_parent"
-	wrongLinkCount  = "wrong_link_count"
-	unreachable     = "unreachable"
+	missingBlock     = "missing_block"
+	unavailableBlock = "unavailable_block"
+	malformedBlock   = "malformed_block"
+	underReplicated  = "under_replicated"
+	corruptCopy      = "corrupt_copy"
+	corruptFragment  = "corrupt_fragment"
+	unverifiedPeer   = "unverified_peer"
+	danglingEntry    = "dangling_entry"
+	unreadableEntry  = "unreadable_entry"
+	notRetained      = "not_retained"
+	wrongKind        = "wrong_kind"
+	wrongParent      = "wrong_parent"
+	wrongLinkCount   = "wrong_link_count"
+	unreachable      = "unreachable"
 )
 
-const maxProblemsPerKind = 200
+const maxProblemsPerGroup = 200
+
+// problemGroup separates the damaged current versions, so that history cannot displace them from the report.
+type problemGroup struct {
+	kind      string
+	isCurrent bool
+}
 
 // Config holds the dependencies of a Checker.
 type Config struct {
@@ -81,8 +88,16 @@ type check struct {
 	// paths has a path, or "" until the tree walk finds one, for each identity that has or may get a problem.
 	paths          map[id.Identity]string
 	reportedBlocks map[id.Hash]bool
-	problemCounts  map[string]int
-	report         *fsckpb.Report
+	// missingRoots saves the tree walk a second search for each. A peer makes only ten searches a second.
+	missingRoots map[id.Version]bool
+	// missingBlocks and hasMalformedNode are the damage that reportDamagedVersions attributes to versions.
+	missingBlocks    map[id.Hash]bool
+	hasMalformedNode bool
+	damagedVersions  map[id.Version]bool
+	problemCounts    map[problemGroup]int
+	report           *fsckpb.Report
+	// unavailableCause is why the missing blocks may still exist, and nil if they are lost.
+	unavailableCause error
 }
 
 // Check checks the cluster as of now, and returns the problems in its report. It holds the retention hold, so it
@@ -90,7 +105,8 @@ type check struct {
 func (c *Checker) Check(ctx context.Context, options Options) (*fsckpb.Report, error) {
 	run := &check{
 		Config: c.config, versions: retention.NewVersionStore(c.config.Blocks.FetchUncached),
-		paths: map[id.Identity]string{}, reportedBlocks: map[id.Hash]bool{}, problemCounts: map[string]int{}, report: &fsckpb.Report{},
+		paths: map[id.Identity]string{}, reportedBlocks: map[id.Hash]bool{}, problemCounts: map[problemGroup]int{}, report: &fsckpb.Report{},
+		missingRoots: map[id.Version]bool{}, missingBlocks: map[id.Hash]bool{}, damagedVersions: map[id.Version]bool{},
 	}
 	// Verification quarantines corrupt copies, so it precedes counting them.
 	if options.ReadData {
@@ -123,7 +139,7 @@ func (c *Checker) Check(ctx context.Context, options Options) (*fsckpb.Report, e
 func (c *Checker) CheckBlocksAreReadable(ctx context.Context) error {
 	report, err := c.Check(ctx, Options{})
 	for _, problem := range report.GetProblems() {
-		if problem.Kind == missingBlock {
+		if problem.Kind == missingBlock || problem.Kind == unavailableBlock {
 			return errkind.Unavailable.Errorf("%s", problem.Detail)
 		}
 	}
@@ -135,13 +151,16 @@ type subject struct {
 	identity id.Identity
 	path     string
 	version  id.Version
+	// isCurrent is set for the current version of a damaged file.
+	isCurrent bool
 }
 
 func (c *check) addProblem(kind string, target subject, format string, arguments ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report.ProblemCount++
-	if c.problemCounts[kind]++; c.problemCounts[kind] > maxProblemsPerKind {
+	group := problemGroup{kind, target.isCurrent}
+	if c.problemCounts[group]++; c.problemCounts[group] > maxProblemsPerGroup {
 		return
 	}
 	problem := &fsckpb.Problem{Kind: kind, Path: []byte(target.path), Detail: fmt.Sprintf(format, arguments...)}

@@ -67,6 +67,9 @@ func (c *check) loadRoot(ctx context.Context, identity id.Identity) (*version.Ro
 	if err != nil || pointers[0].Version.IsZero() {
 		return nil, err
 	}
+	if c.missingRoots[pointers[0].Version] { // Only checkVersions writes it.
+		return nil, errkind.Corrupt.Errorf("the root block of version %s is %w", pointers[0].Version, retention.ErrMissing)
+	}
 	root, err := c.versions.LoadRoot(ctx, pointers[0].Version)
 	if errkind.Of(err) == errkind.NotFound { // also for a block that is not a root
 		return nil, errkind.Corrupt.Errorf("%w", err)

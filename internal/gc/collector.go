@@ -55,6 +55,8 @@ type Config struct {
 	Archive      *archive.Service
 	// ForgetPurged drops what this peer has cached above the blocks. Nil means that there is nothing.
 	ForgetPurged func(context.Context) error
+	// RemoveOrphans precedes each cycle that this peer coordinates, other than that of a purge. It may be nil.
+	RemoveOrphans func(context.Context) error
 	// HasNoData states that this peer has never stored or cached a block, so that it need not erase for earlier purges.
 	HasNoData bool
 
@@ -106,6 +108,7 @@ func New(config Config) *Collector {
 	c.loadMarkFile()
 	config.Blocks.SetGarbagePredicate(c.isGarbageByLastMark)
 	config.Archive.SetGarbagePredicate(c.isGarbageByLastMark)
+	config.Blocks.GetFence().SetMarkPredicate(c.isMarkedAfter)
 	rpc.Handle(config.Transport, markMethod, c.handleMark)
 	rpc.Handle(config.Transport, addMarksMethod, c.handleAddMarks)
 	rpc.Handle(config.Transport, sweepMethod, c.handleSweep)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -84,6 +85,11 @@ func (c *Collector) runCycle(ctx context.Context, hold *retention.Hold, options 
 	startTime := time.Now()
 	report := &gcpb.Report{Coordinator: c.config.Overlay.Self().Name, StartUnixNano: hold.Start.Time.UnixNano()}
 	state := &cycle{Collector: c, options: options, hold: hold, report: report, subscriptions: map[uint64]*gcpb.Subscription{}}
+	if c.config.RemoveOrphans != nil && options.erasure == nil {
+		if err := c.config.RemoveOrphans(ctx); err != nil {
+			c.config.Logger.Warn("garbage collection keeps files that have no name", "error", err)
+		}
+	}
 	err := state.markAndSweep(ctx)
 	report.DurationNanoseconds = int64(time.Since(startTime))
 	if err == nil {
@@ -163,7 +169,7 @@ func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
-	payload, err := (&gcpb.BeginRequest{Cycle: uint64(c.hold.Start.Index), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil}).MarshalVT()
+	payload, err := (&gcpb.BeginRequest{Cycle: rand.Uint64(), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil}).MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -204,7 +210,7 @@ func (c *cycle) sweepPeers(ctx context.Context) {
 			var response gcpb.SweepResponse
 			request, erasure := &gcpb.SweepRequest{Session: session, EpochLimit: c.epochLimit}, c.options.erasure
 			if erasure != nil {
-				request.ErasureRevision, request.Watched = uint64(erasure.revision), erasure.watched
+				request.ErasureRevision, request.PurgeToken, request.Watched = uint64(erasure.revision), uint32(erasure.token), erasure.watched
 			}
 			err := c.config.Transport.Call(ctx, subscription.Address, sweepMethod, request, &response)
 			c.mu.Lock()
@@ -218,6 +224,7 @@ func (c *cycle) sweepPeers(ctx context.Context) {
 			if erasure != nil {
 				erasure.addresses[session] = subscription.Address
 				erasure.UnsavedCopyCount += response.UnsavedCopyCount
+				erasure.needsNextCycle = erasure.needsNextCycle || response.NeedsNextCycle
 			}
 			return nil
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -24,13 +25,15 @@ const (
 	// failedErasureDelay follows a failed cycle before a peer starts one for its erasure.
 	failedErasureDelay = 30 * time.Second
 
-	// The erasure file has the format version and the revision of the last demand that this peer has fulfilled.
-	erasureFileFormat = "PUMALOER 1 %d\n"
+	// The erasure file has the format version, and the revision and token of the last demand that this peer has fulfilled.
+	// A file of an earlier release ends before the token.
+	erasureFileFormat = "PUMALOER 1 %d\n%d\n"
 )
 
 // eraser is a peer's side of an erasure.
 type eraser struct {
 	*Collector
+	fence *purgefence.Fence
 	// runLock is held while a job runs.
 	runLock chan struct{}
 
@@ -44,17 +47,19 @@ type eraser struct {
 type erasureJob struct {
 	session   uint64
 	revision  id.CommitIndex
-	mark      *gcpb.Mark
+	token     purgefence.Token
 	isStarted bool
 	done      chan struct{}
 	err       error // valid once done is closed
 }
 
 func newEraser(c *Collector) *eraser {
-	e := &eraser{Collector: c, runLock: make(chan struct{}, 1)}
+	e := &eraser{Collector: c, fence: c.config.Blocks.GetFence(), runLock: make(chan struct{}, 1)}
 	data, err := atomicfile.ReadFile(c.config.FS, e.getFilePath())
 	if err == nil {
-		_, _ = fmt.Sscanf(string(data), erasureFileFormat, &e.erasedRevision) // After damage, the peer erases again.
+		var token purgefence.Token
+		_, _ = fmt.Sscanf(string(data), erasureFileFormat, &e.erasedRevision, &token) // After damage, the peer erases again.
+		e.setFence(token)
 	}
 	e.isNew = errors.Is(err, fs.ErrNotExist) && c.config.HasNoData
 	return e
@@ -62,8 +67,14 @@ func newEraser(c *Collector) *eraser {
 
 func (e *eraser) getFilePath() string { return e.config.MarkPath + ".erased" }
 
-func (e *eraser) recordErased(revision id.CommitIndex) error {
-	if err := atomicfile.ReplaceFile(e.config.FS, e.getFilePath(), fmt.Appendf(nil, erasureFileFormat, revision)); err != nil {
+// setFence is for a peer that has no garbage of the purge.
+func (e *eraser) setFence(token purgefence.Token) {
+	e.fence.SetRequiredToken(token)
+	e.fence.SetToken(token)
+}
+
+func (e *eraser) recordErased(revision id.CommitIndex, token purgefence.Token) error {
+	if err := atomicfile.ReplaceFile(e.config.FS, e.getFilePath(), fmt.Appendf(nil, erasureFileFormat, revision, token)); err != nil {
 		return err
 	}
 	e.mu.Lock()
@@ -72,11 +83,44 @@ func (e *eraser) recordErased(revision id.CommitIndex) error {
 	return nil
 }
 
-// prepareJob keeps the mark of an erasing cycle until its coordinator starts the job.
-func (e *eraser) prepareJob(request *gcpb.SweepRequest, mark *gcpb.Mark) {
+// finishSweep deletes the garbage among the fragments and in the cache, and prepares the job that the coordinator then
+// starts. fenceToken is the token that this peer required when it subscribed.
+func (e *eraser) finishSweep(ctx context.Context, request *gcpb.SweepRequest, mark *gcpb.Mark, fenceToken purgefence.Token,
+) (needsNextCycle bool, err error) {
+	token := purgefence.Token(request.PurgeToken) // zero from a coordinator of an earlier release
+	// A file that is opened after the purge has returned must not count as opened before it.
+	e.config.Ring.ObserveCommit(id.CommitIndex(request.ErasureRevision))
+	if err := e.config.Archive.DeleteFragments(func(entry blockstore.Entry) bool { return e.isGarbage(mark, entry) }); err != nil {
+		return false, err
+	}
+	if fenceToken != token {
+		if hasUncovered, err := e.hasUncoveredEntry(mark, token); err != nil || hasUncovered {
+			return hasUncovered, err
+		}
+	}
+	if token != 0 && token != e.fence.GetToken() {
+		if err := e.config.Blocks.ClearCache(ctx); err != nil {
+			return false, err
+		}
+		e.fence.SetToken(token)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.job = &erasureJob{session: request.Session, revision: id.CommitIndex(request.ErasureRevision), mark: mark, done: make(chan struct{})}
+	e.job = &erasureJob{session: request.Session, revision: id.CommitIndex(request.ErasureRevision), token: token, done: make(chan struct{})}
+	return false, nil
+}
+
+// hasUncoveredEntry reports whether this peer has a block or fragment from before a purge in a bucket that mark does not cover.
+func (e *eraser) hasUncoveredEntry(mark *gcpb.Mark, purge purgefence.Token) (hasUncovered bool, err error) {
+	checkEntry := func(entry blockstore.Entry) {
+		isCovered, _ := e.findInMark(mark, entry.Hash)
+		hasUncovered = hasUncovered || !isCovered && uint32(entry.Epoch) < uint32(purge)
+	}
+	for entry := range e.config.Store.All() {
+		checkEntry(entry)
+	}
+	err = e.config.Archive.VisitFragments(checkEntry)
+	return hasUncovered, err
 }
 
 // handleErase starts the job, which then outlives the call.
@@ -118,8 +162,7 @@ func (e *eraser) runJob(ctx context.Context, job *erasureJob) error {
 		return ctx.Err()
 	}
 	e.mu.Lock()
-	isRepeated, mark := e.erasedRevision == job.revision, job.mark
-	job.mark = nil
+	isRepeated := e.erasedRevision == job.revision
 	e.mu.Unlock()
 	clearCaches := func() error {
 		if isRepeated {
@@ -127,12 +170,12 @@ func (e *eraser) runJob(ctx context.Context, job *erasureJob) error {
 		}
 		return errors.Join(e.config.Blocks.ClearCache(ctx), e.config.ForgetPurged(ctx))
 	}
-	_ = clearCaches() // The second call reports a failure, and drops what readers have fetched from slower peers' caches.
-	isGarbage := func(entry blockstore.Entry) bool { return e.isGarbage(mark, entry) }
-	if err := errors.Join(e.config.Store.EraseDeleted(ctx, isRepeated), e.config.Archive.EraseFragments(ctx, isGarbage, isRepeated), clearCaches()); err != nil {
+	_ = clearCaches() // The second call reports a failure, and drops what readers have decoded from slower peers' blocks.
+	err := errors.Join(e.config.Store.EraseDeleted(ctx, isRepeated), e.config.Archive.EraseDeletedFragments(ctx, isRepeated), clearCaches())
+	if err != nil {
 		return err
 	}
-	return e.recordErased(job.revision)
+	return e.recordErased(job.revision, job.token)
 }
 
 // runCatchUps starts an erasing cycle while this peer has not fulfilled the demand.
@@ -152,18 +195,46 @@ func (e *eraser) runCatchUps() {
 func (e *eraser) checkDemand(ctx context.Context) (isDue, isHeld bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	records, err := e.config.Ring.ReadRecords(ctx, []string{erasureKey, pointer.RetentionHoldKey})
+	requiredToken := e.fence.GetRequiredToken()
+	records, err := e.config.Ring.ReadRecords(ctx, []string{erasureKey, pointer.RetentionHoldKey, sweptKey})
 	if err != nil {
 		return false, false, err
 	}
-	e.mu.Lock()
-	revision, isNew := records[0].Revision, e.isNew
-	isDue = revision != 0 && revision != e.erasedRevision && !e.job.isRunningFor(revision)
-	e.mu.Unlock()
-	if isNew && records[1].Revision == 0 { // Under the hold, other peers may still have purged blocks to pass on.
-		return false, false, e.recordErased(revision)
+	token, err := decodeDemand(records[0])
+	if err != nil {
+		return false, false, err
 	}
-	return isDue, records[1].Revision != 0, nil
+	revision, isHeld := records[0].Revision, records[1].Revision != 0
+	e.mu.Lock()
+	isErased, isNew, isRunning := revision == e.erasedRevision, e.isNew, e.job.isRunningFor(revision)
+	e.mu.Unlock()
+	switch {
+	case requiredToken > token: // The ring was restored from a backup.
+		e.setFence(0)
+	case isNew && records[2].Revision >= revision: // Before that sweep, no peer has the token to pass this peer's fence.
+		if isErased, err = e.skipEarlierPurges(ctx, revision, token); err != nil {
+			return false, false, err
+		}
+	case isErased && requiredToken < token && e.fence.GetRequiredToken() == requiredToken: // An earlier release has erased.
+		e.setFence(token)
+	}
+	return revision != 0 && !isErased && !isRunning, isHeld, nil
+}
+
+// skipEarlierPurges fulfills the demand for a new peer, unless it has already received data from before the purge.
+func (e *eraser) skipEarlierPurges(ctx context.Context, revision id.CommitIndex, token purgefence.Token) (isErased bool, err error) {
+	if revision == 0 {
+		return true, e.recordErased(0, 0)
+	}
+	e.fence.SetRequiredToken(token)
+	if hasOldEntry, err := e.hasUncoveredEntry(nil, token); err != nil || hasOldEntry {
+		return false, err
+	}
+	if err := e.config.Blocks.ClearCache(ctx); err != nil {
+		return false, err
+	}
+	e.fence.SetToken(token)
+	return true, e.recordErased(revision, token)
 }
 
 // isRunningFor needs eraser.mu. j may be nil.

@@ -9,22 +9,58 @@ import (
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/retention"
 )
 
 // An erasure follows a purge. It is a cycle whose epoch limit is above the stamp of every purged block, and after which
 // each peer removes the bytes of all garbage from its files and caches. The record erasureKey demands one of every peer,
 // so a peer that has missed it starts another (eraser.go). This file has the coordinator's side.
-const erasureKey = "gc/erasure"
+const erasureKey = pointer.ErasureKey
+
+// sweptKey is written after each erasing cycle, so the reachable peers have swept for every demand with a lower revision.
+const sweptKey = "gc/swept"
 
 // MaxWatchedCount limits the hashes that Erase reports on.
 const MaxWatchedCount = 1 << 18
+
+// maxErasureCycleCount allows a second cycle for each peer, and a third for a peer that has returned during the second.
+const maxErasureCycleCount = 3
 
 // NewErasureDemand returns the record write that makes every peer erase. It belongs in the transaction of the tombstones,
 // under the retention hold.
 func (c *Collector) NewErasureDemand() pointer.RecordWrite {
 	value, _ := (&gcpb.ErasureDemand{Epoch: uint32(c.config.Ring.GetEpoch())}).MarshalVT() // an integer always encodes
 	return pointer.RecordWrite{Key: erasureKey, ExpectedRevision: pointer.AnyRevision, Value: value}
+}
+
+// RepeatErasure makes every peer erase again, for blocks with purged content that were stored or stamped after their purge.
+func (c *Collector) RepeatErasure(ctx context.Context) error {
+	for {
+		// The read updates this peer's epoch, so the token of the new demand is at least that of the one it replaces.
+		records, err := c.config.Ring.ReadRecords(ctx, []string{erasureKey})
+		if err != nil {
+			return err
+		}
+		write := c.NewErasureDemand()
+		write.ExpectedRevision = records[0].Revision
+		_, err = c.config.Ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{write}})
+		if errkind.Of(err) != errkind.Stale {
+			return err
+		}
+	}
+}
+
+// decodeDemand returns the token of the last purge, which is zero if there was none.
+func decodeDemand(record pointer.Record) (purgefence.Token, error) {
+	var demand gcpb.ErasureDemand
+	if err := demand.UnmarshalVT(record.Value); err != nil {
+		return 0, errkind.Corrupt.Errorf("decode ring record %s: %w", erasureKey, err)
+	}
+	if record.Revision == 0 {
+		return 0, nil
+	}
+	return purgefence.Token(demand.Epoch + 1), nil
 }
 
 // Erasure is a cycle whose peers have swept, and are erasing.
@@ -35,24 +71,33 @@ type Erasure struct {
 	// UnsavedCopyCount counts the copies of watched blocks that no version contains, but that an upload in progress has stamped.
 	UnsavedCopyCount int64
 
-	collector *Collector
-	revision  id.CommitIndex // of the demand
-	watched   []uint64
-	addresses map[uint64]string // of the peers that have swept, by session
+	collector      *Collector
+	revision       id.CommitIndex // of the demand
+	token          purgefence.Token
+	needsNextCycle bool
+	watched        []uint64
+	addresses      map[uint64]string // of the peers that have swept, by session
 }
 
 // Erase runs the cycle that the last demand asks for. watched has hashes of purged blocks and inline contents.
 func (c *Collector) Erase(ctx context.Context, hold *retention.Hold, watched []id.Hash) (*Erasure, error) {
-	erasure := &Erasure{collector: c, SharingVersions: map[id.Identity]id.Version{}, addresses: map[uint64]string{}}
+	erasure := &Erasure{collector: c, SharingVersions: map[id.Identity]id.Version{}}
 	for _, hash := range watched[:min(len(watched), MaxWatchedCount)] {
 		erasure.watched = append(erasure.watched, getFingerprint(hash))
 	}
-	var err error
-	if erasure.Report, err = c.runCycle(ctx, hold, Options{erasure: erasure}); err != nil {
-		return nil, err
+	for index := 0; index == 0 || erasure.needsNextCycle && index < maxErasureCycleCount; index++ {
+		erasure.addresses, erasure.UnsavedCopyCount, erasure.needsNextCycle = map[uint64]string{}, 0, false
+		report, err := c.runCycle(ctx, hold, Options{erasure: erasure})
+		if err != nil {
+			return nil, err
+		}
+		report.DeletedBytes += erasure.Report.GetDeletedBytes()
+		erasure.Report = report
 	}
-	// No peer erases before all have swept, or it could receive the blocks again.
 	erasure.callPeers(ctx, false)
+	if err := c.putRecord(ctx, sweptKey, nil); err != nil {
+		c.config.Logger.Warn("cannot record the erasure, so the next new peer will repeat it", "error", err)
+	}
 	return erasure, nil
 }
 
@@ -94,11 +139,8 @@ func (c *cycle) advanceEpochForErasure(ctx context.Context) (epoch id.Epoch, min
 	if err != nil {
 		return 0, 0, err
 	}
-	var demand gcpb.ErasureDemand
-	if err := demand.UnmarshalVT(records[0].Value); err != nil {
-		return 0, 0, errkind.Corrupt.Errorf("decode ring record %s: %w", erasureKey, err)
-	}
-	c.options.erasure.revision, minEpochLimit = records[0].Revision, demand.Epoch+1
+	token, err := decodeDemand(records[0])
+	c.options.erasure.revision, c.options.erasure.token, minEpochLimit = records[0].Revision, token, uint32(token)
 	for epoch = c.config.Ring.GetEpoch(); uint32(epoch) <= minEpochLimit && err == nil; epoch++ {
 		_, err = c.config.Ring.AdvanceEpoch(ctx, epoch)
 		err = cmp.Or(err, c.putRecord(ctx, epochKey, nil))

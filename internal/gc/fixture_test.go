@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
@@ -16,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -30,6 +32,7 @@ type fixture struct {
 	tree       *tree.Tree
 	collectors []*gc.Collector
 	archives   []*archivetest.Peer // see startArchives
+	delay      messageDelay
 
 	// interceptScan, if not nil, runs in place of each ScanRetained of a marker, and must call scan.
 	interceptScan func(peerIndex, partition int, scan func())
@@ -54,14 +57,20 @@ func (r observedRing) ScanRetained(ctx context.Context, index id.CommitIndex, pa
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention}), t: t}
+		f := &fixture{t: t}
+		configure := func(_ int, config *replicationtest.PeerConfig) {
+			config.Cache.FS, config.Replication.Transport = config.Store.FS, delayingTransport{config.Replication.Transport, &f.delay}
+		}
+		f.Cluster = namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention, Configure: configure})
 		f.tree = f.Namespaces[0].Tree
 		for index, peer := range f.Peers {
-			f.archives = append(f.archives, archivetest.Attach(t, peer, nil))
+			f.archives = append(f.archives, archivetest.Attach(t, peer, func(config *archive.Config) {
+				config.Transport = delayingTransport{config.Transport, &f.delay}
+			}))
 			collector := gc.New(gc.Config{
 				Ring: observedRing{f.Namespaces[index].Tree.Ring, f, index}, GetRetention: f.Namespaces[index].GetRetention,
 				Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
-				Archive: f.archives[index].Service,
+				Archive: f.archives[index].Service, HasNoData: true,
 			})
 			t.Cleanup(func() { require.NoError(t, collector.Close()) })
 			f.collectors = append(f.collectors, collector)

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -28,6 +29,8 @@ type pendingMark struct {
 	cycle        uint64
 	subscription *gcpb.Subscription // nil between cycles
 	buckets      map[uint32]*pendingBucket
+	// fenceToken is the token that this peer required before it listed the buckets.
+	fenceToken purgefence.Token
 }
 
 type pendingBucket struct {
@@ -58,6 +61,7 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 		cancel()
 	}
 	var blockCount int64
+	fenceToken := c.eraser.fence.GetRequiredToken()
 	buckets := map[uint32]*pendingBucket{}
 	addBlock := func(entry blockstore.Entry) {
 		number := c.getBucket(getFingerprint(entry.Hash))
@@ -82,7 +86,7 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	if request.IsErasing && c.config.Archive.VisitFragments(addBlock) != nil {
 		return nil // This peer starts another cycle later.
 	}
-	response.BlockCount, response.Subscription = &blockCount, c.subscribe(&request, buckets)
+	response.BlockCount, response.Subscription = &blockCount, c.subscribe(&request, buckets, fenceToken)
 	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {
 		response.OldestUploadEpoch = new(uint32(epoch))
 	}
@@ -92,7 +96,8 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 
 // subscribe starts to collect the marks of those buckets that have an old block. It returns nil if there is none,
 // and the cycle is an ordinary one.
-func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pendingBucket) *gcpb.Subscription {
+func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pendingBucket, fenceToken purgefence.Token,
+) *gcpb.Subscription {
 	pending := &c.pendingMark
 	pending.mu.Lock()
 	defer pending.mu.Unlock()
@@ -110,7 +115,7 @@ func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pe
 	if len(buckets) == 0 && !request.IsErasing {
 		subscription = nil
 	}
-	pending.cycle, pending.subscription, pending.buckets = request.Cycle, subscription, buckets
+	pending.cycle, pending.subscription, pending.buckets, pending.fenceToken = request.Cycle, subscription, buckets, fenceToken
 	return subscription
 }
 
@@ -145,11 +150,11 @@ func (c *Collector) handleAddMarks(_ context.Context, _ *rpc.Caller, request *gc
 }
 
 // finishMark ends a session whose mark the coordinator has declared complete.
-func (p *pendingMark) finishMark(request *gcpb.SweepRequest) (*gcpb.Mark, error) {
+func (p *pendingMark) finishMark(request *gcpb.SweepRequest) (_ *gcpb.Mark, fenceToken purgefence.Token, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err := p.checkSessionLocked(request.Session); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	mark := &gcpb.Mark{EpochLimit: request.EpochLimit, Buckets: make(map[uint32]*gcpb.Fingerprints, len(p.buckets))}
 	for number, bucket := range p.buckets {
@@ -157,5 +162,5 @@ func (p *pendingMark) finishMark(request *gcpb.SweepRequest) (*gcpb.Mark, error)
 		mark.Buckets[number] = &gcpb.Fingerprints{Sorted: slices.Clone(bucket.fingerprints)}
 	}
 	p.subscription, p.buckets = nil, nil
-	return mark, nil
+	return mark, p.fenceToken, nil
 }

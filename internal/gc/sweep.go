@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -19,10 +20,23 @@ func (c *Collector) isGarbage(mark *gcpb.Mark, entry blockstore.Entry) bool {
 	if uint32(entry.Epoch) >= mark.GetEpochLimit() {
 		return false
 	}
-	fingerprint := getFingerprint(entry.Hash)
-	marked, isCovered := mark.Buckets[c.getBucket(fingerprint)]
-	_, isMarked := slices.BinarySearch(marked.GetSorted(), fingerprint)
+	isCovered, isMarked := c.findInMark(mark, entry.Hash)
 	return isCovered && !isMarked
+}
+
+// findInMark reports whether mark covers the block's bucket, and whether it lists the block.
+func (c *Collector) findInMark(mark *gcpb.Mark, hash id.Hash) (isCovered, isMarked bool) {
+	fingerprint := getFingerprint(hash)
+	marked, isCovered := mark.GetBuckets()[c.getBucket(fingerprint)]
+	_, isMarked = slices.BinarySearch(marked.GetSorted(), fingerprint)
+	return isCovered, isMarked
+}
+
+// isMarkedAfter is a purgefence.MarkPredicate.
+func (c *Collector) isMarkedAfter(hash id.Hash, purge purgefence.Token) bool {
+	mark := c.lastMark.Load()
+	_, isMarked := c.findInMark(mark, hash)
+	return isMarked && mark.EpochLimit >= uint32(purge)
 }
 
 // isGarbageByLastMark ignores a mark from before a restore: the restored ring retains other versions, and a second
@@ -41,7 +55,7 @@ func (c *Collector) fetchRingID(ctx context.Context) uint64 {
 }
 
 func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcpb.SweepRequest) (*gcpb.SweepResponse, error) {
-	mark, err := c.pendingMark.finishMark(request)
+	mark, fenceToken, err := c.pendingMark.finishMark(request)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +63,9 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 	// Repair must know the mark first, or it would fetch the deleted blocks from the holders that sweep later.
 	c.lastMark.Store(mark)
 	c.saveMarkFile(mark)
+	if request.PurgeToken != 0 {
+		c.eraser.fence.SetRequiredToken(purgefence.Token(request.PurgeToken))
+	}
 
 	response, watched := &gcpb.SweepResponse{}, newWatchList(request.Watched)
 	var batch []id.Hash
@@ -70,7 +87,7 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 	if request.ErasureRevision == 0 {
 		c.config.Archive.RemoveGarbage(ctx)
 	} else if err == nil {
-		c.eraser.prepareJob(request, mark)
+		response.NeedsNextCycle, err = c.eraser.finishSweep(ctx, request, mark, fenceToken)
 	}
 	return response, err
 }

@@ -142,13 +142,9 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 	}
 	if s.DeferredBuckets > 0 {
 		problems.add(Warning, "That is normal from the evening to the morning. They are repaired after at most four days, or after `pumalo peer accept-loss`.",
-			"Several peers are off. %d of the %d buckets wait for them, and are kept by an always-on peer and the archive.", s.DeferredBuckets, s.BucketCount)
+			"Several peers are off. %d of the %d buckets wait for them, and are kept by always-on peers and the archive.", s.DeferredBuckets, s.BucketCount)
 	}
-	if s.AlwaysOnPeerCount > 0 && s.BucketsWithoutAlwaysOn > 0 {
-		problems.add(Warning, "If the count does not fall, the always-on peers are too few or too full. At least a tenth of the peers "+
-			"should have always_on = true, with space for one copy of all data.",
-			"%d of the %d buckets have no copy on an always-on peer, so they may be unreadable while the workstations are off.", s.BucketsWithoutAlwaysOn, s.BucketCount)
-	}
+	problems = append(problems, s.findAlwaysOnProblems()...)
 	if !s.IsComplete {
 		problems.add(Warning, "Run `pumalo status` again in a minute.", "A peer stopped answering recently, so the counts may be incomplete.")
 	}

@@ -17,6 +17,13 @@ func newHealthyReport() *Report {
 	return report
 }
 
+func markAlwaysOn(report *Report, count int) *Report {
+	for index := range count {
+		report.Peers[index].IsAlwaysOn = true
+	}
+	return report
+}
+
 func TestFindProblems(t *testing.T) {
 	require.Equal(t, []Problem{}, newHealthyReport().FindProblems())
 	for _, test := range []struct {
@@ -38,7 +45,11 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.UnreachableBuckets, r.Archive.FragmentBytes = 2, 1 }, Critical, "can be read.The archive restores"},
 		{func(r *Report) { r.UnderReplicatedBuckets = 2 }, Warning, "2 of the 16 buckets"},
 		{func(r *Report) { r.UnderReplicatedBuckets, r.DeferredBuckets = 2, 2 }, Warning, "2 of the 16 buckets wait"},
-		{func(r *Report) { r.AlwaysOnPeerCount, r.BucketsWithoutAlwaysOn = 1, 2 }, Warning, "too few or too full"},
+		{func(r *Report) { markAlwaysOn(r, 1).BucketsWithOneAlwaysOn = 16 }, Warning, "are too few"},
+		{func(r *Report) { markAlwaysOn(r, 2).BucketsWithoutAlwaysOn = 2 }, Warning, "2 of the 16 buckets have no copy"},
+		{func(r *Report) { markAlwaysOn(r, 2).BucketsWithOneAlwaysOn = 2 }, Warning, "in the background"},
+		{func(r *Report) { markAlwaysOn(r, 2).BucketsWithOneAlwaysOn, r.UsedBytes = 2, 3<<30 }, Warning, "lack space: they have 80%"},
+		{func(r *Report) { markAlwaysOn(r, 3).BucketsWithoutAlwaysOnFragments = 2 }, Warning, "too few fragments"},
 		{func(r *Report) { r.UnverifiedBuckets = 2 }, Warning, "newest blocks may be unavailable"},
 		{func(r *Report) {
 			r.UnverifiedBuckets, r.AreAbsentPeersKnown, r.AbsentPeers = 2, true, []string{"x", "y", "z"}

@@ -60,7 +60,11 @@ type Storage struct {
 	CorruptBlocks int `json:"corrupt_blocks"` // without a reachable intact copy
 
 	AlwaysOnPeerCount      int `json:"always_on_peer_count"`
-	BucketsWithoutAlwaysOn int `json:"buckets_without_always_on"` // no always-on peer has a complete copy
+	BucketsWithoutAlwaysOn int `json:"buckets_without_always_on"`  // no always-on peer has a complete copy
+	BucketsWithOneAlwaysOn int `json:"buckets_with_one_always_on"` // exactly one has
+	// BucketsWithoutAlwaysOnFragments have archived blocks that two failures at night can hide. It is zero with fewer than
+	// twelve always-on machines.
+	BucketsWithoutAlwaysOnFragments int `json:"buckets_without_always_on_fragments"`
 
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`

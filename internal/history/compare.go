@@ -144,7 +144,9 @@ func (c *comparison) applyPermissions(ctx context.Context, pairs []Pair) error {
 	for index := range pairs {
 		pair := &pairs[index]
 		for side, node := range pair.getNodes() {
-			if node.IsDirectory() && node.Root.Content.Size > 0 && (pair.grants[side]&listAccess != listAccess || c.Credentials.CheckAccess(node.Root, listAccess) != nil) {
+			// Only its owner may learn that such a directory is empty.
+			if node.IsDirectory() && (node.Root.Content.Size > 0 || !c.Credentials.IsOwnerOrRoot(node.Root)) &&
+				(pair.grants[side]&listAccess != listAccess || c.Credentials.CheckAccess(node.Root, listAccess) != nil) {
 				pair.IsUnreadable = true
 			}
 		}

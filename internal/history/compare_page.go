@@ -14,9 +14,9 @@ const comparisonPageSize = 512
 
 // comparisonRow is one name with its node on each side.
 type comparisonRow struct {
-	name         string
-	nodes        [2]tree.Node
-	hasDirectory bool
+	name        string
+	nodes       [2]tree.Node
+	isDirectory [2]bool
 }
 
 // listRows returns one page of the names in two directories, without the files whose versions are equal. Those cost
@@ -39,7 +39,7 @@ func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, aft
 		}
 	}
 	rows = slices.DeleteFunc(rows, func(row comparisonRow) bool {
-		return row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version && (!row.hasDirectory || row.nodes[0].Identity.IsZero())
+		return row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version && (row.isDirectory == [2]bool{} || row.nodes[0].Identity.IsZero())
 	})
 	return rows, lastName, c.loadRoots(ctx, rows)
 }
@@ -56,7 +56,7 @@ func mergeEntries(entries [2][]version.Entry) (rows []comparisonRow) {
 		for side, list := range entries {
 			if len(list) > 0 && list[0].Name == row.name {
 				row.nodes[side].Identity, entries[side] = list[0].Identity, list[1:]
-				row.hasDirectory = row.hasDirectory || list[0].Kind == version.KindDirectory
+				row.isDirectory[side] = list[0].Kind == version.KindDirectory
 			}
 		}
 		rows = append(rows, row)
@@ -105,9 +105,16 @@ func (c *comparison) loadRoots(ctx context.Context, rows []comparisonRow) error 
 	for index, node := range nodes {
 		versions[index] = node.Pointer.Version
 	}
-	roots, err := c.tree.Versions.LoadRoots(ctx, versions)
+	roots, err := c.tree.LoadSurvivingRoots(ctx, versions)
 	for index, root := range roots {
 		nodes[index].Root = root
 	}
-	return tree.ClassifyBlockError(err)
+	for index := range rows {
+		for side := range rows[index].nodes {
+			if node := &rows[index].nodes[side]; !node.Identity.IsZero() && !node.Exists() {
+				node.Root = version.NewPlaceholder(node.Identity, rows[index].isDirectory[side], id.Identity{})
+			}
+		}
+	}
+	return err
 }

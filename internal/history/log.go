@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 const (
@@ -49,7 +50,10 @@ func (h *History) Log(ctx context.Context, request Request, index id.CommitIndex
 		index = max(current.since.Index, 1) - 1
 	}
 	if err == nil {
-		err = walker.flushPending()
+		err = walker.flushPending(ctx)
+	}
+	if err == nil && !walker.hasEntries && walker.hasHiddenEntries {
+		return errkind.AccessDenied.Errorf("%q: permission denied: the log of a directory needs read permission", request.Path)
 	}
 	if err == nil && !walker.hasEntries {
 		return errkind.NotFound.Errorf("%q: no such file or directory, now or in retained history", request.Path)
@@ -77,9 +81,9 @@ type logWalker struct {
 	cursors  []nameCursor // by path component
 	previous binding      // of the last step
 	// pending is the oldest version of the last step, if it was committed before that step's binding began.
-	pending      tree.Node
-	removalIndex id.CommitIndex // for the next entry
-	hasEntries   bool
+	pending                      tree.Node
+	removalIndex                 id.CommitIndex // for the next entry
+	hasEntries, hasHiddenEntries bool
 	// hasDiverged is set once the path has led through another directory. Renames are followed no further then.
 	hasDiverged bool
 }
@@ -192,13 +196,15 @@ func (h *History) readVersions(ctx context.Context, identity id.Identity, newest
 			break
 		}
 	}
-	roots, err := h.tree.Versions.LoadRoots(ctx, versions)
+	roots, err := h.tree.LoadSurvivingRoots(ctx, versions)
 	for position := 0; err == nil && position < len(nodes); position++ {
 		if !nodes[position].Pointer.Version.IsZero() {
-			nodes[position].Root, roots = roots[0], roots[1:]
+			if nodes[position].Root, roots = roots[0], roots[1:]; !nodes[position].Exists() {
+				nodes[position].Root = version.NewPlaceholder(identity, false, id.Identity{})
+			}
 		}
 	}
-	return nodes, tree.ClassifyBlockError(err)
+	return nodes, err
 }
 
 // visitBinding visits the versions that were committed during a binding, up to index.
@@ -210,7 +216,7 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 			// The pending version came to the path when its directory took the place of another.
 			w.pending.Pointer.Index, w.pending.Pointer.UnixNano = w.previous.since.Index, w.previous.since.UnixNano
 		}
-		if err := w.flushPending(); err != nil {
+		if err := w.flushPending(ctx); err != nil {
 			return err
 		}
 	}
@@ -226,7 +232,7 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 		for position := 0; err == nil && position < len(nodes); position++ {
 			w.pending, index = nodes[position], nodes[position].Pointer.Index-1
 			if w.pending.Pointer.Index >= current.since.Index {
-				err = w.flushPending()
+				err = w.flushPending(ctx)
 			}
 		}
 		if err != nil {
@@ -237,11 +243,29 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 	return nil
 }
 
-func (w *logWalker) flushPending() error {
+// flushPending skips a version of a directory that the caller may not list, then or today. It would show the activity there.
+func (w *logWalker) flushPending(ctx context.Context) error {
 	if !w.pending.Exists() {
 		return nil
 	}
 	entry := LogEntry{w.pending, w.removalIndex}
-	w.pending, w.removalIndex, w.hasEntries = tree.Node{}, 0, true
+	w.pending, w.removalIndex = tree.Node{}, 0
+	if entry.IsDirectory() && !w.Credentials.IsRoot() {
+		err := w.runStep(ctx, func(ctx context.Context) error { return w.checkListable(ctx, entry.Node) })
+		if errors.Is(err, errkind.AccessDenied) {
+			w.hasHiddenEntries = true
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	w.hasEntries = true
 	return w.visit(entry)
+}
+
+func (w *logWalker) checkListable(ctx context.Context, directory tree.Node) error {
+	if err := w.Credentials.CheckAccess(directory.Root, namespace.AccessRead); err != nil {
+		return err
+	}
+	return w.namespace.CheckPastAccess(ctx, w.Credentials, namespace.NewPastEntry(nil, "", directory), namespace.AccessRead)
 }

@@ -4,17 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 const (
 	day = 24 * time.Hour
-	// maxAge keeps a parsed duration from overflowing.
-	maxAge = 200 * 365 * day
 
 	// zoneSyntax matches a UTC offset, or the abbreviation of a time zone.
 	zoneSyntax = `z|utc|[a-z]{2,4}t|msk|wib|[+-]\d\d(?::?\d\d)?`
@@ -23,25 +21,11 @@ const (
 var (
 	errNotTime = errkind.Invalid.Errorf("not a time")
 
-	ageTermPattern = regexp.MustCompile(`^(\d+(?:\.\d+)?)[ _-]?([a-z]+)[ _-]?`)
-	ageUnits       = map[string]time.Duration{
-		"ms": time.Millisecond,
-		"s":  time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
-		"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
-		"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour,
-		"d": day, "day": day, "days": day,
-		"w": 7 * day, "week": 7 * day, "weeks": 7 * day,
-	}
-
 	// timePattern captures a date, a time of day, and a UTC offset or else a zone's abbreviation, each of which is optional.
 	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
 		`(?:(?:^|[t _-]| at |, )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))` +
 		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: [a-z]+)?| (` + zoneSyntax + `))?)?$`)
-	// The words that these rewrite are separated by spaces, so that no snapshot's name reads as a time.
-	numberWordReplacer = strings.NewReplacer(" half an hour", " 30m", " a ", " 1 ", " an ", " 1 ", " one ", " 1 ", " two ", " 2 ", " three ", " 3 ", " four ", " 4 ",
-		" five ", " 5 ", " six ", " 6 ", " seven ", " 7 ", " eight ", " 8 ", " nine ", " 9 ", " ten ", " 10 ")
-	conjunctionReplacer = strings.NewReplacer(", and ", " ", " and ", " ", ", ", " ")
-	meridiemReplacer    = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
+	meridiemReplacer = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
 
 	bareNumberPattern    = regexp.MustCompile(`^\d+$`)
 	ambiguousDatePattern = regexp.MustCompile(`^\d\d?(/\d\d?(/\d+)?|[.-]\d\d?[.-]\d{4})( .*)?$`)
@@ -63,32 +47,7 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 	if text = normalizeText(text); text == "yesterday" {
 		return day, true
 	}
-	return sumDurationTerms(strings.TrimSuffix(text, "ago"))
-}
-
-// ParseDuration is time.ParseDuration with days, weeks and words, as in "7d" or "2 weeks".
-func ParseDuration(text string) (time.Duration, error) {
-	duration, err := time.ParseDuration(text)
-	if err == nil {
-		return duration, nil
-	}
-	if duration, isValid := sumDurationTerms(normalizeText(text)); isValid && duration < maxAge {
-		return duration, nil
-	}
-	return 0, errkind.Invalid.Errorf(`%q is not a duration such as "30s", "48h" or "7d"`, text)
-}
-
-func sumDurationTerms(text string) (sum time.Duration, isValid bool) {
-	for text = numberWordReplacer.Replace(" " + conjunctionReplacer.Replace(text))[1:]; text != ""; isValid = true {
-		term := ageTermPattern.FindStringSubmatch(text)
-		if term == nil || ageUnits[term[2]] == 0 {
-			return 0, false
-		}
-		count, _ := strconv.ParseFloat(term[1], 64) // an overflow gives +Inf
-		sum = time.Duration(min(float64(sum)+count*float64(ageUnits[term[2]]), float64(maxAge)))
-		text = text[len(term[0]):]
-	}
-	return sum, isValid
+	return quantity.SumDurationTerms(strings.TrimSuffix(text, "ago"))
 }
 
 // AddTimeZone rewrites a WHEN that is a calendar time in RFC 3339, so that it keeps the time zone of now when a peer

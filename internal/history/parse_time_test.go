@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 func TestParseTime(t *testing.T) {
@@ -71,7 +72,7 @@ func TestParseTime(t *testing.T) {
 func TestParseAge(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"90m": 90 * time.Minute, "1.5h": 90 * time.Minute, "1 hour 30 mins ago": 90 * time.Minute, "1d12h": 36 * time.Hour,
-		"2-days-ago": 2 * day, "yesterday": day, "500ms": time.Second / 2, "99999999999999999999w": maxAge,
+		"2-days-ago": 2 * day, "yesterday": day, "500ms": time.Second / 2, "99999999999999999999w": quantity.MaxDuration,
 		"an hour ago": time.Hour, "A day ago": day, "half an hour ago": 30 * time.Minute, "two hours and a minute ago": 121 * time.Minute, "an-hour": 0,
 		"": 0, "ago": 0, "5": 0, "-5m": 0, "4k": 0,
 	} {

@@ -18,8 +18,8 @@ import (
 const (
 	snapshotKeyPrefix     = "snapshot/"
 	snapshotFormatVersion = 1
-	// maxSnapshotCount keeps the ring's coordination state small.
-	maxSnapshotCount = 1000
+	// maxSnapshotsPerUser keeps the ring's coordination state small. No limit is shared, so no user can block another.
+	maxSnapshotsPerUser = 1000
 )
 
 var snapshotNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._+:-]*$`)
@@ -73,11 +73,19 @@ func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Cre
 		return Snapshot{}, err
 	}
 	records, err := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
+	ownCount := 0
+	for _, record := range records {
+		if existing, _ := decodeSnapshot(record); existing.Name == name {
+			return Snapshot{}, errkind.Exists.Errorf("snapshot %q exists already; its creator, %q, or root can delete it", name, existing.Author)
+		} else if existing.UID == credentials.UID {
+			ownCount++
+		}
+	}
 	switch {
 	case err != nil:
 		return Snapshot{}, err
-	case len(records) >= maxSnapshotCount:
-		return Snapshot{}, errkind.TooLarge.Errorf("the cluster has %d snapshots, which is the limit; delete one first", len(records))
+	case ownCount >= maxSnapshotsPerUser:
+		return Snapshot{}, errkind.TooLarge.Errorf("user %q has %d snapshots, which is the limit; delete one first", credentials.User, ownCount)
 	case index == 0:
 		return Snapshot{}, errkind.Invalid.Errorf("the cluster had no commit at that time")
 	}

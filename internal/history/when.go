@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
 const (
@@ -93,10 +94,13 @@ func (h *History) resolveTime(ctx context.Context, when string) (id.CommitIndex,
 	}
 	age, isAge := parseAge(when)
 	timestamp := now.Add(-age)
-	if !isAge {
-		if timestamp, err = parseTime(when, now.Local()); err != nil {
-			return 0, err
-		}
+	if isAge {
+		err = quantity.CheckDurationUnits(when)
+	} else {
+		timestamp, err = parseTime(when, now.Local())
+	}
+	if err != nil {
+		return 0, err
 	}
 	if timestamp.Sub(now) > maxClockLag {
 		return 0, errkind.Invalid.Errorf("%s is in the future: the cluster's time is %s", formatTime(timestamp), formatTime(now))

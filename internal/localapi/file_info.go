@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"context"
 	"io/fs"
 
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -41,7 +42,31 @@ func encodeMode(root *version.Root) uint32 {
 	return uint32(mode)
 }
 
-func encodeFileInfo(name string, node tree.Node) *localapipb.FileInfo {
+// hideDirectoryActivity clears the entry count of a directory, and how often and by whom its entries were changed.
+func hideDirectoryActivity(info *localapipb.FileInfo) {
+	if info != nil && fs.FileMode(info.Mode).IsDir() {
+		info.Size, info.Sequence, info.Author, info.Host = 0, 0, nil, nil
+	}
+}
+
+// hidePastActivity calls hideDirectoryActivity for each of infos whose entry today's permissions do not let the user list.
+func (s *Server) hidePastActivity(ctx context.Context, credentials *namespace.Credentials, infos []*localapipb.FileInfo,
+	entries []*namespace.PastEntry,
+) error {
+	if credentials.IsRoot() || len(entries) == 0 {
+		return nil
+	}
+	accesses, err := s.Namespace.GetPastAccess(ctx, credentials, entries...)
+	for index, access := range accesses {
+		if access.Check(namespace.AccessRead) != nil {
+			hideDirectoryActivity(infos[index])
+		}
+	}
+	return err
+}
+
+// encodeFileInfo hides the activity in a directory whose own mode does not let the user list it.
+func encodeFileInfo(credentials *namespace.Credentials, name string, node tree.Node) *localapipb.FileInfo {
 	root := node.Root
 	info := &localapipb.FileInfo{
 		Name: []byte(name), Identity: node.Identity[:], Version: node.Pointer.Version[:],
@@ -49,6 +74,9 @@ func encodeFileInfo(name string, node tree.Node) *localapipb.FileInfo {
 		Mode: encodeMode(root), Uid: root.UID, Gid: root.GID, LinkCount: root.LinkCount, Size: root.Content.Size,
 		ModifyUnixSeconds: root.ModifyTime.Unix(), ModifyNanoseconds: uint32(root.ModifyTime.Nanosecond()),
 		Author: []byte(root.Author), Host: []byte(root.Host),
+	}
+	if root.Kind == version.KindDirectory && credentials.CheckAccess(root, namespace.AccessRead) != nil {
+		hideDirectoryActivity(info)
 	}
 	if root.Kind == version.KindSymlink {
 		info.SymlinkTarget = []byte(namespace.GetSymlinkTarget(root))

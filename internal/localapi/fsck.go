@@ -15,5 +15,8 @@ func (s *Server) handleCheck(ctx context.Context, caller *rpc.Caller, request *l
 	if err := requireAdministrator(caller); err != nil {
 		return nil, err
 	}
+	if err := s.Namespace.RemoveOrphans(ctx); err != nil {
+		return nil, err
+	}
 	return s.Checker.Check(ctx, fsck.Options{ReadData: request.ReadData})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -55,7 +56,8 @@ func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message 
 	}
 	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		return s.getHistory().Log(ctx, request, index, func(entry history.LogEntry) error {
-			return sendEvent(&localapipb.StreamEvent{Info: encodeFileInfo(path.Base(request.Path), entry.Node), RemovalIndex: uint64(entry.RemovalIndex)})
+			info := encodeFileInfo(request.Credentials, path.Base(request.Path), entry.Node)
+			return sendEvent(&localapipb.StreamEvent{Info: info, RemovalIndex: uint64(entry.RemovalIndex)})
 		})
 	})
 }
@@ -73,7 +75,7 @@ func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message
 		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{Enter: func(pair *history.Pair) error {
 			ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
 			defer cancel()
-			event, err := s.encodeDifference(ctx, pair)
+			event, err := s.encodeDifference(ctx, request.Credentials, pair)
 			if event == nil {
 				return err
 			}
@@ -83,7 +85,8 @@ func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message
 }
 
 // encodeDifference returns nil if only times or link counts differ.
-func (s *Server) encodeDifference(ctx context.Context, pair *history.Pair) (event *localapipb.StreamEvent, err error) {
+func (s *Server) encodeDifference(ctx context.Context, credentials *namespace.Credentials, pair *history.Pair,
+) (event *localapipb.StreamEvent, err error) {
 	event = &localapipb.StreamEvent{Path: []byte(pair.Path), IsUnreadable: pair.IsUnreadable}
 	from, to := pair.From.Root, pair.To.Root
 	if from != nil && to != nil {
@@ -97,10 +100,14 @@ func (s *Server) encodeDifference(ctx context.Context, pair *history.Pair) (even
 		}
 	}
 	if from != nil {
-		event.FromInfo = encodeFileInfo(pair.Name, pair.From)
+		event.FromInfo = encodeFileInfo(credentials, pair.Name, pair.From)
 	}
 	if to != nil {
-		event.Info = encodeFileInfo(pair.Name, pair.To)
+		event.Info = encodeFileInfo(credentials, pair.Name, pair.To)
+	}
+	if pair.IsUnreadable {
+		hideDirectoryActivity(event.FromInfo)
+		hideDirectoryActivity(event.Info)
 	}
 	return event, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/health"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -27,13 +28,26 @@ func init() {
 	addNodeCommand(localapipb.CreateBucketsMethod, Node.CreateBuckets)
 }
 
-func (s *Server) handleGetStatus(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.StatusResponse, error) {
+func (s *Server) handleGetStatus(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.StatusResponse, error) {
 	report, err := s.Node.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if !namespace.IsAdministrator(caller.UID) {
+		roundSpace(&report.Storage)
+	}
 	encoded, err := json.Marshal(report)
 	return &localapipb.StatusResponse{ReportJson: encoded}, err
+}
+
+func roundSpace(storage *health.Storage) {
+	storage.UsedBytes, storage.FreeBytes = namespace.RoundUsedBytes(storage.UsedBytes), namespace.RoundFreeBytes(storage.FreeBytes)
+	storage.UnarchivedBytes = namespace.RoundUsedBytes(storage.UnarchivedBytes)
+	storage.Archive.FragmentBytes = namespace.RoundUsedBytes(storage.Archive.FragmentBytes)
+	for index := range storage.Peers {
+		peer := &storage.Peers[index]
+		peer.UsedBytes, peer.FreeBytes = namespace.RoundUsedBytes(peer.UsedBytes), namespace.RoundFreeBytes(peer.FreeBytes)
+	}
 }
 
 // addNodeCommand adds a method without parameters or results, which only an administrator may call.
@@ -46,6 +60,10 @@ func addNodeCommand(method *rpc.Method, run func(Node, context.Context) error) {
 	})
 }
 
-func (s *Server) handleGetStoreUsage(context.Context, *rpc.Caller, *localapipb.Empty) (*localapipb.StoreUsage, error) {
-	return &localapipb.StoreUsage{StoredBytes: s.Node.GetStoredBytes()}, nil
+func (s *Server) handleGetStoreUsage(_ context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.StoreUsage, error) {
+	storedBytes := s.Node.GetStoredBytes()
+	if !namespace.IsAdministrator(caller.UID) {
+		storedBytes = namespace.RoundUsedBytes(storedBytes)
+	}
+	return &localapipb.StoreUsage{StoredBytes: storedBytes}, nil
 }

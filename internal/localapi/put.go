@@ -67,7 +67,7 @@ func (s *Server) handleOpenUpload(ctx context.Context, caller *rpc.Caller, desti
 		err = newStaleError(location.Node, replaces)
 	}
 	if err == nil {
-		err = s.Namespace.Policy.CheckOpen(ctx, caller.UID, policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node)
+		err = s.Namespace.Policy.CheckOpen(ctx, s.getCredentials(caller), policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node)
 	}
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (s *Server) handleWrite(ctx context.Context, caller *rpc.Caller, request *l
 		return nil, err
 	}
 	s.recordActivity(activity.Write, nil, int64(len(request.Data)))
-	if err := s.Namespace.Policy.CheckWrite(ctx, caller.UID, upload.directory, upload.byteCount.Add(int64(len(request.Data)))); err != nil {
+	if err := s.Namespace.Policy.CheckWrite(ctx, s.getCredentials(caller), upload.directory, upload.byteCount.Add(int64(len(request.Data)))); err != nil {
 		upload.mu.Lock()
 		upload.failure = cmp.Or(upload.failure, err)
 		upload.mu.Unlock()
@@ -122,9 +122,11 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 	credentials := s.getCredentials(caller)
 	save := namespace.SaveRequest{Replaces: location.Node, RequireExactVersion: true, Content: content, Upload: upload.upload,
 		Directory: location.Parent.Identity, Path: string(request.Destination.GetPath())}
+	node := namespace.NewNode{Kind: version.KindFile, Mode: decodeMode(request.Destination.GetMode()), Content: content, Upload: upload.upload}
 	switch {
+	case location.Node.IsLost() && replaces == location.Node.Pointer.Version:
+		saved, err = s.Namespace.ReplaceLost(ctx, credentials, getEntry(location), location.Node, node)
 	case replaces.IsZero():
-		node := namespace.NewNode{Kind: version.KindFile, Mode: decodeMode(request.Destination.GetMode()), Content: content, Upload: upload.upload}
 		saved, err = s.Namespace.Create(ctx, credentials, getEntry(location), node)
 	case replaces == location.Node.Pointer.Version:
 		saved, err = s.Namespace.Save(ctx, credentials, save)
@@ -136,7 +138,7 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 		return nil, err
 	}
 	s.recordActivity(activity.Change, request.Destination.GetPath(), int64(len(request.Data)))
-	return encodeFileInfo(location.Name, saved), nil
+	return encodeFileInfo(credentials, location.Name, saved), nil
 }
 
 // resolveDestination checks everything about a put except whether replaces is current.

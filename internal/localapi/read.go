@@ -30,7 +30,12 @@ func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *loc
 	if err != nil {
 		return nil, err
 	}
-	return encodeFileInfo(location.Name, location.Node), nil
+	credentials := s.getCredentials(caller)
+	info := encodeFileInfo(credentials, location.Name, location.Node)
+	if location.Past != nil && location.Node.IsDirectory() {
+		err = s.hidePastActivity(ctx, credentials, []*localapipb.FileInfo{info}, []*namespace.PastEntry{location.Past})
+	}
+	return info, err
 }
 
 func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *localapipb.ListRequest) (*localapipb.ListResponse, error) {
@@ -44,7 +49,8 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, err
 	}
 	// The entries carry attributes, which need search permission.
-	if err := s.getCredentials(caller).CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
+	credentials := s.getCredentials(caller)
+	if err := credentials.CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
 		return nil, err
 	}
 	children, err := snapshot.List(ctx, location.Node, string(request.After), listPageSize)
@@ -52,8 +58,17 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, tree.ClassifyBlockError(err)
 	}
 	response := &localapipb.ListResponse{Entries: make([]*localapipb.FileInfo, len(children))}
+	var directories []*localapipb.FileInfo
+	var pastEntries []*namespace.PastEntry
 	for index, child := range children {
-		response.Entries[index] = encodeFileInfo(child.Name, child.Node)
+		response.Entries[index] = encodeFileInfo(credentials, child.Name, child.Node)
+		if child.IsDirectory() && len(target.GetWhen()) > 0 {
+			directories = append(directories, response.Entries[index])
+			pastEntries = append(pastEntries, namespace.NewPastEntry(location.Past, child.Name, child.Node))
+		}
+	}
+	if err := s.hidePastActivity(ctx, credentials, directories, pastEntries); err != nil {
+		return nil, err
 	}
 	if len(children) == listPageSize {
 		next := &localapipb.Target{Path: target.GetPath(), When: fmt.Appendf(nil, "@%d", snapshot.GetIndex())}
@@ -80,11 +95,11 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	if err != nil {
 		return nil, err
 	}
-	node := location.Node
-	if err := checkRegularFile(s.getCredentials(caller), node, namespace.AccessRead); err != nil {
+	node, credentials := location.Node, s.getCredentials(caller)
+	if err := checkRegularFile(credentials, node, namespace.AccessRead); err != nil {
 		return nil, err
 	}
-	response := &localapipb.OpenResponse{Info: encodeFileInfo(location.Name, node)}
+	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node)}
 	if directoryPath, name := path.Split(string(target.GetPath())); location.Parent.Exists() && name == location.Name {
 		response.Base = localapipb.NewFetchBase(location.Parent.Identity, directoryPath, node.Pointer.Index).WithName(name)
 	}
@@ -127,6 +142,9 @@ func (s *Server) handleRead(ctx context.Context, caller *rpc.Caller, request *lo
 }
 
 func checkRegularFile(credentials *namespace.Credentials, node tree.Node, access namespace.Access) error {
+	if node.IsLost() && access != namespace.AccessWrite {
+		return tree.NewLostError()
+	}
 	switch node.Root.Kind {
 	case version.KindFile:
 		return credentials.CheckAccess(node.Root, access)

@@ -13,6 +13,8 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
+var errVersionHasNoTree = errkind.NotDirectory.Errorf("a version ID names one version and not the tree below it; give a path and a time")
+
 // splitControlPath returns what follows /.pumalo/ in path, if path is in that directory.
 func splitControlPath(path string) (rest string, isControlPath bool) {
 	name, rest, _ := strings.Cut(strings.TrimLeft(path, "/"), "/")
@@ -68,17 +70,23 @@ func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *loca
 	switch {
 	case err != nil:
 	case len(target.GetVersion()) > 0:
-		err = errkind.NotDirectory.Errorf("a version ID names one version and not the tree below it; give a path and a time")
-	case len(target.GetWhen()) > 0:
-		snapshot, err = s.Namespace.Tree.OpenResolved(s.ResolveWhen(ctx, string(target.When)))
+		err = errVersionHasNoTree
 	default:
-		snapshot, err = s.Namespace.Tree.Pin(ctx)
+		snapshot, err = s.openSnapshot(ctx, string(target.GetWhen()))
 	}
 	if err != nil {
 		return nil, namespace.Location{}, err
 	}
 	location, err := requireExisting(s.Namespace.ResolvePast(ctx, snapshot, s.getCredentials(caller), string(target.GetPath()), !target.GetNoFollow(), access))
 	return snapshot, location, err
+}
+
+// openSnapshot takes an empty when for the current tree.
+func (s *Server) openSnapshot(ctx context.Context, when string) (*tree.Snapshot, error) {
+	if when == "" {
+		return s.Namespace.Tree.Pin(ctx)
+	}
+	return s.Namespace.Tree.OpenResolved(s.ResolveWhen(ctx, when))
 }
 
 func requireExisting(location namespace.Location, err error) (namespace.Location, error) {
@@ -100,7 +108,9 @@ func (s *Server) loadVersion(ctx context.Context, credentials *namespace.Credent
 		node := tree.Node{Identity: root.Identity, Pointer: pointer.Pointer{Version: id.Version(hash)}, Root: root}
 		return node, credentials.CheckAccess(root, namespace.AccessRead)
 	case errkind.NotFound:
-		err = errkind.NotFound.Errorf("no reachable peer has this version: it is mistyped or past retention, or all of its holders are offline")
+		err = errkind.NotFound.Errorf("no reachable peer has this version: it is mistyped or past retention, or all of its copies are lost")
+	case errkind.Unavailable: // also the result for a nonexistent version while any peer is absent
+		err = errkind.Unavailable.Errorf("this version is mistyped, past retention or unreachable: %w", err)
 	}
 	return tree.Node{}, err
 }

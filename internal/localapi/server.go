@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/prefetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -18,7 +19,8 @@ const maxReplyMargin = time.Second
 // Server holds what the handlers share.
 type Server struct {
 	Config
-	handles handleTable
+	handles         handleTable
+	prefetchHistory prefetch.History
 }
 
 var registrations []func(*Server, rpc.Registry)

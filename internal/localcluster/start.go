@@ -115,7 +115,7 @@ func (c *Cluster) spawnProcess(described *Node, exited chan<- error) (*os.Proces
 // getRuntimeLimits gives each of many peers a share of the cores. With a thread and an allocator cache for every core,
 // 1,000 peers on 32 cores would take 25,000 of Linux's default 32,768 process IDs (journal/local-cluster.md).
 func (c *Cluster) getRuntimeLimits(described *Node) []string {
-	const oversubscription, minCoreCount = 16, 2
+	const oversubscription, minCoreCount = 16, 1
 	sharerCount := len(c.GetPeers())
 	if described.Mount != "" {
 		sharerCount = len(c.GetMounts())

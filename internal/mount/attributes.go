@@ -65,6 +65,9 @@ func (r *request) readState() (state openfile.State, err error) {
 
 // GetAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if status := fs.waitForOwnChange(interrupt, &input.InHeader); !status.Ok() {
+		return status
+	}
 	return fs.serve(interrupt, &input.InHeader, "getattr", func(r *request) error {
 		if r.inode.isSynthetic() {
 			out.Attr = r.inode.getSyntheticAttributes()

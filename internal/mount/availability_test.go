@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestCheckAvailableRefusesRootWithoutTheMountCapability(t *testing.T) {
 	if err := CheckAvailable(); err != nil || os.Geteuid() != 0 {
-		t.Skipf("the test needs root and FUSE: %v", err)
+		testenv.SkipMissing(t, "the test needs root and FUSE: %v", err)
 	}
 	runtime.LockOSThread() // Capabilities belong to the thread, which ends with this goroutine.
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func writeFile(t *testing.T, path, content string) {
@@ -197,9 +198,7 @@ func checkOutdatedEntries(t *testing.T, disableReadLeases bool) {
 	})
 
 	run("cached entries do not bypass search permission", func(t *testing.T, writer, reader string) {
-		if os.Geteuid() != 0 {
-			t.Skip("acting as another user requires root")
-		}
+		testenv.RequireRoot(t)
 		readAsOtherUser := func() string {
 			command := exec.Command("cat", reader+"/shot/a/b/file")
 			command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1234, Gid: 1234}}

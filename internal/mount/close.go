@@ -7,12 +7,13 @@ import (
 )
 
 // Flush implements fuse.RawFileSystem. It arrives for each close of a writable descriptor, duplicates included, and
-// is the acknowledgement of a save. It ignores signals, because the caller cannot repeat a close.
-func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+// is the acknowledgement of a save. Only a fatal signal ends its wait.
+func (fs *fileSystem) Flush(interrupt <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	if fs.isPinned() {
 		return fuse.ENOSYS
 	}
-	return fs.serve(nil, &input.InHeader, "close", func(r *request) error {
+	return fs.serveSave(interrupt, &input.InHeader, "close", func(r *request) error {
+		r.isClose = true
 		if r.inode.kind != currentFile {
 			return nil
 		}
@@ -25,7 +26,7 @@ func (fs *fileSystem) Fsync(interrupt <-chan struct{}, input *fuse.FsyncIn) fuse
 	if fs.isPinned() {
 		return fuse.ENOSYS
 	}
-	return fs.serve(interrupt, &input.InHeader, "fsync", func(r *request) error {
+	return fs.serveSave(interrupt, &input.InHeader, "fsync", func(r *request) error {
 		if r.inode.kind != currentFile {
 			return nil
 		}
@@ -46,7 +47,7 @@ func (r *request) countSave(handleID uint64, acknowledge func() error) error {
 
 // Release implements fuse.RawFileSystem.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
-	fs.serve(nil, &input.InHeader, "release", func(r *request) error {
+	fs.serveSave(nil, &input.InHeader, "release", func(r *request) error {
 		if r.inode.kind != currentFile {
 			fs.pastFiles.remove(input.Fh).unpin()
 			return nil

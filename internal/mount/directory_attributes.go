@@ -40,7 +40,7 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		if r.inode.isCurrentRoot() {
 			fs.rootAttributes.Store(new(out.Attr))
 		}
-		if !hasDeferredErrors {
+		if !hasDeferredErrors && !fs.changes.hasDetached(r.inode) {
 			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// renameUnlockDelay lets the caller of a RENAME run after the reply. The kernel holds its lock until then.
-const renameUnlockDelay = 250 * time.Millisecond
+// replyDelay lets a caller run after its reply. Only then does the kernel apply that, and release the request's locks.
+const replyDelay = 250 * time.Millisecond
 
 // directoryState is what only the inode of a current directory has. inodeTable.mu guards it.
 type directoryState struct {
@@ -68,12 +68,13 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	if !isMoving {
 		return
 	}
+	r.recordStaleAnswer() // The kernel itself answers ESTALE if it cannot move the entry.
 	for !t.renameMu.TryLock() {
 		if !goroutine.Sleep(r, expiryPollInterval) {
 			return
 		}
 	}
-	unlockTime := t.lastRenameTime.Add(renameUnlockDelay)
+	unlockTime := t.lastRenameTime.Add(replyDelay)
 	t.renameMu.Unlock()
 	goroutine.Sleep(r, time.Until(unlockTime))
 }

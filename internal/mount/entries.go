@@ -11,6 +11,8 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -18,8 +20,9 @@ var renameModes = map[uint32]namespace.RenameMode{
 	0: namespace.RenameReplace, unix.RENAME_NOREPLACE: namespace.RenameNoReplace, unix.RENAME_EXCHANGE: namespace.RenameExchange,
 }
 
-// beginChange fails unless the entries of the request's directory can change.
+// beginChange fails unless the request's inode can change.
 func (r *request) beginChange() error {
+	r.outagePolicy = pointer.WaitInRecentOutage
 	r.recordActivity(activity.Change, 0)
 	return r.inode.checkWritable()
 }
@@ -29,7 +32,9 @@ func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHead
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		created, err := fs.openFiles.Create(r, r.getCaller(), r.getName(name), node)
+		created, err := changeDirectory(r, func(r *request) (tree.Node, error) {
+			return fs.openFiles.Create(r, r.getCaller(), r.getName(name), node)
+		}, nil, r.getUnusedEntry(name))
 		if err != nil {
 			return err
 		}
@@ -69,7 +74,12 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.kind != currentFile {
 			return syscall.EXDEV
 		}
-		linked, err := fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.file)
+		linked, err := changeDirectory(r, func(r *request) (tree.Node, error) {
+			if err := fs.openFiles.PrepareLink(r, source.file, fs.inodes.getName(fs.inodes.getDentry(source))); err != nil {
+				return tree.Node{}, err
+			}
+			return fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.file)
+		}, nil, r.getUnusedEntry(name))
 		if err != nil {
 			return err
 		}
@@ -83,7 +93,8 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		return fs.openFiles.Unlink(r, r.getCaller(), r.getName(name))
+		unlink := func(r *request) error { return fs.openFiles.Unlink(r, r.getCaller(), r.getName(name)) }
+		return r.changeEntries(unlink, r.getUsedEntry(dentry{r.inode, name}))
 	})
 }
 
@@ -93,7 +104,9 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		err := fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(dentry{r.inode, name}))
+		err := r.changeEntries(func(r *request) error {
+			return fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(dentry{r.inode, name}))
+		}, r.getUsedEntry(dentry{r.inode, name}))
 		if err == nil {
 			fs.inodes.dropCachedEntry(dentry{r.inode, name})
 		}
@@ -117,8 +130,14 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
 			return err
 		}
-		inodes := &fs.inodes
-		err := fs.openFiles.Rename(r, r.getCaller(), inodes.getName(source), inodes.getName(target), inodes.findIdentity(source), inodes.findIdentity(target), mode)
+		inodes, replaced := &fs.inodes, changedEntry{dentry: target}
+		if mode == namespace.RenameExchange {
+			replaced = r.getUsedEntry(target)
+		}
+		err := r.changeEntries(func(r *request) error {
+			return fs.openFiles.Rename(r, r.getCaller(), inodes.getName(source), inodes.getName(target),
+				inodes.findIdentity(source), inodes.findIdentity(target), mode)
+		}, r.getUsedEntry(source), replaced)
 		if err == nil {
 			inodes.move(source, target, mode == namespace.RenameExchange)
 		}

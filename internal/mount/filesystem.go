@@ -18,7 +18,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -27,13 +29,21 @@ type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS
 	Config
 
+	// lifetime ends the requests that still wait when the peer stops.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
 	tree      *tree.Tree
 	kernel    *fusechannel.Channel
 	inodes    inodeTable
+	changes   changeTable
 	threads   *otter.Cache[fuse.Caller, *thread]
 	openFiles *openfile.Table // nil on a pinned mount
 	accesses  *profile.Recorder
-	view      *View // only on a pinned mount
+	predictor *readahead.Predictor
+	// listNeighbors is allocated once, and not by each lookup.
+	listNeighbors func(processGroupID uint32, files []tree.Child)
+	view          *View // only on a pinned mount
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -44,6 +54,7 @@ type fileSystem struct {
 
 	failures *prometheus.CounterVec
 
+	watches         watchState
 	exitMonitorOnce sync.Once
 }
 
@@ -52,6 +63,7 @@ func newFileSystem(config Config) *fileSystem {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
 		threads: otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
 	}
+	fs.lifetime, fs.endLifetime = context.WithCancel(context.Background())
 	root := &inode{kind: currentDirectory, identity: id.RootIdentity}
 	registerer := config.Metrics
 	var recorderConfig profile.RecorderConfig
@@ -62,8 +74,18 @@ func newFileSystem(config Config) *fileSystem {
 		recorderConfig.OnPrefetch = fs.view.startFill
 		root.kind, root.view, registerer = pastDirectory, pastView{moving: fs.view}, nil
 	}
+	fs.predictor = readahead.New(fs.lifetime, readahead.NewSource(fs.tree), config.CacheBytes)
+	fs.listNeighbors = func(processGroupID uint32, files []tree.Child) {
+		fs.predictor.ListNeighbors(fs.getReadaheadTask(processGroupID), files)
+	}
+	recorderConfig.OnFiles = func(processID uint32, files []readahead.ListedFile) {
+		if processGroupID, err := syscall.Getpgid(int(processID)); err == nil {
+			fs.predictor.ListFiles(fs.getReadaheadTask(uint32(processGroupID)), files)
+		}
+	}
 	fs.accesses = config.Profiles.NewRecorder(recorderConfig)
 	fs.inodes.initialize(root)
+	fs.changes.initialize()
 	fs.rootAttributes.Store(new(newUnknownDirectoryAttributes(root.identity.InodeNumber())))
 	fs.failures = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "pumalo_mount_failures_total", Help: "Calls on the mount that failed with EIO, ENOSPC or ESTALE.",
@@ -76,6 +98,7 @@ func (fs *fileSystem) stop(ctx context.Context) error {
 	if fs.isPinned() {
 		return nil
 	}
+	defer time.AfterFunc(stopGracePeriod, fs.endLifetime).Stop()
 	return fs.openFiles.Stop(ctx)
 }
 
@@ -85,18 +108,22 @@ func (fs *fileSystem) isPinned() bool { return fs.PinnedIndex != 0 }
 
 // serve runs handle for one request and translates its error. A bare errno is a deliberate answer to the kernel.
 func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation string, handle func(*request) error) fuse.Status {
-	r := &request{fs: fs, caller: header.Caller, interrupt: interrupt, deadline: time.Now().Add(fs.Timeout)}
+	r := &request{fs: fs, operation: operation, caller: header.Caller, interrupt: interrupt, deadline: time.Now().Add(fs.Timeout)}
 	if r.inode = fs.inodes.get(header.NodeId); r.inode == nil {
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := handle(r)
-	if errkind.Of(err) == errkind.Canceled && r.Err() == nil { // EINTR is only for a caller that received a signal
+	// EINTR is only for a caller that received a signal.
+	if errkind.Of(err) == errkind.Canceled && (r.Err() == nil || fs.lifetime.Err() != nil) {
 		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
 	}
 	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
 		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.view.GetIndex(), err)
 	}
 	r.finish()
+	if err != nil && isStale(err) {
+		r.recordStaleAnswer()
+	}
 	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // A wrapped errno belongs to a socket or disk.
 		return fuse.Status(errno)
 	}
@@ -108,6 +135,14 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 		fs.Logger.Info("a call on the mount was refused", "operation", operation, "uid", header.Uid, "error", err)
 	}
 	return fuse.Status(errno)
+}
+
+// serveSave is serve for a request that writes or publishes data.
+func (fs *fileSystem) serveSave(interrupt <-chan struct{}, header *fuse.InHeader, operation string, save func(*request) error) fuse.Status {
+	return fs.serve(interrupt, header, operation, func(r *request) error {
+		r.outagePolicy = pointer.WaitInAnyOutage
+		return save(r)
+	})
 }
 
 // recordActivity counts the request for `pumalo top`.

@@ -32,3 +32,9 @@ func (t *handleTable[Handle]) remove(handleID uint64) *Handle {
 	defer delete(t.handles, handleID)
 	return t.handles[handleID]
 }
+
+func (t *handleTable[Handle]) isEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.handles) == 0
+}

@@ -55,7 +55,6 @@ type inode struct {
 	directoryState
 	content contentState
 
-	readahead  readahead
 	attributes fileAttributes
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
 	isPolled atomic.Bool
@@ -155,12 +154,36 @@ func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
 	t.removePastFileLocked(forgotten)
 }
 
-// findIdentity returns the identity that entry named when it was last looked up, or zero.
-func (t *inodeTable) findIdentity(entry dentry) id.Identity {
+// retain counts a lookup of child that Forget must undo, and reports false if the kernel has forgotten child.
+func (t *inodeTable) retain(child *inode) (isKnown bool) {
+	if child.file != nil && !child.file.Retain() {
+		return false
+	}
+	t.mu.Lock()
+	if isKnown = t.byNodeID[child.nodeID] == child; isKnown {
+		child.lookupCount++
+	}
+	t.mu.Unlock()
+	if !isKnown && child.file != nil {
+		child.file.Forget(1)
+	}
+	return isKnown
+}
+
+// findChild returns the inode that entry named when it was last looked up, or nil.
+func (t *inodeTable) findChild(entry dentry) *inode {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if known := entry.parent.children[entry.name]; len(known) > 0 {
-		return known[len(known)-1].getIdentity()
+		return known[len(known)-1]
+	}
+	return nil
+}
+
+// findIdentity returns the identity of that inode, or zero.
+func (t *inodeTable) findIdentity(entry dentry) id.Identity {
+	if child := t.findChild(entry); child != nil {
+		return child.getIdentity()
 	}
 	return id.Identity{}
 }

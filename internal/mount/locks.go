@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
 )
 
 const (
@@ -25,7 +26,7 @@ var lockTypes = [...]uint32{filelock.Unlock: syscall.F_UNLCK, filelock.Shared: s
 func decodeLock(input *fuse.LkIn) filelock.Lock {
 	return filelock.Lock{
 		Owner: input.Owner, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Type: filelock.Type(slices.Index(lockTypes[:], input.Lk.Typ)),
-		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid,
+		Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid, UID: input.Uid,
 	}
 }
 
@@ -87,13 +88,17 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) (lock
 		}
 		handle, requested := fs.files.get(input.Fh), decodeLock(input)
 		if requested.Type == filelock.Unlock {
+			r.outagePolicy = pointer.WaitInAnyOutage
 			return r.countSave(input.Fh, func() error { return handle.Unlock(r, r.getCaller(), requested) })
 		}
+		r.outagePolicy = pointer.WaitInRecentOutage
 		if lock, err = handle.BeginLock(r, r.getCaller(), requested); err != nil {
 			return err
 		}
-		if err := lock.Try(r); err != nil {
-			return err
+		for err = lock.Try(r); err != nil; err = lock.Try(r) {
+			if err := fs.tree.WaitThroughOutage(r, err); err != nil {
+				return err
+			}
 		}
 		return lock.Finish(r)
 	})

@@ -32,6 +32,9 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		case r.inode.kind == pastDirectory:
 			return r.lookupPast(name, out)
 		}
+		if isRepeated, err := r.repeatLookup(name, out); isRepeated {
+			return err
+		}
 		err := r.lookupCurrent(name, out)
 		if kind := errkind.Of(err); kind != errkind.None && kind != errkind.NotFound && !errors.Is(err, syscall.ESTALE) && !process.MayAnswerFromEntry(r.caller.Pid) {
 			if out.NodeId = fs.inodes.deferLookupError(dentry{r.inode, name}, r.caller.Pid, err); out.NodeId != 0 {
@@ -55,7 +58,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		if r.isAbsentAtBatcher(name) {
 			return child, nil
 		}
-		if child, parent, err = r.findChild(name); err == nil && !child.Exists() && r.fs.Namespace.RecallForLookup(r, parent, true) {
+		if child, parent, err = r.findChild(name); err == nil && !child.Exists() && r.fs.Namespace.RecallForLookup(r, parent) {
 			child, parent, err = r.findChild(name)
 		}
 		return child, err
@@ -64,6 +67,9 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		return err
 	}
 	if !child.Exists() {
+		if r.fs.openFiles.RecreateDirectories(r, func() string { return inodes.getEntryPath(entry) }) {
+			return r.lookupCurrent(name, out)
+		}
 		return errkind.NotFound
 	}
 	if child.IsDirectory() {
@@ -76,7 +82,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 			out.SetEntryTimeout(timeout)
 		}
 	} else if positions := inodes.recordWalkStep(entry); positions != nil {
-		r.fs.tree.PrefetchListedFiles(positions)
+		r.fs.tree.PrefetchListedFiles(r.getThread().processGroupID, positions)
 	}
 	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
 		return err
@@ -109,12 +115,16 @@ func (r *request) findChild(name string) (child, parent tree.Node, err error) {
 	isPredicted := func(found id.Identity) bool {
 		return isFill || isRecorded && r.fs.accesses.IsPredicted(taskID, path, found)
 	}
+	task := tree.PrefetchTask{ID: r.getThread().processGroupID, OnFiles: r.fs.listNeighbors}
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parent = directory
-		child, err = snapshot.LookupWithPrefetch(r, directory, name, isPredicted)
+		child, err = snapshot.LookupWithPrefetch(r, directory, name, task, isPredicted)
+		if child.IsLost() && r.inode.kind != currentDirectory { // The kernel would keep its attributes if the block returned.
+			return tree.NewLostError()
+		}
 		return err
 	})
 	if isRecorded && err == nil {

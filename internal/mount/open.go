@@ -10,12 +10,15 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
 // openForExecution is the kernel's __FMODE_EXEC, which it adds to the flags of an open by execve.
 const openForExecution = 0x20
+
+const createAndOpenOperation = "create and open"
 
 var cachingFlags = [...]uint32{openfile.KeepPages: fuse.FOPEN_KEEP_CACHE, openfile.DropPages: 0, openfile.BypassPages: fuse.FOPEN_DIRECT_IO}
 
@@ -41,33 +44,55 @@ func (fs *fileSystem) Open(interrupt <-chan struct{}, input *fuse.OpenIn, out *f
 		if r.inode.kind != currentFile {
 			return r.openPast(intent, out)
 		}
-		return r.open(r.inode, intent, r.readCurrentNode, out)
+		if intent.Writes {
+			r.outagePolicy = pointer.WaitInRecentOutage
+			if err := r.waitForDetachedOpens(); err != nil {
+				return err
+			}
+		}
+		return r.open(r.inode, intent, func() (tree.Node, error) { return r.readOpenedNode(intent) }, out)
 	})
 }
 
 // Create implements fuse.RawFileSystem.
 func (fs *fileSystem) Create(interrupt <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return fs.serve(interrupt, &input.InHeader, "create", func(r *request) error {
+	return fs.serve(interrupt, &input.InHeader, createAndOpenOperation, func(r *request) error {
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		intent := decodeOpenFlags(input.Flags)
-		open := func(node tree.Node) (*openfile.Handle, error) { return r.openCreated(name, node, intent, out) }
-		for {
-			intent.IsNew, intent.IsExclusive = true, input.Flags&syscall.O_EXCL != 0
-			err := fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), input.Mode, intent, open)
-			if errkind.Of(err) != errkind.Exists || intent.IsExclusive {
-				return err
-			}
-			node, err := r.findCreatedFile(name, intent)
-			if intent.IsNew = false; err == nil && node.Exists() {
-				_, err = open(node)
-			}
-			if err != nil || node.Exists() {
-				return err
-			}
-		}
+		flags, mode := input.Flags, input.Mode
+		created, err := changeDirectory(r, func(r *request) (created fuse.CreateOut, err error) {
+			err = r.createAndOpen(name, flags, mode, &created)
+			return created, err
+		}, fs.discardCreated, r.getUnusedEntry(name))
+		*out = created
+		return err
 	})
+}
+
+// discardCreated does what the kernel does with the answer to a CREATE whose caller is gone.
+func (fs *fileSystem) discardCreated(created fuse.CreateOut) {
+	fs.Release(nil, &fuse.ReleaseIn{InHeader: fuse.InHeader{NodeId: created.NodeId}, Fh: created.Fh})
+	fs.Forget(created.NodeId, 1)
+}
+
+func (r *request) createAndOpen(name string, flags, mode uint32, out *fuse.CreateOut) error {
+	intent := decodeOpenFlags(flags)
+	open := func(node tree.Node) (*openfile.Handle, error) { return r.openCreated(name, node, intent, out) }
+	for {
+		intent.IsNew, intent.IsExclusive = true, flags&syscall.O_EXCL != 0
+		err := r.fs.openFiles.CreateAndOpen(r, r.getCaller(), r.getName(name), mode, intent, open)
+		if errkind.Of(err) != errkind.Exists || intent.IsExclusive {
+			return err
+		}
+		node, err := r.findCreatedFile(name, intent)
+		if intent.IsNew = false; err == nil && node.Exists() {
+			_, err = open(node)
+		}
+		if err != nil || node.Exists() {
+			return err
+		}
+	}
 }
 
 // openCreated answers a CREATE with node.
@@ -95,7 +120,9 @@ func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tre
 		isProtected = node.Exists() && namespace.IsProtectedFile(directory, node, r.caller.Uid)
 		return err
 	})
-	if err == nil && node.Exists() && (isProtected || node.Root.Kind != version.KindFile) {
+	// After a detached CREATE other processes may have the file open, and only an OPEN leaves their size as it is.
+	mayBeOpen := r.isDetached.Load() || r.fs.changes.hasDetachedOpen(dentry{r.inode, name})
+	if err == nil && node.Exists() && (isProtected || mayBeOpen || node.Root.Kind != version.KindFile) {
 		r.fs.openFiles.RecordRepeatedOpen(r.caller.Pid, intent.Truncates)
 		return node, syscall.ESTALE
 	}

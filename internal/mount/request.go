@@ -3,12 +3,14 @@ package mount
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 )
@@ -23,13 +25,20 @@ const (
 
 // request is one FUSE request, and its context. Most requests never wait, so timers start only when Done is called.
 type request struct {
-	fs       *fileSystem
-	inode    *inode
-	caller   fuse.Caller // Pid is a thread ID, or zero outside the daemon's PID namespace
-	deadline time.Time
+	fs        *fileSystem
+	inode     *inode
+	operation string
+	caller    fuse.Caller // Pid is a thread ID, or zero outside the daemon's PID namespace
+	deadline  time.Time
 	// interrupt is closed when the caller receives any signal. Programs do not expect EINTR from a file system, so
 	// only a terminating signal cancels the request.
 	interrupt <-chan struct{}
+	// isClose limits that to a fatal signal, because the caller cannot repeat a close.
+	isClose          bool
+	outagePolicy     pointer.OutagePolicy
+	changesDirectory bool
+	// isDetached is set once the kernel no longer waits for the request.
+	isDetached atomic.Bool
 
 	mu            sync.Mutex
 	waiting       context.Context
@@ -54,8 +63,14 @@ func (r *request) Err() error {
 
 // Value also lets package context attach derived contexts without a goroutine.
 func (r *request) Value(key any) any {
-	if key == (lease.KernelRequestKey{}) {
+	switch key {
+	case lease.KernelRequestKey{}:
+		if r.isDetached.Load() {
+			return nil
+		}
 		return true
+	case pointer.OutagePolicyKey{}:
+		return r.outagePolicy
 	}
 	return r.startWaiting().Value(key)
 }
@@ -64,7 +79,7 @@ func (r *request) startWaiting() context.Context {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.waiting == nil {
-		r.waiting, r.cancelWaiting = context.WithDeadline(context.Background(), r.deadline)
+		r.waiting, r.cancelWaiting = context.WithDeadline(r.fs.lifetime, r.deadline)
 		if r.isFinished {
 			r.cancelWaiting()
 		} else {
@@ -86,7 +101,7 @@ func (r *request) isInterrupted() bool {
 
 func (r *request) pollInterrupt() {
 	if r.isInterrupted() {
-		if status, _ := process.ReadStatus(r.caller.Pid); status.IsTerminating {
+		if status, _ := process.ReadStatus(r.caller.Pid); status.IsKilled || status.IsTerminating && !r.isClose {
 			r.cancelWaiting()
 		}
 	}
@@ -109,9 +124,9 @@ func (r *request) finish() {
 
 // thread is what /proc said about a calling thread.
 type thread struct {
-	processID   uint32 // zero if unknown
-	credentials namespace.Credentials
-	readTime    time.Time
+	processID, processGroupID uint32 // zero if unknown
+	credentials               namespace.Credentials
+	readTime                  time.Time
 }
 
 func (r *request) getThread() *thread {
@@ -121,10 +136,9 @@ func (r *request) getThread() *thread {
 	}
 	status, _ := process.ReadStatus(r.caller.Pid) // An unknown thread has no supplementary groups.
 	current := &thread{
-		processID: status.ProcessID, readTime: time.Now(),
+		processID: status.ProcessID, processGroupID: status.ProcessGroupID, readTime: time.Now(),
 		credentials: *namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups),
 	}
-	current.credentials.IsMount = true
 	fs.threads.Set(r.caller, current)
 	return current
 }

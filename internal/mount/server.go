@@ -30,6 +30,8 @@ const (
 	maxBackgroundRequests = 256
 	// stopTimeout leaves the rest of node.ShutdownTimeout to the services that stop afterwards.
 	stopTimeout = 10 * time.Second
+	// stopGracePeriod is how long a stop lets the saves in progress wait for the cluster.
+	stopGracePeriod = 3 * time.Second
 )
 
 // FileSystemType is the type of a mount in the kernel's mount table.
@@ -40,9 +42,13 @@ type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
 	Profiles  *profile.Service
+	// CacheBytes is the size of the disk cache, which bounds readahead.
+	CacheBytes int64
 	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
 	// mount appends @ and its index.
 	SocketPath string
+	// SpoolDirectory is as in openfile.Config.
+	SpoolDirectory string
 
 	// ResolveWhen returns the commit index that a name under .pumalo/at stands for.
 	ResolveWhen func(ctx context.Context, when string) (id.CommitIndex, error)
@@ -56,6 +62,8 @@ type Config struct {
 	WatchPointer func(directory id.Identity, version id.Version, watcherID uint64, invalidate func()) time.Duration
 	// GetCapacity returns the cluster's space for file data.
 	GetCapacity func(ctx context.Context) (totalBytes, freeBytes int64, err error)
+	// GetQuotaCapacity is quota.Service.GetCapacity.
+	GetQuotaCapacity func(context.Context, *namespace.Credentials, id.Identity) (limitBytes, freeBytes int64, hasQuota bool)
 
 	// PinnedIndex, if not zero, makes this a read-only mount of the tree at that index.
 	PinnedIndex id.CommitIndex
@@ -89,13 +97,15 @@ func Mount(config Config) (*Server, error) {
 		}
 	}
 	fs := newFileSystem(config)
+	var handler fuse.RawFileSystem = fs
 	if !fs.isPinned() {
+		handler = notifyingFileSystem{fs}
 		var err error
 		if fs.openFiles, err = fs.newOpenFileTable(); err != nil {
 			return nil, err
 		}
 	}
-	channel := fusechannel.New(fs, newMountOptions(config))
+	channel := fusechannel.New(handler, newMountOptions(config))
 	fs.kernel = channel
 	if err := replaceDeadMount(config.Directory, channel.Mount); err != nil {
 		return nil, err

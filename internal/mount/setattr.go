@@ -7,18 +7,17 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/pointer"
 )
 
 // SetAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "setattr", func(r *request) (err error) {
-		if err := r.inode.checkWritable(); err != nil {
+		if err := r.beginChange(); err != nil {
 			return err
 		}
-		r.recordActivity(activity.Change, 0)
 		var state openfile.State
 		attributes := fs.decodeAttributes(input)
 		switch size, setsSize := input.GetSize(); {
@@ -83,16 +82,19 @@ func (r *request) truncate(input *fuse.SetAttrIn, size int64) (openfile.State, e
 
 // editAttributes commits edit to the request's file or directory.
 func (r *request) editAttributes(edit namespace.AttributeEdit) (openfile.State, error) {
+	r.outagePolicy = pointer.WaitInRecentOutage
 	if err := r.inode.checkWritable(); err != nil {
 		return openfile.State{}, err
 	}
 	if r.inode.isFile() {
 		return r.inode.file.EditAttributes(r, r.getCaller(), edit)
 	}
-	credentials, err := r.fs.openFiles.GetFencedCredentials(r, r.getCaller())
-	if err != nil {
-		return openfile.State{}, err
-	}
-	node, err := r.fs.Namespace.EditAttributes(r, credentials, r.inode.identity, edit)
-	return openfile.State{Node: node}, err
+	return changeDirectory(r, func(r *request) (openfile.State, error) {
+		credentials, err := r.fs.openFiles.GetFencedCredentials(r.getCaller())
+		if err != nil {
+			return openfile.State{}, err
+		}
+		node, err := r.fs.Namespace.EditAttributes(r, credentials, r.inode.identity, edit)
+		return openfile.State{Node: node}, err
+	}, nil)
 }

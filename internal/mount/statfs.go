@@ -3,6 +3,7 @@ package mount
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -15,6 +16,13 @@ func (fs *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, o
 		if err != nil {
 			return err
 		}
+		if !namespace.IsAdministrator(header.Uid) {
+			totalBytes = namespace.RoundUsedBytes(totalBytes-freeBytes) + namespace.RoundFreeBytes(freeBytes)
+			freeBytes = namespace.RoundFreeBytes(freeBytes)
+		}
+		if limitBytes, remainingBytes, hasQuota := fs.GetQuotaCapacity(r, r.getCredentials(), fs.inodes.getDirectory(r.inode)); hasQuota {
+			totalBytes, freeBytes = limitBytes, min(freeBytes, remainingBytes)
+		}
 		total, free := uint64(totalBytes/statfsBlockSize), uint64(freeBytes/statfsBlockSize)
 		*out = fuse.StatfsOut{
 			Blocks: total, Bfree: free, Bavail: free, Files: total, Ffree: free,
@@ -22,4 +30,15 @@ func (fs *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, o
 		}
 		return nil
 	})
+}
+
+// getDirectory returns the directory that known is, or in which its last name is. Without one it returns the root.
+func (t *inodeTable) getDirectory(known *inode) id.Identity {
+	if known.isFile() {
+		known = t.getDentry(known).parent
+	}
+	if known == nil || known.isSynthetic() {
+		return id.RootIdentity
+	}
+	return known.identity
 }

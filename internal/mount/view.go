@@ -14,6 +14,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -29,8 +30,8 @@ type ViewConfig struct {
 }
 
 // View is the tree of a pinned mount, with a record of what it has shown. One from NewView can change its commit index
-// (view_advance.go). Its entries have no timeout, so its user calls CheckPermissions regularly. Its user also retains
-// the index. See journal/task-views.md.
+// while it is idle (view_advance.go). Its entries have no timeout, so its user calls CheckPermissions regularly. Its
+// user also retains the index. See journal/task-views.md.
 type View struct {
 	ViewConfig
 	fs         *fileSystem
@@ -43,8 +44,7 @@ type View struct {
 	index id.CommitIndex
 	// currentTime is a time at which index was current, or zero.
 	currentTime time.Time
-	// versions has what the kernel may have cached, and what it has evicted since the view was last idle. identities
-	// has its keys in the order of insertion.
+	// versions has what the kernel may have cached. identities has its keys in the order of insertion.
 	versions     map[id.Identity]id.Version
 	identities   []id.Identity
 	isOverflowed bool
@@ -106,6 +106,16 @@ func (v *View) WasCurrentSince(start time.Time) bool {
 	return v.currentTime.After(start)
 }
 
+// SetCurrentTime records a time at which the view's commit index was current. With zero it may be outdated by now.
+func (v *View) SetCurrentTime(currentTime time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.currentTime = currentTime
+}
+
+// HasOpenDirectory reports whether any process has a directory of the view open for listing.
+func (v *View) HasOpenDirectory() bool { return !v.fs.directories.isEmpty() }
+
 // CanAdvance reports whether the view knows everything that it has shown, and shows nothing but the tree.
 func (v *View) CanAdvance() bool { return v.isTracking() && len(v.Placeholders) == 0 }
 
@@ -148,12 +158,14 @@ func (r *request) readPast(read func(*tree.Snapshot) ([]tree.Node, error)) error
 	}
 }
 
-// lookupPlaceholder answers the lookup of a name that the tree lacks, if it leads to a placeholder.
+// lookupPlaceholder answers the lookup of a name that the tree lacks, if a task mounts at or below it.
 func (r *request) lookupPlaceholder(name string, out *fuse.EntryOut) (isFound bool) {
-	if r.fs.view == nil || len(r.fs.view.Placeholders) == 0 {
+	if !r.fs.isTaskView() {
 		return false
 	}
-	if isFound = leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.Placeholders); isFound {
+	isFound = r.inode.nodeID == fuse.FUSE_ROOT_ID && name == namespace.ControlDirectoryName ||
+		len(r.fs.view.Placeholders) > 0 && leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.Placeholders)
+	if isFound {
 		r.replyWithSyntheticEntry(name, placeholderDirectory, out)
 	}
 	return isFound

@@ -17,8 +17,6 @@ import (
 // A view needs no record of missing names or listings: they change only with their directory's version.
 
 const (
-	// maxShareAttempts bounds the ring reads with which Share catches up with the lookups of running tasks.
-	maxShareAttempts = 3
 	// maxChangedNames is the number of changed names in a directory beyond which all that is below it is dropped.
 	maxChangedNames = 4096
 	// diffConcurrency bounds the changed directories that are loaded at once.
@@ -79,23 +77,6 @@ func (v *View) readPointers(ctx context.Context, index id.CommitIndex, identitie
 		})
 	}
 	return pointers, group.Wait()
-}
-
-// Share advances a view that is in use, if no task can tell: nothing that it has shown may have changed. Calls of Share
-// and Advance must not overlap.
-func (v *View) Share(ctx context.Context, c Comparison) (isShared bool) {
-	for range maxShareAttempts {
-		v.mu.Lock()
-		isUnchanged := !v.isOverflowed && len(v.findChangedLocked(c)) == 0
-		if isShared = isUnchanged && (len(c.identities) == len(v.identities) || c.Index == v.index); isShared {
-			v.index, v.currentTime = c.Index, c.CurrentTime
-		}
-		v.mu.Unlock()
-		if isShared || !isUnchanged || v.completeComparison(ctx, &c) != nil {
-			break
-		}
-	}
-	return isShared
 }
 
 func (v *View) findChangedLocked(c Comparison) map[id.Identity]pointer.Pointer {

@@ -16,7 +16,7 @@ const maxCopyBytes = 1 << 30
 
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), fs.serve(interrupt, &input.InHeader, "write", func(r *request) error {
+	return uint32(len(data)), fs.serveSave(interrupt, &input.InHeader, "write", func(r *request) error {
 		r.recordActivity(activity.Write, len(data))
 		mode, caller := openfile.WriteMapped, openfile.Caller{}
 		if input.WriteFlags&fuse.WRITE_CACHE == 0 {
@@ -35,7 +35,7 @@ func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data
 
 // Fallocate implements fuse.RawFileSystem. It reserves no space, since blocks are placed by their content.
 func (fs *fileSystem) Fallocate(interrupt <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
-	return fs.serve(interrupt, &input.InHeader, "fallocate", func(r *request) error {
+	return fs.serveSave(interrupt, &input.InHeader, "fallocate", func(r *request) error {
 		const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
 		if input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 			return errkind.Unsupported
@@ -46,7 +46,7 @@ func (fs *fileSystem) Fallocate(interrupt <-chan struct{}, input *fuse.Fallocate
 
 // CopyFileRange implements fuse.RawFileSystem by sharing blocks. After EOPNOTSUPP the kernel copies the bytes.
 func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (copied uint32, status fuse.Status) {
-	status = fs.serve(interrupt, &input.InHeader, "copy_file_range", func(r *request) error {
+	status = fs.serveSave(interrupt, &input.InHeader, "copy_file_range", func(r *request) error {
 		source, err := r.getFileState(r.inode)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestWriteWithNoAppendFlagUsesItsOffset(t *testing.T) {
@@ -20,7 +21,7 @@ func TestWriteWithNoAppendFlagUsesItsOffset(t *testing.T) {
 	defer file.Close()
 	_, err = unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("B")}, 0, unix.RWF_NOAPPEND)
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		t.Skip("RWF_NOAPPEND needs Linux 6.9")
+		testenv.SkipOptional(t, "RWF_NOAPPEND needs Linux 6.9")
 	}
 	require.NoError(t, err)
 	_, err = file.WriteString("c")

@@ -1,17 +1,23 @@
 package mount
 
 import (
+	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mounttable"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
 // GetXAttr implements fuse.RawFileSystem. The kernel's own queries for capabilities and ACLs cost no network call.
 func (fs *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	return fs.serveBytes(interrupt, header, "getxattr", buffer, func(r *request) ([]byte, error) {
+		if name == mounttable.CommitIndexAttribute && fs.isPinned() {
+			return fmt.Append(nil, uint64(fs.view.GetIndex())), nil
+		}
 		if !namespace.IsStoredXattr(name) || r.inode.isSynthetic() {
 			return nil, errkind.NoAttribute
 		}
@@ -58,7 +64,7 @@ func (fs *fileSystem) serveBytes(interrupt <-chan struct{}, header *fuse.InHeade
 // SetXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) SetXAttr(interrupt <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "setxattr", func(r *request) error {
-		_, err := r.editAttributes(namespace.SetXattr(name, value, namespace.XattrMode(input.Flags)))
+		_, err := r.editAttributes(namespace.SetXattr(name, slices.Clone(value), namespace.XattrMode(input.Flags)))
 		return err
 	})
 }

@@ -5,8 +5,10 @@ package mounttable
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -19,6 +21,8 @@ const (
 	DefaultSocketPath = "/run/pumalo/peer.sock"
 	// SocketVariable is the environment variable that names a peer's socket.
 	SocketVariable = "PUMALO_SOCKET"
+	// CommitIndexAttribute is the extended attribute in which a task's view or a pinned mount gives its commit index.
+	CommitIndexAttribute = "system.pumalo.commit_index"
 	// maxSymlinkCount is Linux's limit on the symbolic links of one path.
 	maxSymlinkCount = 40
 )
@@ -40,23 +44,50 @@ func ChooseSocket(flagValue, mountSocketPath string) string {
 type Entry struct {
 	SocketPath string
 	TreePath   string // what the mount point shows, from the tree's root
+	// IsTaskView marks the read-only tree of a task of `pumalo run`.
+	IsTaskView bool
 }
 
 // Table maps a mount point to its mount.
 type Table map[string]Entry
 
-// Load reads the mounts of the calling process.
+// Load reads the visible mounts of the calling process.
 func Load() (Table, error) {
 	mounts, err := mountinfo.GetMounts(nil)
-	table := Table{}
-	for _, mount := range mounts { // in the order of mounting
-		if mount.FSType == FileSystemType {
-			table[mount.Mountpoint] = newEntry(mount.Source, mount.Root)
-		} else if _, isCovering := table.findMountPoint(mount.Mountpoint); isCovering {
-			table[mount.Mountpoint] = Entry{}
-		}
+	return NewTable(mounts), err
+}
+
+// NewTable ignores the order of mounts. The kernel lists a task's view before the mounts that it covers.
+func NewTable(mounts []*mountinfo.Info) Table {
+	const noParentID = -1
+	isListed, children := map[int]bool{}, map[int][]*mountinfo.Info{}
+	for _, mount := range mounts {
+		isListed[mount.ID] = true
 	}
-	return table, err
+	for _, mount := range mounts {
+		parentID := mount.Parent
+		if !isListed[parentID] || parentID == mount.ID {
+			parentID = noParentID
+		}
+		children[parentID] = append(children[parentID], mount)
+	}
+	table := Table{}
+	table.addChildren(children, noParentID)
+	return table
+}
+
+// addChildren adds the mounts below the one with parentID. One on a directory covers its siblings inside that directory.
+func (t Table) addChildren(children map[int][]*mountinfo.Info, parentID int) {
+	slices.SortStableFunc(children[parentID], func(a, b *mountinfo.Info) int { return len(b.Mountpoint) - len(a.Mountpoint) })
+	for _, mount := range children[parentID] {
+		maps.DeleteFunc(t, func(mountPoint string, _ Entry) bool { return strings.HasPrefix(mountPoint+"/", mount.Mountpoint+"/") })
+		if mount.FSType == FileSystemType {
+			t[mount.Mountpoint] = newEntry(mount.Source, mount.Root, mount.VFSOptions)
+		} else if _, isCovering := t.findMountPoint(mount.Mountpoint); isCovering {
+			t[mount.Mountpoint] = Entry{}
+		}
+		t.addChildren(children, mount.ID)
+	}
 }
 
 // findMountPoint returns the deepest mount point of the table that is the clean absolute localPath or an ancestor.
@@ -68,14 +99,14 @@ func (t Table) findMountPoint(localPath string) (mountPoint string, isFound bool
 	}
 }
 
-// newEntry interprets the source and root fields of mountinfo. root is "/" except in a bind mount.
-func newEntry(source, root string) Entry {
+// newEntry interprets the source, root and superblock options of mountinfo. root is "/" except in a bind mount.
+func newEntry(source, root, options string) Entry {
 	root = strings.TrimSuffix(root, "/")
 	// The source of a pinned mount ends with @ and its commit index.
 	if prefix := strings.TrimRight(source, "0123456789"); prefix != source && len(prefix) > 1 && strings.HasSuffix(prefix, "@") {
 		return Entry{SocketPath: prefix[:len(prefix)-1], TreePath: "/.pumalo/at/" + source[len(prefix)-1:] + root}
 	}
-	return Entry{SocketPath: source, TreePath: root}
+	return Entry{SocketPath: source, TreePath: root, IsTaskView: strings.HasPrefix(options+",", "ro,")}
 }
 
 // FindMount resolves the absolute localPath as the kernel would, until it enters a mount, and returns that mount and

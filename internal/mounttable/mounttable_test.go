@@ -1,10 +1,12 @@
 package mounttable
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -14,11 +16,11 @@ func TestTranslatePaths(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink("studio/shots", base+"/link"))
 	table := Table{
-		base + "/studio":         newEntry("/a.sock", "/"),
-		base + "/studio/job":     newEntry("/a.sock@7", "/"),
+		base + "/studio":         newEntry("/a.sock", "/", "rw"),
+		base + "/studio/job":     newEntry("/a.sock@7", "/", "rw"),
 		base + "/studio/scratch": {},
-		base + "/bound":          newEntry("/a.sock", "/shots/010"),
-		base + "/pinned":         newEntry("/b.sock@42", "/"),
+		base + "/bound":          newEntry("/a.sock", "/shots/010", "rw"),
+		base + "/pinned":         newEntry("/b.sock@42", "/", "rw"),
 	}
 	for _, example := range []struct{ workingDirectory, argument, treePath, socketPath string }{
 		{base, "/shots//010/.", "/shots/010", ""},
@@ -49,5 +51,31 @@ func TestTranslatePaths(t *testing.T) {
 	} {
 		_, _, err = table.TranslatePaths(example.workingDirectory, []string{example.argument})
 		assert.ErrorContains(t, err, example.expectedCause, example)
+	}
+}
+
+func TestTableHasTheVisibleMountsInAnyOrder(t *testing.T) {
+	newMount := func(mountID, parentID int, mountPoint, root, options string) *mountinfo.Info {
+		return &mountinfo.Info{ID: mountID, Parent: parentID, Mountpoint: mountPoint, Root: root, VFSOptions: options,
+			FSType: FileSystemType, Source: "/a.sock"}
+	}
+	mounts := []*mountinfo.Info{
+		{ID: 1, Parent: 99, Mountpoint: "/", FSType: "ext4"},
+		newMount(2, 1, "/studio", "/", "rw,user_id=0"),
+		{ID: 3, Parent: 2, Mountpoint: "/studio/covered", FSType: "tmpfs"},
+		{ID: 4, Parent: 2, Mountpoint: "/studio", FSType: "tmpfs"},
+		newMount(5, 4, "/studio", "/", "ro,user_id=0"),
+		newMount(6, 5, "/studio/out", "/out", "rw,user_id=0"),
+		{ID: 7, Parent: 6, Mountpoint: "/studio/out/scratch", FSType: "tmpfs"},
+		newMount(8, 1, "/mnt/covered", "/", "rw,user_id=0"),
+		{ID: 9, Parent: 1, Mountpoint: "/mnt", FSType: "tmpfs"},
+	}
+	expected := Table{
+		"/studio": {SocketPath: "/a.sock", IsTaskView: true}, "/studio/out": {SocketPath: "/a.sock", TreePath: "/out"}, "/studio/out/scratch": {},
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		random.Shuffle(len(mounts), func(i, j int) { mounts[i], mounts[j] = mounts[j], mounts[i] })
+		require.Equal(t, expected, NewTable(mounts))
 	}
 }

@@ -20,17 +20,36 @@ type effect struct {
 }
 
 // SetDirectory names the directory through which the caller has found the files that it modifies next. Their usage is
-// charged to it if they record no parent, as hard links and files from before format level 2 do not.
+// charged to it if they do not record all of their directories.
 func (c *Change) SetDirectory(directory id.Identity) { c.directory = directory }
+
+// MarkAsRestore states that the change repeats retained versions, whose bytes count as history already.
+func (c *Change) MarkAsRestore() { c.isRestore = true }
+
+// SetContent gives root, in a mutation, the content of template. A restore records where that came from.
+func (c *Change) SetContent(root, template *version.Root) {
+	isChanged := !root.Content.Equal(template.Content)
+	if root.Content = template.Content; isChanged && c.isRestore && c.namespace.Tree.RecordsLinks() {
+		root.Origin = template.GetOrigin()
+	}
+}
+
+// GetUID implements policy.Caller.
+func (c *Credentials) GetUID() uint32 { return c.UID }
+
+// GetDirectoryAccess implements policy.Caller.
+func (c *Credentials) GetDirectoryAccess(directory *version.Root) (canSearch, canList bool) {
+	return c.CheckAccess(directory, AccessExecute) == nil, c.CheckAccess(directory, AccessExecute|AccessRead) == nil
+}
 
 // admit is the last check of every mutation, on whichever peer drafts it. It precedes the mutation's first draft.
 func (c *Change) admit(ctx context.Context, effects ...effect) error {
 	described := make([]policy.Effect, len(effects))
 	for index, e := range effects {
 		described[index] = policy.Effect{
-			UID: c.credentials.UID, User: c.author.User, Before: e.before, After: e.after, Directory: c.directory,
+			UID: c.credentials.UID, User: c.author.User, Before: e.before, After: e.after, Directory: c.directory, IsRestore: c.isRestore,
 			From: policy.Entry{Directory: e.from.Parent.Identity, Name: e.from.Name}, To: policy.Entry{Directory: e.to.Parent.Identity, Name: e.to.Name},
 		}
 	}
-	return c.namespace.Policy.Admit(ctx, c.drafts, described)
+	return c.namespace.Policy.Admit(ctx, c.credentials, c.drafts, described)
 }

@@ -17,7 +17,7 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, pen
 	operation := pending.operation
 	c := &Change{
 		namespace: n, drafts: drafts, author: tree.Author{User: operation.User, Host: operation.Host},
-		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User, IsMount: pending.isFromMount},
+		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User},
 		isPrepared:  operation.IsPrepared,
 	}
 	drafts.Author = c.author
@@ -66,11 +66,6 @@ func (c *Change) applyCreate(ctx context.Context, target Location, pending *pend
 	c.RequireSource(id.CommitIndex(pending.operation.SourceIndex))
 	for sources := pending.operation.SourceIdentities; len(sources) >= len(id.Identity{}); sources = sources[len(id.Identity{}):] {
 		c.RequireUnpurged(id.Identity(sources))
-	}
-	if pending.requestsDelegation && node.IsDirectory() {
-		c.draftDelegation(node)
-	} else if pending.requestsDelegation {
-		c.draftDelegation(target.Parent)
 	}
 	return node, nil
 }

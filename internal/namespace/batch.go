@@ -28,8 +28,6 @@ type pendingOperation struct {
 	upload      storage.Upload    // nil if the blocks are durable already, with the stamp operation.Epoch
 	lockSession *filelock.Session // nil if the operation depends on no lock
 	mayForward  bool
-	// isFromMount is Credentials.IsMount. Like requestsDelegation, it is not forwarded.
-	isFromMount, requestsDelegation bool
 
 	result operationResult
 	done   chan struct{}

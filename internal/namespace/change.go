@@ -23,6 +23,7 @@ type Change struct {
 	// isPrepared states that the permissions of a create were checked when its file was opened.
 	isPrepared bool
 	directory  id.Identity // see SetDirectory
+	isRestore  bool        // see MarkAsRestore
 }
 
 // Update runs build on the current tree and commits what it drafts, as tree.Tree.Update does. The commit is conditional
@@ -61,7 +62,7 @@ func (c *Change) Lookup(ctx context.Context, directory tree.Node, name string) (
 	}
 	node, err := c.drafts.Lookup(ctx, directory, name)
 	if err == nil && !node.Exists() {
-		err = c.checkUnusedNames(directory)
+		err = checkUnusedNames(directory)
 	}
 	return Location{Parent: directory, Name: name, Node: node}, err
 }

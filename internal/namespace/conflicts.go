@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -20,6 +22,7 @@ const (
 	conflictAuthorKeyPrefix = "conflict-author/"
 	pathXattr               = "pumalo.conflict.path"
 	reasonXattr             = "pumalo.conflict.reason"
+	sizeXattr               = "pumalo.conflict.size" // only if the version lacks the content
 	winnerHostXattr         = "pumalo.conflict.winner-host"
 	winnerUserXattr         = "pumalo.conflict.winner-user"
 )
@@ -32,6 +35,9 @@ const (
 	ConflictStale       ConflictReason = "stale"       // someone else saved or deleted the file first
 	ConflictLockLost    ConflictReason = "lock_lost"   // a lock of the writer had expired
 	ConflictCheckedOut  ConflictReason = "checked_out" // another user checked the file out while it was open
+	ConflictQuota       ConflictReason = "quota"       // a quota had no room
+	ConflictNoSpace     ConflictReason = "no_space"    // the disks had no room
+	ConflictDenied      ConflictReason = "denied"      // the writer lacked a permission
 	ConflictKilled      ConflictReason = "killed"      // the writer died of a signal
 	ConflictStopped     ConflictReason = "stopped"     // the peer stopped while the file was open
 	ConflictFailed      ConflictReason = "failed"      // the cluster did not confirm the save
@@ -43,7 +49,7 @@ type Conflict struct {
 	Reason  ConflictReason
 	Path    string
 	Time    time.Time
-	Version id.Version // holds the content
+	Version id.Version // holds the content; zero in the result of ListConflicts if that was not kept
 	Size    int64
 	Author  tree.Author
 	// Winner saved instead, and is zero if nobody did. WinnerVersion is zero also for ConflictOverwritten.
@@ -51,10 +57,30 @@ type Conflict struct {
 	Winner        tree.Author
 }
 
+// ConflictDraft is a conflict that is still to be listed. Listing it twice with one content gives one record.
+type ConflictDraft struct {
+	// Root has no content, and Size is that of the unsaved file.
+	Root *version.Root
+	Size int64
+	// SourceIdentities are the files whose purge drops the conflict.
+	SourceIdentities []id.Identity
+	// OpenIndex, if not zero, is a commit index from when the file was opened at its path. A later purge of that path drops
+	// the conflict too, although the ring may never have had the file.
+	OpenIndex id.CommitIndex
+}
+
+// GetPath returns the path of the unsaved file.
+func (d ConflictDraft) GetPath() string { return decodeConflict(d.Root).Path }
+
 // KeepUnsavedContent lists the content of request as a conflict of its author, and returns the version that holds it.
 // winner is the version that is current instead, if any.
 func (n *Namespace) KeepUnsavedContent(ctx context.Context, credentials *Credentials, request SaveRequest, reason ConflictReason, winner tree.Node) (id.Version, error) {
-	root := n.newConflictRoot(request.Path, reason, request.Content, n.GetAuthor(credentials))
+	return n.CommitConflict(ctx, n.DraftConflict(credentials, request, reason, winner), request.Content, request.Upload, request.SourceIndex)
+}
+
+// DraftConflict is the part of KeepUnsavedContent that needs no network.
+func (n *Namespace) DraftConflict(credentials *Credentials, request SaveRequest, reason ConflictReason, winner tree.Node) ConflictDraft {
+	root := n.newConflictRoot(request.Path, reason, version.Content{}, n.GetAuthor(credentials))
 	root.Parent, root.Replaced = request.Replaces.Pointer.Version, winner.Pointer.Version
 	root.Mode, root.UID, root.GID = 0o400, credentials.UID, credentials.GID
 	// A partial write keeps the other bytes of the file, which write permission alone must not disclose.
@@ -64,7 +90,33 @@ func (n *Namespace) KeepUnsavedContent(ctx context.Context, credentials *Credent
 	if winner.Exists() {
 		setWinner(root, tree.Author{User: winner.Root.Author, Host: winner.Root.Host})
 	}
-	return n.commitConflict(ctx, root, request, getConflictKeyPrefix(credentials.UID))
+	sources := append([]id.Identity{request.Replaces.Identity}, request.SourceIdentities...)
+	return ConflictDraft{Root: root, Size: request.Content.Size, SourceIdentities: sources}
+}
+
+// CommitConflict lists draft, and returns the version that holds content. upload and sourceIndex are as in SaveRequest.
+func (n *Namespace) CommitConflict(
+	ctx context.Context, draft ConflictDraft, content version.Content, upload storage.Upload, sourceIndex id.CommitIndex,
+) (id.Version, error) {
+	root := *draft.Root
+	root.Content, draft.Root = content, &root
+	return n.commitConflictRoot(ctx, draft, func(change *tree.Change) {
+		if upload == nil { // The content is stored already, so a full cluster need only take the root block.
+			change.GetUpload().UseReserve()
+		}
+		change.RequireUpload(upload)
+		change.RequireSource(sourceIndex)
+	}, getConflictKeyPrefix(root.UID))
+}
+
+// CommitConflictWithoutContent lists only the description of draft. That succeeds on a full cluster too.
+func (n *Namespace) CommitConflictWithoutContent(ctx context.Context, draft ConflictDraft) error {
+	root := *draft.Root
+	root.Xattrs = append(slices.Clone(root.Xattrs), version.Xattr{Name: sizeXattr, Value: strconv.AppendInt(nil, draft.Size, 10)})
+	slices.SortFunc(root.Xattrs, func(first, second version.Xattr) int { return cmp.Compare(first.Name, second.Name) })
+	draft.Root = &root
+	_, err := n.commitConflictRoot(ctx, draft, func(change *tree.Change) { change.GetUpload().UseReserve() }, getConflictKeyPrefix(root.UID))
+	return err
 }
 
 // RecordOverwrite lists overwritten, which was current at sourceIndex, as a conflict of its author and of the user who
@@ -74,7 +126,9 @@ func (n *Namespace) RecordOverwrite(ctx context.Context, credentials *Credential
 	root := n.newConflictRoot(path, ConflictOverwritten, previous.Content, tree.Author{User: previous.Author, Host: previous.Host})
 	root.Parent, root.Mode, root.UID, root.GID = overwritten.Pointer.Version, previous.Mode&0o444, previous.UID, previous.GID
 	setWinner(root, n.GetAuthor(credentials))
-	_, err := n.commitConflict(ctx, root, SaveRequest{Replaces: overwritten, SourceIndex: sourceIndex}, getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
+	draft := ConflictDraft{Root: root, SourceIdentities: []id.Identity{overwritten.Identity}}
+	_, err := n.commitConflictRoot(ctx, draft, func(change *tree.Change) { change.RequireSource(sourceIndex) },
+		getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
 	return err
 }
 
@@ -107,18 +161,20 @@ func setWinner(root *version.Root, winner tree.Author) {
 	root.Xattrs = append(root.Xattrs, version.Xattr{Name: winnerHostXattr, Value: []byte(winner.Host)}, version.Xattr{Name: winnerUserXattr, Value: []byte(winner.User)})
 }
 
-// commitConflict stores root, whose blocks are those of request, and pins it under each of keyPrefixes.
-func (n *Namespace) commitConflict(ctx context.Context, root *version.Root, request SaveRequest, keyPrefixes ...string) (kept id.Version, err error) {
+// commitConflictRoot stores the root of draft and pins it under each of keyPrefixes. prepare sets the conditions of the transaction.
+func (n *Namespace) commitConflictRoot(
+	ctx context.Context, draft ConflictDraft, prepare func(*tree.Change), keyPrefixes ...string,
+) (kept id.Version, err error) {
+	if err := n.conflictLimiter.admitConflict(ctx, n.Tree.Ring, keyPrefixes[0]); err != nil {
+		return id.Version{}, err
+	}
 	retention, err := n.GetRetention(ctx)
 	if err != nil {
 		return id.Version{}, err
 	}
-	_, _, err = n.Tree.Update(ctx, func(change *tree.Change) (err error) {
-		kept, err = n.Tree.Versions.PutRoot(ctx, change.GetUpload(), root)
-		change.RequireUpload(request.Upload)
-		change.RequireSource(request.SourceIndex)
-		change.RequireUnpurged(request.Replaces.Identity)
-		change.RequireUnpurged(request.SourceIdentities...)
+	err = n.updateUnlessPurged(ctx, draft, func(change *tree.Change) (err error) {
+		prepare(change)
+		kept, err = n.Tree.Versions.PutRoot(ctx, change.GetUpload(), draft.Root)
 		for _, prefix := range keyPrefixes {
 			change.Transaction.RecordWrites = append(change.Transaction.RecordWrites, pointer.RecordWrite{
 				Key: prefix + kept.String(), ExpectedRevision: pointer.AnyRevision, TimeToLive: retention, PinnedVersions: []id.Version{kept},
@@ -133,6 +189,10 @@ func (n *Namespace) commitConflict(ctx context.Context, root *version.Root, requ
 type StoredConflict struct {
 	Conflict
 	Root *version.Root
+}
+
+func (c StoredConflict) lacksContent() bool {
+	return slices.ContainsFunc(c.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == sizeXattr })
 }
 
 // ListAllConflicts returns the conflicts of all users, repetitions included.
@@ -173,7 +233,14 @@ func (n *Namespace) ListConflicts(ctx context.Context, credentials *Credentials)
 	// The kernel repeats a call that failed with ESTALE, and applications retry, so one save can be kept several times.
 	var distinct []Conflict
 	contents := make(map[Conflict][]version.Content)
+	slices.SortFunc(conflicts, func(first, second StoredConflict) int { return second.Root.ChangeTime.Compare(first.Root.ChangeTime) })
 	for _, conflict := range conflicts {
+		if conflict.Root.ChangeTime.Before(conflict.Time) { // An outage delays the record.
+			conflict.Time = conflict.Root.ChangeTime
+		}
+		if conflict.lacksContent() {
+			conflict.Version = id.Version{}
+		}
 		if key := decodeConflict(conflict.Root); !slices.ContainsFunc(contents[key], conflict.Root.Content.Equal) {
 			contents[key], distinct = append(contents[key], conflict.Root.Content), append(distinct, conflict.Conflict)
 		}
@@ -186,8 +253,9 @@ func decodeConflict(root *version.Root) Conflict {
 		value, _ := findXattr(root, name)
 		return string(value)
 	}
+	lostSize, _ := strconv.ParseInt(getText(sizeXattr), 10, 64)
 	return Conflict{
-		Reason: cmp.Or(ConflictReason(getText(reasonXattr)), ConflictStale), Path: getText(pathXattr), Size: root.Content.Size,
+		Reason: cmp.Or(ConflictReason(getText(reasonXattr)), ConflictStale), Path: getText(pathXattr), Size: max(root.Content.Size, lostSize),
 		Author:        tree.Author{User: root.Author, Host: root.Host},
 		WinnerVersion: root.Replaced, Winner: tree.Author{User: getText(winnerUserXattr), Host: getText(winnerHostXattr)},
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -31,5 +33,28 @@ func TestRefusedSaveDoesNotDiscloseAWriteOnlyFile(t *testing.T) {
 			require.Equal(t, expectedKind, errkind.Of(author.CheckAccess(root, namespace.AccessRead)), "mode %o", mode)
 			require.NoError(t, superuser.CheckAccess(root, namespace.AccessRead))
 		}
+	})
+}
+
+func TestConflictLimitAppliesToEachUser(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+		ctx, peer := t.Context(), cluster.Namespaces[0]
+		writes := make([]pointer.RecordWrite, 100_000)
+		for index := range writes {
+			writes[index].Key = fmt.Sprintf("conflict/%010d/%d", 1000, index)
+		}
+		_, err := peer.Tree.CommitRecords(ctx, writes...)
+		require.NoError(t, err)
+		keepConflict := func(uid uint32) error {
+			request := namespace.SaveRequest{Path: "/file", Content: version.NewInlineContent([]byte("refused"))}
+			_, err := peer.KeepUnsavedContent(ctx, &namespace.Credentials{UID: uid}, request, namespace.ConflictStale, tree.Node{})
+			return err
+		}
+		for count := 0; err == nil && count < 300; count++ {
+			err = keepConflict(1000)
+		}
+		require.ErrorIs(t, err, errkind.TooLarge)
+		require.ErrorIs(t, keepConflict(1000), errkind.TooLarge)
+		require.NoError(t, keepConflict(1001))
 	})
 }

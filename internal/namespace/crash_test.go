@@ -74,20 +74,19 @@ func crashDuringCommit(t *testing.T, cluster *namespacetest.Cluster, step int, v
 	writer, reader := cluster.Namespaces[0], cluster.Namespaces[1]
 	time.Sleep(time.Minute)
 	require.NoError(t, cluster.Peers[0].Service.LoadLocations(t.Context()))
-	entry := namespace.Entry{Directory: createDelegatedDirectory(t, writer), Name: "file"}
+	directory, err := writer.Create(t.Context(), superuser, newRootEntry("unpacked"), newDirectory)
+	require.NoError(t, err)
+	entry := namespace.Entry{Directory: directory.Identity, Name: "file"}
 	leader := findLeader(t, cluster)
 	cluster.Network.SetConditions(simnet.Conditions{MinimumDelay: oneWayDelay, MaximumDelay: oneWayDelay})
-	reservation, directory := writer.ReserveName(t.Context(), entry, func(context.Context) error { return nil })
-	require.NotNil(t, reservation)
-	defer reservation.End()
-	file := namespace.DeferredFile{Root: *writer.PrepareFile(mountUser, directory, entry.Name, 0o644).Root, IsReserved: true}
+	file := namespace.DeferredFile{Root: *writer.PrepareFile(superuser, directory, entry.Name, 0o644).Root}
 	file.Root.Content = version.NewInlineContent([]byte("whole"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	isWatched := make(chan struct{})
 	go func() { watchCopies(ctx, t, cluster, entry.Directory, file.Root.Identity); close(isWatched) }()
 	time.AfterFunc(time.Duration(step)*oneWayDelay+oneWayDelay/2, func() { crashes[victim](cluster, leader) })
-	_, err := writer.CommitFile(ctx, mountUser, entry, file)
+	_, err = writer.CommitFile(ctx, superuser, entry, file)
 	time.Sleep(50 * oneWayDelay)
 	cancel()
 	<-isWatched

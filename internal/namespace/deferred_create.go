@@ -18,8 +18,6 @@ type DeferredFile struct {
 	// SourceIndex and SourceIdentities are as in pointer.Transaction.
 	SourceIndex      id.CommitIndex
 	SourceIdentities []id.Identity
-	// IsReserved states that the name has a Reservation.
-	IsReserved bool
 }
 
 // PrepareFile makes the checks of a create in directory, whose name the caller has just found unused, and commits
@@ -50,8 +48,7 @@ func (n *Namespace) CommitFile(ctx context.Context, credentials *Credentials, en
 	for _, source := range file.SourceIdentities {
 		operation.SourceIdentities = append(operation.SourceIdentities, source[:]...)
 	}
-	// A batcher would recall the delegation, and so wait for this very commit.
-	pending.upload, pending.mayForward = file.Upload, !file.IsReserved
+	pending.upload = file.Upload
 	outcome, err := n.execute(ctx, pending)
 	return outcome.Node, err
 }

@@ -61,7 +61,7 @@ func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID
 // returns to the batcher after conflicts: origins that all kept trying would starve it and each other.
 func (n *Namespace) forward(ctx context.Context, pending pendingOperation) operationResult {
 	operation, upload, lockSession := pending.operation, pending.upload, pending.lockSession
-	pending.mayForward, pending.requestsDelegation = false, false
+	pending.mayForward = false
 	directory := id.Identity(operation.Directory)
 	if n.findBatcher(ctx, directory) == n.Transport.Address() {
 		n.observeOrigin(directory, n.host)

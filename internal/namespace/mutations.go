@@ -2,9 +2,11 @@ package namespace
 
 import (
 	"context"
+	"errors"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/location"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -48,6 +50,10 @@ func (c *Change) Link(ctx context.Context, target Location, file tree.Node) erro
 		return errkind.NotFound
 	case file.IsDirectory():
 		return errkind.NotPermitted
+	case file.IsLost():
+		return tree.NewLostError()
+	case file.Root.LinkCount >= location.MaxLinkCount:
+		return errkind.TooManyLinks.Errorf("the file has %d names, and the limit is %d", file.Root.LinkCount, location.MaxLinkCount)
 	}
 	if err := c.checkReplacement(ctx, target, false); err != nil {
 		return err
@@ -67,12 +73,19 @@ func (c *Change) Remove(ctx context.Context, target Location, isDirectory bool, 
 	if !target.Node.Exists() {
 		return errkind.NotFound
 	}
-	if err := c.checkReplacement(ctx, target, isDirectory); err != nil {
+	if err := c.checkReplacement(ctx, target, isDirectory); errors.Is(err, errkind.NotEmpty) && c.isUnlistable(ctx, target.Node) {
+		return c.RemoveUnlistable(ctx, target)
+	} else if err != nil {
 		return err
 	}
 	if err := checkFileBase(target.Node, base); err != nil {
 		return err
 	}
+	return c.unlinkAdmitted(ctx, target)
+}
+
+// unlinkAdmitted is the end of a removal whose permissions are checked.
+func (c *Change) unlinkAdmitted(ctx context.Context, target Location) error {
 	if err := c.admit(ctx, appendRemoval(nil, target)...); err != nil {
 		return err
 	}
@@ -126,9 +139,15 @@ func (c *Change) Rename(ctx context.Context, source, target Location, sourceBase
 // Modify drafts the next version of node, which exists, with the content and attributes that edit gives it. edit makes
 // the permission checks, and changes neither the link count nor a directory's entries.
 func (c *Change) Modify(ctx context.Context, node tree.Node, edit AttributeEdit) error {
+	if node.IsLost() {
+		return tree.NewLostError()
+	}
 	next := c.drafts.PreviewNext(node)
 	if err := edit(c.credentials, &next); err != nil {
 		return err
+	}
+	if next.Origin == node.Root.Origin && !next.Content.Equal(node.Root.Content) {
+		next.Origin = version.Origin{}
 	}
 	if err := c.admit(ctx, effect{before: node, after: &next}); err != nil {
 		return err
@@ -137,7 +156,6 @@ func (c *Change) Modify(ctx context.Context, node tree.Node, edit AttributeEdit)
 		// The kernel checks ownership against what the last lookup found, so its cached entry must expire first.
 		c.drafts.Transaction.UnlinkedDirectories = append(c.drafts.Transaction.UnlinkedDirectories, node.Identity)
 	}
-	c.returnUnusedDelegation(&next)
 	*c.drafts.Modify(node) = next
 	return nil
 }
@@ -187,13 +205,15 @@ func (c *Change) checkReplacement(ctx context.Context, target Location, expectsD
 	case !isEmpty:
 		return errkind.NotEmpty
 	}
-	return c.checkUnusedNames(target.Node)
+	return checkUnusedNames(target.Node)
 }
 
 // checkMove fails unless source may move to destination.
 func (c *Change) checkMove(ctx context.Context, source Location, destination tree.Node, base Base) error {
 	movesDirectory := source.Node.IsDirectory() && source.Parent.Identity != destination.Identity
-	if movesDirectory {
+	if movesDirectory && source.Node.IsLost() { // If its root returned, that would name the former parent.
+		return tree.NewLostError()
+	} else if movesDirectory {
 		if err := c.checkNotAncestor(ctx, source.Node, destination); err != nil {
 			return err
 		}
@@ -232,10 +252,11 @@ func (c *Change) checkNotAncestor(ctx context.Context, moved, destination tree.N
 }
 
 func (c *Change) placeMoved(node tree.Node, target Location) {
-	root := c.drafts.Modify(node)
-	root.Replaced = target.Node.Pointer.Version
-	if node.IsDirectory() {
-		root.ParentDirectory = target.Parent.Identity
+	if !node.IsLost() {
+		root := c.drafts.Modify(node)
+		if root.Replaced = target.Node.Pointer.Version; node.IsDirectory() {
+			root.ParentDirectory = target.Parent.Identity
+		}
 	}
 	c.addEntry(target, node)
 }
@@ -246,8 +267,8 @@ func (c *Change) addEntry(target Location, node tree.Node) {
 	c.drafts.SetEntry(target.Parent, version.Entry{Name: target.Name, Identity: node.Identity, Kind: node.Root.Kind})
 	if node.IsDirectory() {
 		c.drafts.Modify(target.Parent).LinkCount++
-	} else {
-		c.drafts.SetFileParent(node, target.Parent)
+	} else if !node.IsLost() {
+		location.AddName(c.namespace.Tree, c.drafts.Modify(node), target.Parent.Identity)
 	}
 }
 
@@ -257,6 +278,8 @@ func (c *Change) removeEntry(target Location) {
 	if target.Node.IsDirectory() {
 		c.drafts.Modify(target.Parent).LinkCount--
 		c.drafts.Transaction.UnlinkedDirectories = append(c.drafts.Transaction.UnlinkedDirectories, target.Node.Identity)
+	} else if !target.Node.IsLost() {
+		location.RemoveName(c.drafts.Modify(target.Node), target.Parent.Identity)
 	}
 }
 
@@ -266,9 +289,11 @@ func (c *Change) unlink(target Location) {
 	if !target.Node.Exists() {
 		return
 	}
-	if c.removeEntry(target); isLastName(target.Node) {
+	if isLastName(target.Node) {
+		c.removeEntry(target)
 		c.drafts.Delete(target.Node)
 	} else {
 		c.drafts.Modify(target.Node).LinkCount--
+		c.removeEntry(target)
 	}
 }

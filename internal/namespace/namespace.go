@@ -32,8 +32,10 @@ type Config struct {
 	GetRetention func(context.Context) (time.Duration, error)
 	// MountDirectory is where the workstation shows the tree, and empty if it does not.
 	MountDirectory string
-	// DefersCreates reports whether every peer knows deferred creates and delegations. Nil means true.
+	// DefersCreates reports whether every peer knows deferred creates. Nil means true.
 	DefersCreates func() bool
+	// RepeatErasure is gc.Collector.RepeatErasure. Nil means that nothing is erased.
+	RepeatErasure func(context.Context) error
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
 }
@@ -52,17 +54,15 @@ type Namespace struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
-	batches      batchTable
-	delegations  delegationTable
-	openVersions openVersionTable
-	rules        ruleCache
-	outage       ringOutage
+	batches         batchTable
+	recalls         recallTable
+	openVersions    openVersionTable
+	rules           ruleCache
+	conflictLimiter conflictLimiter
+	outage          ringOutage
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
-	// recallTimes has the time at which each directory's delegation was last recalled by or from this peer, and
-	// createTimes that of the mount's last exclusive create in it.
-	recallTimes, createTimes *otter.Cache[id.Identity, time.Time]
 }
 
 // New returns a Namespace and registers its RPC handlers.
@@ -77,8 +77,7 @@ func New(config Config) *Namespace {
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy = policy.New(config.Tree, config.Metrics)
 	n.batches.initialize()
-	n.delegations.held, n.delegations.recalls = map[id.Identity]*heldDelegation{}, map[uint64]*recall{}
-	n.recallTimes, n.createTimes = newDirectoryTimes(), newDirectoryTimes()
+	n.recalls.running = map[uint64]*recall{}
 	n.openVersions.initialize()
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})
 	rpc.Handle(config.Transport, applyOperationMethod, n.handleForwardedOperation)
@@ -89,9 +88,8 @@ func New(config Config) *Namespace {
 	return n
 }
 
-// Close releases this peer's locks and delegations, and stops background work. Pins then expire.
+// Close releases this peer's locks, and stops background work. Pins then expire.
 func (n *Namespace) Close() {
-	n.returnAllDelegations()
 	n.Locks.Close()
 	n.stop()
 	n.background.Wait()

@@ -35,8 +35,6 @@ type NewNode struct {
 	SourceIndex id.CommitIndex
 	// ModifyTime defaults to the present.
 	ModifyTime time.Time
-	// IsExclusive marks the mount's open with O_EXCL. A burst of them asks for delegations.
-	IsExclusive bool
 }
 
 // RenameMode selects what Rename does about an existing target.
@@ -71,9 +69,6 @@ func (n *Namespace) Create(ctx context.Context, credentials *Credentials, entry 
 	}
 	pending := n.newPendingOperation(namespacepb.Operation_KIND_CREATE, credentials, entry)
 	pending.operation.NewRoot, pending.operation.SourceIndex, pending.upload = n.newRoot(node).Encode(), uint64(node.SourceIndex), node.Upload
-	if credentials.IsMount && n.DefersCreates() {
-		pending.requestsDelegation = (node.IsExclusive && n.recordExclusiveCreate(entry.Directory)) || (node.Kind == version.KindDirectory && n.delegations.isInBurst())
-	}
 	outcome, err := n.execute(ctx, pending)
 	return outcome.Node, err
 }
@@ -152,14 +147,28 @@ func (n *Namespace) checkOperation(ctx context.Context, credentials *Credentials
 }
 
 func (n *Namespace) newPendingOperation(kind namespacepb.Operation_Kind, credentials *Credentials, entry Entry) *pendingOperation {
-	return &pendingOperation{lockSession: credentials.LockSession, isFromMount: credentials.IsMount, mayForward: true, operation: &namespacepb.Operation{
+	return &pendingOperation{lockSession: credentials.LockSession, mayForward: true, operation: &namespacepb.Operation{
 		Kind: kind, Directory: entry.Directory[:], Name: []byte(entry.Name), TargetBase: entry.Base.encode(),
 		Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups, User: credentials.User, Host: n.host,
 	}}
 }
 
-// execute commits pending, at the directory's batcher if the directory is contended.
+// execute commits pending. It follows the pointer.OutagePolicy of ctx.
 func (n *Namespace) execute(ctx context.Context, pending *pendingOperation) (Outcome, error) {
+	for {
+		outcome, err := n.executeOnce(ctx, pending)
+		if err == nil {
+			return outcome, nil
+		}
+		if err := n.Tree.WaitThroughOutage(ctx, err); err != nil {
+			return outcome, err
+		}
+		pending.operation.RequestSession, pending.operation.RequestSequence = nil, 0 // forward has released that ID.
+	}
+}
+
+// executeOnce commits pending, at the directory's batcher if the directory is contended.
+func (n *Namespace) executeOnce(ctx context.Context, pending *pendingOperation) (Outcome, error) {
 	directory := id.Identity(pending.operation.Directory)
 	if err := CheckName(directory, string(pending.operation.Name)); err != nil {
 		return Outcome{}, err

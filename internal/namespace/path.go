@@ -52,7 +52,7 @@ func (n *Namespace) Resolve(ctx context.Context, credentials *Credentials, path 
 		location, err = n.ResolveAt(ctx, snapshot, credentials, path, followSymlink)
 		return err
 	}
-	if err = n.Tree.Read(ctx, read); err == nil && !location.Node.Exists() && n.RecallForLookup(ctx, location.Parent, credentials.IsMount) {
+	if err = n.Tree.Read(ctx, read); err == nil && !location.Node.Exists() && n.RecallForLookup(ctx, location.Parent) {
 		err = n.Tree.Read(ctx, read)
 	}
 	return location, err

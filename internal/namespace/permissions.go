@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"os"
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -16,8 +17,6 @@ type Credentials struct {
 	User     string // the name that versions record as their author
 	// LockSession, if set, makes every change with these credentials fail with filelock.ErrSessionLost once it has expired.
 	LockSession *filelock.Session
-	// IsMount states that the call comes from this peer's mount, which knows the names that the peer has reserved.
-	IsMount bool
 }
 
 // NewCredentials returns the credentials of a local user. One without an account is named by the decimal UID.
@@ -80,6 +79,23 @@ func (c *Credentials) CanObtainReadAccess(root *version.Root) bool {
 	return c.IsOwnerOrRoot(root) || c.CheckAccess(root, AccessRead) == nil
 }
 
+// GrantsWiderAccess reports whether root may grant access, a single bit, to a user to whom limit denies it. The owner of root
+// counts as a member of its group.
+func GrantsWiderAccess(root, limit *version.Root, access Access) bool {
+	groupBit, othersBit := uint32(access)<<3, uint32(access)
+	if limit.Mode&groupBit != 0 && limit.Mode&othersBit != 0 {
+		return false
+	}
+	isSameGroup := root.GID == limit.GID
+	if root.Mode&othersBit != 0 && (limit.Mode&othersBit == 0 || !isSameGroup) {
+		return true
+	}
+	if isSameGroup && limit.Mode&groupBit != 0 {
+		return false
+	}
+	return root.Mode&groupBit != 0 || (root.UID != limit.UID && root.UID != 0)
+}
+
 // CheckDirectory fails unless directory is an existing directory that grants access.
 func (c *Credentials) CheckDirectory(directory tree.Node, access Access) error {
 	if err := tree.RequireDirectory(directory); err != nil {
@@ -130,3 +146,6 @@ func clearSetID(root *version.Root) {
 		root.Mode &^= modeSetGID
 	}
 }
+
+// IsAdministrator reports whether uid is root or the peer's own user, who can read the peer's key anyway.
+func IsAdministrator(uid uint32) bool { return uid == 0 || int(uid) == os.Geteuid() }

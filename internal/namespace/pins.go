@@ -132,6 +132,17 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 	return release
 }
 
+// ListPinnedIndexes returns the indexes that PinIndex retains on any peer.
+func (n *Namespace) ListPinnedIndexes(ctx context.Context) (indexes []id.CommitIndex, err error) {
+	records, err := n.Tree.Ring.ListRecords(ctx, pinKeyPrefix, false)
+	for _, record := range records {
+		if record.PinnedIndex != 0 {
+			indexes = append(indexes, record.PinnedIndex)
+		}
+	}
+	return indexes, err
+}
+
 func isOutage(err error) bool {
 	kind := errkind.Of(err)
 	return kind == errkind.Unavailable || kind == errkind.OutcomeUnknown

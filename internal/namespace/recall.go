@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -19,9 +16,11 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// A recall asks the holder of a delegation to commit its reserved names and to remove the delegation. If the holder does
-// not answer, the caller marks the delegation as revoked, which ends new reservations, and removes it after a grace period.
-// A holder that can reach the ring has committed its names by then. Any other may lose one, and fences its process.
+// Release 0.2.0 reserves the unused names of a directory without a commit while the directory's version has a delegation
+// to it. This release takes no delegation, and recalls each one that it finds before it relies on a name being unused.
+//
+// A recall asks the holder to commit its reserved names and to remove the delegation. If the holder does not answer, the
+// caller marks the delegation as revoked, which ends new reservations, and removes it after a grace period.
 
 const (
 	// recallTimeout is how long the holder has to answer, and how long after the start of a recall a lookup waits for it.
@@ -42,6 +41,20 @@ func (e *delegatedError) Error() string {
 	return fmt.Sprintf("the directory is delegated to the peer at %s", e.delegation.Address)
 }
 
+// checkUnusedNames fails with a *delegatedError if names that directory lacks may be reserved.
+func checkUnusedNames(directory tree.Node) error {
+	if directory.Root.Delegation == nil {
+		return nil
+	}
+	return &delegatedError{directory.Identity, *directory.Root.Delegation}
+}
+
+// recallTable has the running recalls, by token.
+type recallTable struct {
+	mu      sync.Mutex
+	running map[uint64]*recall
+}
+
 // recall is the removal of one delegation, which all of this peer's callers share.
 type recall struct {
 	startTime time.Time
@@ -55,18 +68,16 @@ func (n *Namespace) recallIfDelegated(ctx context.Context, attemptErr error) (is
 	if !isDelegated {
 		return false, attemptErr
 	}
-	n.recallTimes.Set(delegated.directory, time.Now())
 	err = n.startRecall(delegated.directory, delegated.delegation).wait(ctx)
 	return err == nil, err
 }
 
 // RecallForLookup follows a lookup that has not found a name in directory, and reports whether to repeat it. A reserved
 // name is not acknowledged, so a lookup need not wait for a holder that is silent, or for a ring without a majority.
-func (n *Namespace) RecallForLookup(ctx context.Context, directory tree.Node, isMount bool) bool {
-	if !directory.Exists() || directory.Root.Delegation == nil || (isMount && n.isOwnDelegation(directory.Root.Delegation)) || !n.Tree.Ring.KnowsLeader() {
+func (n *Namespace) RecallForLookup(ctx context.Context, directory tree.Node) bool {
+	if !directory.Exists() || directory.Root.Delegation == nil || !n.Tree.Ring.KnowsLeader() {
 		return false
 	}
-	n.recallTimes.Set(directory.Identity, time.Now())
 	running := n.startRecall(directory.Identity, *directory.Root.Delegation)
 	ctx, cancel := context.WithDeadline(ctx, running.startTime.Add(recallTimeout))
 	defer cancel()
@@ -82,22 +93,22 @@ func (r *recall) wait(ctx context.Context) error {
 	}
 }
 
-// startRecall returns the running recall of delegation, which may be this peer's own.
+// startRecall returns the running recall of delegation, which may be this peer's own from before its upgrade.
 func (n *Namespace) startRecall(directory id.Identity, delegation version.Delegation) *recall {
-	t := &n.delegations
+	t := &n.recalls
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if running := t.recalls[delegation.Token]; running != nil {
+	if running := t.running[delegation.Token]; running != nil {
 		return running
 	}
 	started := &recall{startTime: time.Now(), done: make(chan struct{})}
-	t.recalls[delegation.Token] = started
+	t.running[delegation.Token] = started
 	go func() {
 		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
 		defer cancel()
 		remove := n.recallFromHolder
-		if n.isOwnDelegation(&delegation) {
-			remove = n.returnDelegation
+		if delegation.Address == n.Transport.Address() {
+			remove = n.removeOwnDelegation
 		}
 		// Whatever became of the recall's own commits, the caller's change has not been attempted.
 		if err := remove(ctx, directory, delegation); errkind.Of(err) == errkind.NoSpace {
@@ -107,36 +118,16 @@ func (n *Namespace) startRecall(directory id.Identity, delegation version.Delega
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		delete(t.recalls, delegation.Token)
+		delete(t.running, delegation.Token)
 		close(started.done)
 	}()
 	return started
 }
 
-// returnDelegation is the holder's side of a recall.
-func (n *Namespace) returnDelegation(ctx context.Context, directory id.Identity, delegation version.Delegation) error {
-	var commits errgroup.Group
-	for _, reservation := range n.delegations.beginReturn(directory, delegation.Token) {
-		commits.Go(func() error { return reservation.commit(ctx) })
-	}
-	err := commits.Wait()
-	if err == nil {
-		_, err = n.replaceDelegation(ctx, directory, delegation.Token, func(*version.Delegation) *version.Delegation { return nil })
-	}
-	n.delegations.finishReturn(directory, delegation.Token, err != nil && n.lifetime.Err() == nil)
+// removeOwnDelegation needs no grace period, because the reservations ended with the process that made them.
+func (n *Namespace) removeOwnDelegation(ctx context.Context, directory id.Identity, delegation version.Delegation) error {
+	_, err := n.replaceDelegation(ctx, directory, delegation.Token, func(*version.Delegation) *version.Delegation { return nil })
 	return err
-}
-
-// returnAllDelegations saves other peers the grace period after this one has stopped.
-func (n *Namespace) returnAllDelegations() {
-	ctx, cancel := context.WithTimeout(n.lifetime, recallTimeout)
-	defer cancel()
-	n.delegations.mu.Lock()
-	held := maps.Clone(n.delegations.held)
-	n.delegations.mu.Unlock()
-	goroutine.RunInParallel(slices.Collect(maps.Keys(held)), func(directory id.Identity) {
-		_ = n.startRecall(directory, n.newDelegation(held[directory])).wait(ctx)
-	})
 }
 
 func (n *Namespace) recallFromHolder(ctx context.Context, directory id.Identity, delegation version.Delegation) error {
@@ -170,7 +161,6 @@ func (n *Namespace) handleRecall(ctx context.Context, _ *rpc.Caller, request *na
 	if err != nil {
 		return nil, err
 	}
-	n.recallTimes.Set(directory, time.Now())
 	return &namespacepb.RecallReply{}, n.startRecall(directory, version.Delegation{Address: n.Transport.Address(), Token: request.Token}).wait(ctx)
 }
 

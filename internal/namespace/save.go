@@ -30,6 +30,9 @@ type ContentUpdate struct {
 	ChangeTime        time.Time
 	ChangeTimeVersion id.Version
 
+	// ModeAfterWrites is a mode that was set after the content was written. Its set-ID bits are not revoked.
+	ModeAfterWrites uint32
+
 	// RequestID, if not zero, makes a repetition of the update fail with a *pointer.DuplicateError.
 	RequestID pointer.RequestID
 }
@@ -60,7 +63,9 @@ func (n *Namespace) UpdateContent(ctx context.Context, credentials *Credentials,
 				root.Content, root.ContentSequence = content, root.Sequence
 			}
 			update.setTimes(root, previous)
-			credentials.RevokeSetID(root)
+			if root.Mode != update.ModeAfterWrites {
+				credentials.RevokeSetID(root)
+			}
 			return nil
 		})
 	})

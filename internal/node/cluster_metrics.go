@@ -75,6 +75,9 @@ func newClusterRegistry(report *health.Report) *prometheus.Registry {
 	addGauge("deferred_buckets", "Under-replicated buckets that have an always-on copy, and wait for their absent holders.", float64(report.DeferredBuckets))
 	addGauge("always_on_peers", "Always-on peers that answer.", float64(report.AlwaysOnPeerCount))
 	addGauge("buckets_without_always_on", "Buckets of which no always-on peer has a complete copy.", float64(report.BucketsWithoutAlwaysOn))
+	addGauge("buckets_with_one_always_on", "Buckets of which one always-on peer has a complete copy.", float64(report.BucketsWithOneAlwaysOn))
+	addGauge("buckets_without_always_on_fragments", "Buckets with too few fragments on twelve or more always-on peers.",
+		float64(report.BucketsWithoutAlwaysOnFragments))
 	addGauge("unreachable_buckets", "Buckets of which no holder answers.", float64(report.UnreachableBuckets))
 	addGauge("recreated_buckets", "Buckets that were recreated while all of their holders were absent, and may lack blocks.", float64(report.RecreatedBuckets))
 	addGauge("unverified_buckets", "Buckets whose holders were all away, and may lack the blocks that a still absent holder took.", float64(report.UnverifiedBuckets))

@@ -61,8 +61,8 @@ type PeerConfig struct {
 
 	ArchiveDelay      Duration `toml:"archive_delay,omitempty"`
 	RepairGracePeriod Duration `toml:"repair_grace_period,omitempty"`
-	RepairRate        ByteSize `toml:"repair_rate,omitempty"` // per second
-	ServeRate         ByteSize `toml:"serve_rate,omitempty"`  // per second
+	RepairRate        ByteRate `toml:"repair_rate,omitempty"`
+	ServeRate         ByteRate `toml:"serve_rate,omitempty"`
 
 	// HotBlocks and ServeLastKnown are ignored. Earlier releases had these settings, and their files must load.
 	HotBlocks      string `toml:"hot_blocks,omitempty"`

@@ -69,6 +69,11 @@ func TestLoadConfigNamesEachMistake(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expectedText string }{
 		{"capacity", "capcity", `line 10: unknown key "peer.capcity"`},
 		{"1.5GiB", "big", `"big" is not a size`},
+		{"1.5GiB", "1,5GiB", `"1,5GiB" has a comma`},
+		{`capacity = "1.5GiB"`, `serve_rate = "100Mb"`, "may mean bits"},
+		{`capacity = "1.5GiB"`, "repair_rate = 50", "peer.repair_rate is 50B, expected at least 1KiB"},
+		{`capacity = "1.5GiB"`, "repair_grace_period = 60", "peer.repair_grace_period is 60ns"},
+		{`capacity = "1.5GiB"`, `repair_grace_period = "-1m"`, "negative"},
 		{`"1.5GiB"`, "200", "peer.capacity is 200B, expected at least 1MiB"},
 		{`capacity = "1.5GiB"`, "timeout = 30", "30"},
 		{`capacity = "1.5GiB"`, `mount = "."`, "would hide"},

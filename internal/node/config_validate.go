@@ -17,7 +17,10 @@ import (
 const (
 	minArchiveDelay = 10 * time.Millisecond
 	minByteSize     = 1 << 20
-	maxLabelLength  = 63
+	// Lower values come from a number without a unit, which TOML decodes as bytes or nanoseconds.
+	minByteRate    = 1 << 10
+	minGracePeriod = time.Millisecond
+	maxLabelLength = 63
 )
 
 // Validate returns errkind.Invalid with every problem in the configuration.
@@ -60,6 +63,11 @@ func (c *Config) Validate() error {
 		for key, size := range map[string]ByteSize{"capacity": peer.Capacity, "memory_cache": peer.MemoryCache, "disk_cache": peer.DiskCache} {
 			require(size == 0 || size >= minByteSize, "peer.%s is %s, expected at least %s", key, size, ByteSize(minByteSize))
 		}
+		for key, rate := range map[string]ByteRate{"repair_rate": peer.RepairRate, "serve_rate": peer.ServeRate} {
+			require(rate == 0 || rate >= minByteRate, "peer.%s is %s, expected at least %s per second", key, ByteSize(rate), ByteSize(minByteRate))
+		}
+		gracePeriod := time.Duration(peer.RepairGracePeriod)
+		require(gracePeriod == 0 || gracePeriod >= minGracePeriod, "peer.repair_grace_period is %s, expected at least %s", gracePeriod, minGracePeriod)
 		require(peer.ArchiveDelay == 0 || time.Duration(peer.ArchiveDelay) >= minArchiveDelay, "peer.archive_delay is %s, expected at least %s", time.Duration(peer.ArchiveDelay), minArchiveDelay)
 		require(peer.Timeout == 0 || time.Duration(peer.Timeout) >= time.Second, "peer.timeout is %s, expected at least 1s", time.Duration(peer.Timeout))
 	}

@@ -1,28 +1,14 @@
 package node
 
 import (
-	"math"
 	"strconv"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
-	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/quantity"
 )
 
-// ByteSize is a number of bytes whose text has a unit, such as "200GiB". It is also a command-line flag.
+// ByteSize is a number of bytes whose text has a unit, such as "200GiB".
 type ByteSize int64
-
-// Set parses text.
-func (s *ByteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
-		return errkind.Invalid.Errorf("%q is not a size such as \"512MiB\" or \"200GB\"", text)
-	}
-	*s = ByteSize(size)
-	return nil
-}
 
 // String uses the largest unit that represents the size exactly.
 func (s ByteSize) String() string {
@@ -33,21 +19,35 @@ func (s ByteSize) String() string {
 	return strconv.FormatInt(int64(s), 10) + units[0]
 }
 
-// Type names the value in a flag's help text.
-func (ByteSize) Type() string { return "size" }
-
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *ByteSize) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+func (s *ByteSize) UnmarshalText(text []byte) error {
+	size, err := quantity.ParseSize(string(text))
+	*s = ByteSize(size)
+	return err
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (s ByteSize) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// ByteRate is a number of bytes per second whose text has a unit, such as "50MiB/s".
+type ByteRate int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *ByteRate) UnmarshalText(text []byte) error {
+	rate, err := quantity.ParseRate(string(text))
+	*r = ByteRate(rate)
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r ByteRate) MarshalText() ([]byte, error) { return ByteSize(r).MarshalText() }
 
 // Duration is a time.Duration whose text has a unit, such as "30s".
 type Duration time.Duration
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	duration, err := history.ParseDuration(string(text))
+	duration, err := quantity.ParseDuration(string(text))
 	*d = Duration(duration)
 	return err
 }

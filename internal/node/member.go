@@ -33,6 +33,7 @@ func (p *process) startMember() error {
 	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
 	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = p.endpoint, p.logger, p.metrics, p.readWallClock
 	ringConfig.AllowsInSyncSets = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelWitnesses }
+	ringConfig.AllowsSeals = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelSeals }
 	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (p *process) startMember() error {
 	if err != nil {
 		return err
 	}
-	p.addCleanup(server.Close)
+	p.addCleanup(server.Shutdown)
 	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring,
 		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster}).Run)
 	return nil

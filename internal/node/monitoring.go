@@ -38,6 +38,9 @@ func (p *process) startMonitoring(ctx context.Context) error {
 	p.routes.Handle("GET /debug/pprof/profile", requireLoopback(pprof.Profile))
 	p.routes.Handle("GET /debug/pprof/trace", requireLoopback(pprof.Trace))
 	server := &http.Server{Handler: p.routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	if address, _ := listener.Addr().(*net.TCPAddr); address.IP.IsLoopback() && p.config.Peer != nil {
+		server.Handler = requireSystemAccount(p.routes, findClientUID)
+	}
 	go func() { _ = server.Serve(listener) }() // it returns only after Close
 	p.addCleanup(server.Close)
 	return nil

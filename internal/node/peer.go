@@ -6,7 +6,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/archive"
@@ -28,6 +31,7 @@ import (
 	"github.com/pumalo/pumalo/internal/quota"
 	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/replication"
+	"github.com/pumalo/pumalo/internal/ring/seal"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/taskview"
@@ -51,12 +55,14 @@ type peer struct {
 	collector *gc.Collector
 	profiles  *profile.Service
 	capacity  *capacity.Service
+	cache     *blockcache.Cache
 }
 
 // start never waits for a ring majority.
 func (p *peer) start(ctx context.Context) error {
 	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
 	witnessService := witness.NewService(p.credentials.Name, p.endpoint) // first, because the ring may be waiting for it
+	seal.ServeRegisters(p.credentials.Name, p.endpoint, vfs.Default, filepath.Join(p.config.DataDirectory, "ring-registers"))
 	p.createOverlayNode()
 	_, storeErr := os.Stat(filepath.Join(p.config.DataDirectory, "blocks"))
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {
@@ -68,13 +74,14 @@ func (p *peer) start(ctx context.Context) error {
 		MountDirectory: p.config.Peer.Mount,
 		DefersCreates:  func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches },
 		Tree: tree.New(tree.Config{Ring: p.ring, Now: p.readWallClock, ReadCurrent: p.ring.ReadLeased, NeedsLease: p.ring.NeedsLease, NewTicket: p.newTicket, Blocks: p.blocks, Versions: versions,
-			RecordsFileParents: p.recordsFileParents}),
+			RecordsFileParents: p.recordsFileParents, RecordsLinks: p.recordsLinks}),
 		Transport: p.endpoint, Overlay: p.overlay, GetRetention: p.getRetention, Logger: p.logger, Metrics: p.metrics,
+		RepeatErasure: func(ctx context.Context) error { return p.collector.RepeatErasure(ctx) },
 	})
 	quotas := quota.New(quota.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Logger: p.logger})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics,
-		ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
+		RemoveOrphans: p.namespace.RemoveOrphans, ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
 	p.profiles = profile.New(profile.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
 	p.addCleanup(p.profiles.Close)
@@ -86,6 +93,8 @@ func (p *peer) start(ctx context.Context) error {
 		Checker:       fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
 		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
 		Quotas:        quotas,
+		Cache:         p.cache,
+		IsStored:      p.store.Contains,
 		CheckUpgraded: p.checkUpgraded,
 		Node:          p,
 		Logger:        p.logger,
@@ -135,12 +144,13 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	if err != nil {
 		return err
 	}
+	p.cache = cache
 	p.addCleanup(cache.Close)
 	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
-		ServeBytesPerSecond: int64(settings.ServeRate),
-		CheckRing:           p.ring.CheckMajority, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
+		CheckRing: p.ring.CheckMajority, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
@@ -162,6 +172,7 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := mount.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
+		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, CacheBytes: p.cache.GetDiskCapacity().ConfiguredBytes,
 		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
@@ -174,6 +185,8 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	}
 	// Handlers precede the socket, because a client that waits through a restart connects at once.
 	var methods rpc.Mux
+	var taskServer atomic.Pointer[taskview.Server] // It starts after the socket.
+	apiConfig.ListTasks = func() []taskview.TaskInfo { return taskServer.Load().ListTasks() }
 	api := localapi.Register(&methods, apiConfig)
 	socket, err := rpc.ServeLocal(settings.Socket, &methods)
 	if err != nil {
@@ -189,8 +202,10 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	if err != nil {
 		return err
 	}
+	taskServer.Store(views)
 	p.addCleanup(views.Close)
 	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
+	mountConfig.SpoolDirectory = filepath.Join(p.config.DataDirectory, "unsaved")
 	mounted, err := mount.Mount(mountConfig)
 	if err != nil {
 		return err
@@ -202,6 +217,10 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 // recordsFileParents also knows the level from a checkout, which may precede this peer's next check-in.
 func (p *peer) recordsFileParents() bool {
 	return p.credentials.GetFormatLevel() >= enrollment.FormatLevelPatches || p.namespace.Policy.IsInUse()
+}
+
+func (p *peer) recordsLinks() bool {
+	return p.credentials.GetFormatLevel() >= enrollment.FormatLevelLinks
 }
 
 func (p *peer) checkUpgraded(ctx context.Context) error {

@@ -65,6 +65,8 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		RecreatedBuckets: status.RecreatedBucketCount, MovingBuckets: status.MovingBucketCount,
 		UnverifiedBuckets: status.UnverifiedBucketCount, CorruptBlocks: status.CorruptBlockCount,
 		DeferredBuckets: status.DeferredBucketCount, BucketsWithoutAlwaysOn: status.WithoutAlwaysOnBucketCount,
+		BucketsWithOneAlwaysOn: status.OneAlwaysOnBucketCount,
+
 		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{}, AreAbsentPeersKnown: len(enrolledNodes) > 0,
 	}
 	hasAnswered := map[string]bool{}
@@ -90,7 +92,7 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 }
 
 func describeArchive(storage *health.Storage, status archive.Status) {
-	storage.UnarchivedBytes = status.UnarchivedBytes
+	storage.UnarchivedBytes, storage.BucketsWithoutAlwaysOnFragments = status.UnarchivedBytes, status.WithoutAlwaysOnFragmentsBucketCount
 	// The other reachable buckets are held only by peers of an earlier release, and count with the mean size.
 	if reachableCount := storage.BucketCount - storage.UnreachableBuckets; reachableCount > status.ReportedBucketCount {
 		storage.UnarchivedBytes += storage.UsedBytes / replication.CopyCount * int64(reachableCount-status.ReportedBucketCount) / int64(reachableCount)

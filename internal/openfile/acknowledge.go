@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,7 +26,13 @@ const (
 func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
 	f, t := h.file, h.file.table
 	logErr := h.saveWAL(ctx, lockOwnerID)
-	f.group.editMu.Lock()
+	if isExclusive, unlock := f.group.editMu.lockOrShare(); !isExclusive {
+		isBystander, failure := h.isBystander(caller.ProcessID, lockOwnerID), h.failure
+		if unlock(); isBystander {
+			return cmp.Or(failure, logErr)
+		}
+		f.group.editMu.Lock()
+	}
 	defer f.group.editMu.Unlock()
 	h.hadDescriptor = true
 	lock := f.findLock(lockOwner{id: lockOwnerID})
@@ -60,9 +67,20 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if isOpener && h.changes != nil && h.changes.isAbandoned {
 		err = cmp.Or(err, errWriterKilled)
 	} else if isOpener || hasWritten {
-		h.closeCreated(ctx, caller)
+		if h.closeCreated(ctx, caller); h.isFailureUnlisted && h.changes == nil { // The release lists a file with writes.
+			unsaved := unsavedContent{handle: h, author: author{h.opener, h.credentials}, reason: getReason(h.failure)}
+			h.failure = f.keepContent(ctx, unsaved, h.failure)
+		}
 	}
 	return cmp.Or(h.failure, logErr, err, h.releaseAtClose(ctx, lock))
+}
+
+// isBystander reports that a close by the process has nothing to save or release, like that of an inherited descriptor in
+// an execve. It need not wait for another process's slow commit.
+func (h *Handle) isBystander(processID uint32, lockOwnerID uint64) bool {
+	f := h.file
+	return processID != h.opener.id && f.findLock(lockOwner{id: lockOwnerID}) == nil && len(f.findWrittenChanges(processID)) == 0 &&
+		len(h.findJointChanges(processID)) == 0 && (f.appends == nil || !slices.Contains(f.appends.writerIDs, processID))
 }
 
 func (h *Handle) releaseAtClose(ctx context.Context, lock *heldLock) error {
@@ -163,8 +181,13 @@ func (f *File) saveUnlessAbandoned(ctx context.Context, changes *changeSet) erro
 // acknowledgeAppends is saveAppends for a caller to whom ENOSPC means that the bytes will never be saved.
 func (f *File) acknowledgeAppends(ctx context.Context) error {
 	err := f.saveAppends(ctx)
-	if f.appends != nil && !isTransient(err) {
+	if f.appends == nil {
+		return err
+	} else if !isTransient(err) {
 		return f.failAppends(ctx, err, tree.Node{})
+	}
+	if f.appends.timeoutErr = nil; errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		f.appends.timeoutErr = err
 	}
 	return err
 }
@@ -192,13 +215,36 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 
 // Release ends the handle, after its last close or munmap has returned. Its failures reach only the caller's log and the
 // list of conflicts.
-func (h *Handle) Release(ctx context.Context) (err error) {
+func (h *Handle) Release(ctx context.Context) error {
+	t, editMu := h.file.table, &h.file.group.editMu
+	if h.isWritable() {
+		editMu.Lock()
+	} else if isExclusive, unlock := editMu.lockOrShare(); !isExclusive {
+		// Releases that wait for a slow commit would use up the kernel's background requests, which reads need too.
+		unlock()
+		go func() {
+			editMu.Lock()
+			defer editMu.Unlock()
+			ctx, cancel := context.WithTimeout(t.lifetime, namespace.DefaultTimeout)
+			defer cancel()
+			if err := h.releaseLocked(ctx); err != nil {
+				t.Logger.Warn("releasing a file failed", "path", h.getName().Path, "error", err)
+			}
+		}()
+		return nil
+	}
+	defer editMu.Unlock()
+	return h.releaseLocked(ctx)
+}
+
+func (h *Handle) releaseLocked(ctx context.Context) (err error) {
 	f := h.file
-	f.group.editMu.Lock()
-	defer f.group.editMu.Unlock()
 	defer h.remove()
 	if pending := f.appends; pending != nil && slices.Contains(pending.handles, h) {
-		if err = f.saveAppends(ctx); f.appends != nil && !f.hasHandle(func(other *Handle) bool { return other != h && slices.Contains(pending.handles, other) }) {
+		if err = pending.timeoutErr; err == nil {
+			err = f.saveAppends(ctx)
+		}
+		if f.appends != nil && !f.hasHandle(func(other *Handle) bool { return other != h && slices.Contains(pending.handles, other) }) {
 			err = f.failAppends(ctx, err, tree.Node{})
 		}
 	}
@@ -265,6 +311,11 @@ func (t *Table) savePlacedFile(ctx context.Context, writer *process, identity id
 	}
 	t.mu.Unlock()
 	for file, sets := range own {
+		if file.appends != nil && file.appends.author.credentials.UID != writer.bases.owner.uid {
+			if err := file.settleAppends(ctx); err != nil { // A refusal of another user's appends does not fail this call.
+				return err
+			}
+		}
 		if err := file.saveOwnWrites(ctx, writer.id, sets...); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -15,7 +16,8 @@ import (
 )
 
 // Appends are live: they are committed within about a second, onto whatever version is current. Their offset is known
-// only then, so a read of them commits them first. Everything in this file needs fileGroup.editMu.
+// only then, so a read of them commits them first, unless that is slow.
+// Everything in this file needs fileGroup.editMu.
 
 const (
 	appendDelay = time.Second
@@ -34,9 +36,16 @@ type appendBuffer struct {
 	writerIDs []uint32
 	guards    []*heldLock
 	timer     *time.Timer
+	// isStalled is set once a commit has failed and will be repeated. wasRead is set once a reader has seen data all the same.
+	isStalled bool
+	wasRead   atomic.Bool
+	// timeoutErr is the error of a close or sync that has timed out since the last commit. The release then lists the
+	// buffer without another wait, during which only memory would have it.
+	timeoutErr error
 
 	// After an attempt whose outcome is unknown, the first sentLength bytes are repeated under the same request ID.
 	sentLength       int
+	mayBeCommitted   bool
 	requestID        pointer.RequestID
 	releaseRequestID func()
 }
@@ -166,12 +175,38 @@ func (f *File) settleAppends(ctx context.Context) error {
 	return nil
 }
 
+// lockForReading takes editMu and commits the appends. After a slow or failed commit the reader finds the appends
+// still in the buffer. The caller calls unlock.
+func (f *File) lockForReading(ctx context.Context) (unlock func()) {
+	isExclusive, unlock := f.group.editMu.lockOrShare()
+	if !isExclusive || f.appends == nil || f.appends.isStalled {
+		return unlock
+	}
+	ctx, cancel := context.WithTimeout(ctx, slowCommitDelay)
+	defer cancel()
+	_ = f.saveAppends(ctx) // The handles that appended report a failure.
+	return unlock
+}
+
+// readAppends returns the part of a read that lies in the buffer of a File without an editor. If another workstation's
+// append commits first, the File keeps this view, and diverges.
+func (f *File) readAppends(offset int64, length int) []byte {
+	pending := f.appends
+	start := offset - f.getNode().Root.Content.Size
+	end := min(start+int64(length), int64(pending.getLength()))
+	if start = max(start, 0); start >= end {
+		return nil
+	}
+	pending.wasRead.Store(true)
+	return slices.Clone(pending.data[start:end])
+}
+
 // saveAppends commits the buffer. It keeps the buffer after an error that a later attempt can overcome.
 func (f *File) saveAppends(ctx context.Context) error {
 	for f.appends != nil {
 		pending := f.appends
 		if pending.sentLength == 0 {
-			pending.sentLength = len(pending.data)
+			pending.sentLength, pending.mayBeCommitted = len(pending.data), false
 			pending.requestID, pending.releaseRequestID = f.table.tree.Ring.NewRequestID()
 		}
 		saved, previous, err := f.commit(ctx, save{
@@ -187,9 +222,13 @@ func (f *File) saveAppends(ctx context.Context) error {
 		switch kind := errkind.Of(err); kind {
 		case errkind.None:
 			f.finishAppends(ctx, saved, previous)
-		case errkind.Stale, errkind.LockLost:
+		case errkind.Stale, errkind.LockLost, errkind.CheckedOut, errkind.QuotaExceeded:
+			if pending.mayBeCommitted {
+				err = errkind.OutcomeUnknown.Errorf("an earlier attempt may have committed the appends, and their repetition was refused: %w", err)
+			}
 			return f.failAppends(ctx, err, previous)
 		default:
+			pending.isStalled, pending.mayBeCommitted = true, pending.mayBeCommitted || kind == errkind.OutcomeUnknown
 			return err
 		}
 	}
@@ -209,7 +248,7 @@ func (f *File) finishAppends(ctx context.Context, saved, previous tree.Node) {
 	state, _ := f.getView()
 	isConsecutive := previous.Exists() && previous.Root.ContentSequence == state.Node.Root.ContentSequence
 	follows := isConsecutive && !f.isDiverged()
-	if !isConsecutive && f.editor == nil && saved.Exists() {
+	if !isConsecutive && f.editor == nil && saved.Exists() && !f.appends.wasRead.Load() {
 		follows = !f.hasHandle((*Handle).isReadable) || f.table.isExtension(ctx, state.Node, saved)
 	}
 	if !follows {
@@ -238,7 +277,7 @@ func (f *File) removeAppends(length int) {
 		pending.releaseRequestID()
 	}
 	f.table.countAppendBytes(-length)
-	if pending.data, pending.sentLength = pending.data[length:], 0; len(pending.data) == 0 {
+	if pending.data, pending.sentLength, pending.timeoutErr = pending.data[length:], 0, nil; len(pending.data) == 0 {
 		pending.timer.Stop()
 		f.appends = nil
 	}
@@ -254,10 +293,8 @@ func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) e
 		return nil
 	}
 	cause = classifyFailure(cause)
-	content, err := f.flushView(ctx)
-	if err == nil {
-		cause = f.keepContent(ctx, unsavedContent{handle: pending.handles[0], author: pending.author, content: content, winner: winner, reason: getReason(cause)}, cause)
-	}
+	unsaved := unsavedContent{handle: pending.handles[0], author: pending.author, editor: f.editor, winner: winner, reason: getReason(cause)}
+	cause = f.keepContent(ctx, unsaved, cause)
 	for _, handle := range pending.handles {
 		handle.failure = cause
 	}

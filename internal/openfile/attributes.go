@@ -16,11 +16,14 @@ import (
 // local disk, it succeeds on a file that has just lost its last name.
 func (f *File) EditAttributes(ctx context.Context, caller Caller, edit namespace.AttributeEdit) (State, error) {
 	t := f.table
-	if isDeferred, err := f.editDeferredAttributes(ctx, caller, edit); isDeferred || err != nil {
+	if isDeferred, err := f.editDeferredAttributes(caller, edit); isDeferred || err != nil {
 		state, _, stateErr := f.GetState(ctx)
 		return state, cmp.Or(err, stateErr)
 	}
-	editor, err := t.getFencedCredentials(ctx, caller)
+	if err := f.commitDeferred(ctx); err != nil {
+		return State{}, err
+	}
+	editor, err := t.getFencedCredentials(caller)
 	if err != nil {
 		return State{}, err
 	}
@@ -98,6 +101,9 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 	if err := attributes.Apply(caller.Credentials, &edited); err != nil {
 		return attributes, err
 	}
+	if attributes.Mode != nil {
+		f.modeAfterWrites = edited.Mode
+	}
 	t.mu.Lock()
 	f.state.AccessTime, f.state.ModifyTime, f.state.ChangeTime = edited.AccessTime, edited.ModifyTime, t.tree.Now()
 	t.mu.Unlock()
@@ -108,7 +114,9 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 	}
 	attributes.AccessTime, attributes.ModifyTime, attributes.TimesArePresent = nil, nil, false
 	// Archivers set the owner of each file, usually to the one that it has. Only the change time is new then.
-	if attributes != (namespace.Attributes{}) && edited.HasSameAttributes(state.Node.Root) && f.hasCurrentAttributes(ctx, &edited) {
+	// A deferred file records the call, because it may adopt a file with other attributes.
+	isRedundant := attributes != (namespace.Attributes{}) && f.group.deferred == nil && edited.HasSameAttributes(state.Node.Root)
+	if isRedundant && f.hasCurrentAttributes(ctx, &edited) {
 		return namespace.Attributes{}, nil
 	}
 	return attributes, nil

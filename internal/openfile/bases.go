@@ -111,7 +111,7 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 		return err
 	}
 	o.rule = rules.Classify(name.Name)
-	o.isLog = o.rule == namespace.RuleLog && !o.intent.Reads
+	o.isLog = o.rule == namespace.RuleLog && (!o.intent.Reads || o.intent.Truncates) // A database does not truncate its log at open.
 	o.isUnchecked = o.intent.Appends && !o.intent.Truncates
 	switch {
 	case !o.current.Exists() && o.retry == nil:

@@ -117,6 +117,7 @@ func (u *sharedUpload) release() {
 func (f *File) newEditor(content version.Content) *version.FileEditor {
 	if f.upload == nil {
 		f.upload = (&sharedUpload{Upload: f.table.tree.NewUpload()}).retain()
+		f.upload.RetryUntilClose()
 	}
 	return f.table.tree.Versions.NewFileEditor(content, f.upload)
 }

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,26 +30,29 @@ type save struct {
 func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, err error) {
 	t, credentials := f.table, *s.author.credentials
 	if !s.isAppend || s.handle.rule != namespace.RuleLog {
-		if err := t.commitReservations(ctx, s.author.process); err != nil {
-			return saved, previous, err
-		}
 		if credentials.LockSession, err = t.findLockSession(s.author.process, s.guards); err != nil {
 			return saved, previous, err
 		}
 	}
 	state, _ := f.getView()
 	s.update.Identity, s.update.ChangeTimeVersion = f.GetIdentity(), state.Node.Pointer.Version
-	s.update.Directory = s.handle.directory
+	s.update.Directory, s.update.ModeAfterWrites = s.handle.directory, f.modeAfterWrites
 	s.update.AccessTime, s.update.ModifyTime, s.update.ChangeTime = state.AccessTime, state.ModifyTime, state.ChangeTime
 	f.group.commitCount.Add(1)
 	defer f.group.commitCount.Add(1)
-	saved, previous, err = t.Namespace.UpdateContent(ctx, &credentials, s.update)
+	f.group.waitForCluster(func() { saved, previous, err = t.Namespace.UpdateContent(ctx, &credentials, s.update) })
 	if err == nil {
 		f.recordSave(s, namespace.GetBase(previous), saved)
 	} else if errkind.Of(err) == errkind.Stale && !previous.Exists() {
 		t.waitForRemovals()
 	}
 	return saved, previous, err
+}
+
+// waitForCluster runs call, which changes a view only through its editor. Readers go on beside it once it is slow.
+func (g *fileGroup) waitForCluster(call func()) {
+	defer g.editMu.shareAfter(slowCommitDelay)()
+	call()
 }
 
 // recordSave advances the bases of processes, handles and change sets from previous to saved.
@@ -58,6 +62,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	t.markUnsaved(previous, false)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	f.group.notifyWatchesLocked(f)
 	guardedFiles := getLockedFiles(s.guards, f.GetIdentity())
 	for _, file := range f.group.files {
 		if file.openState == nil {
@@ -94,9 +99,9 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 	var saved, previous tree.Node
 	var source version.Content
 	node := f.getNode()
-	err := f.settleAppends(ctx)
+	err := cmp.Or(changes.handle.checkWALConnections(changes.guards), f.settleAppends(ctx))
 	if err == nil {
-		source, err = f.flushChanges(ctx, changes)
+		f.group.waitForCluster(func() { source, err = f.flushChanges(ctx, changes) })
 	}
 	if err == nil && f.group.deferred != nil {
 		var isSaved bool

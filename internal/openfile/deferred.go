@@ -1,7 +1,6 @@
 package openfile
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -13,73 +12,81 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// A file that is created with O_TRUNC or O_EXCL exists only on this mount until its first save, which commits its name,
+// A file that is created with O_TRUNC and without O_EXCL exists only on this mount until its first save, which commits its name,
 // attributes and content together (deferred_commit.go). Any other use than reading it and its creator's writes commits it
 // empty first. See journal/deferred-creates.md.
+
+// maxDeferredEdits is the number of attribute changes after which a deferred file is committed.
+const maxDeferredEdits = 256
 
 // deferredCreate is a new file whose name is not committed. Its group has one File, whose version has sequence number
 // zero and no pointer.
 type deferredCreate struct {
+	// name changes under both editMu and Table.mu, if its directory is replaced.
 	name Name
 	// guards are the locks that the creator held at the open.
-	guards      []*heldLock
-	reservation *namespace.Reservation // nil unless the create is exclusive
-	// opened is closed once handle is set, or the open has failed.
-	opened chan struct{}
+	guards []*heldLock
 	handle *Handle
-	// wasKilled reports that the creator has died of a signal. It needs editMu.
-	wasKilled bool
+
+	// These are guarded by editMu.
+	edits []attributeEdit
+	// wasKilled reports that the creator has died of a signal, and mayBeCommitted that a commit had an unknown outcome.
+	wasKilled, mayBeCommitted bool
 }
 
 // CreateAndOpen creates a regular file, and passes it to open, which must call File.Open for a new file with intent.
 func (t *Table) CreateAndOpen(ctx context.Context, caller Caller, name Name, mode uint32, intent Intent, open func(tree.Node) (*Handle, error)) error {
-	c, err := t.beginDeferrableChange(ctx, caller)
+	c, err := t.beginEntryChange(ctx, caller)
 	if err != nil {
 		return err
 	}
-	d := &deferredCreate{name: name, opened: make(chan struct{})}
-	node := d.prepare(ctx, c, mode, intent)
+	node := c.prepareFile(ctx, name, mode, intent)
 	if !node.Exists() {
-		d.reservation.End()
-		close(d.opened)
-		if node, err = c.create(ctx, name, namespace.NewNode{Kind: version.KindFile, Mode: mode, IsExclusive: intent.IsExclusive}); err == nil {
+		if node, err = c.create(ctx, name, namespace.NewNode{Kind: version.KindFile, Mode: mode}); err == nil {
 			_, err = open(node)
 		}
 		return err
 	}
-	defer close(d.opened)
+	d := &deferredCreate{name: name}
 	if err = c.recordCreate(ctx, name, node); err == nil {
 		d.handle, err = open(node)
 	}
 	if err != nil {
-		d.reservation.End()
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d.guards, d.handle.file.group.deferred = c.listLocksLocked(), d
-	if t.deferredCreates[name.Directory] == nil {
-		t.deferredCreates[name.Directory] = map[string]*deferredCreate{}
-	}
-	t.deferredCreates[name.Directory][name.Name] = d
-	if t.deferredCount.Add(1); d.reservation != nil {
-		d.handle.opener.reservations = append(d.handle.opener.reservations, d)
-	}
+	d.addNameLocked()
+	t.deferredCount.Add(1)
 	return nil
 }
 
-// prepare returns the uncommitted file, or a node that does not exist if the create cannot be deferred.
-func (d *deferredCreate) prepare(ctx context.Context, c entryChange, mode uint32, intent Intent) tree.Node {
-	t, name := c.table, d.name
-	// Appends are live, and the close of a descriptor that only reads sends no request.
-	if intent.Appends || !intent.Writes || (!intent.Truncates && !intent.IsExclusive) || c.rules.Classify(name.Name) == namespace.RuleLog ||
+func (d *deferredCreate) addNameLocked() {
+	creates := d.handle.file.table.deferredCreates
+	if creates[d.name.Directory] == nil {
+		creates[d.name.Directory] = map[string]*deferredCreate{}
+	}
+	creates[d.name.Directory][d.name.Name] = d
+}
+
+func (d *deferredCreate) removeNameLocked() {
+	creates := d.handle.file.table.deferredCreates
+	if delete(creates[d.name.Directory], d.name.Name); len(creates[d.name.Directory]) == 0 {
+		delete(creates, d.name.Directory)
+	}
+}
+
+// prepareFile returns the uncommitted file, or a node that does not exist if the create cannot be deferred.
+func (c entryChange) prepareFile(ctx context.Context, name Name, mode uint32, intent Intent) tree.Node {
+	t := c.table
+	// An exclusive create may be a lock, which must outlive this peer. Appends are live.
+	if intent.IsExclusive || !intent.Truncates || intent.Appends || c.rules.Classify(name.Name) == namespace.RuleLog ||
 		t.findDeferred(name.Directory, name.Name) != nil {
 		return tree.Node{}
 	}
 	directory := t.tree.GetLastSeen(name.Directory)
-	if intent.IsExclusive {
-		d.reservation, directory = t.Namespace.ReserveName(ctx, name.getEntry(), d.commitEmpty)
-	} else if !directory.Exists() {
+	if !directory.Exists() {
 		directory, _ = t.loadCommitted(ctx, name.Directory) // The ordinary create reports a failure.
 	}
 	return t.Namespace.PrepareFile(c.credentials, directory, name.Name, mode)
@@ -160,53 +167,39 @@ func (t *Table) commitName(ctx context.Context, name Name, identity id.Identity)
 	return d.handle.file.GetIdentity(), err
 }
 
-// commitDeferred commits the file empty if it is deferred.
+// commitDeferred commits the file empty if it is deferred. It fails if the file has been discarded, so that no lock or
+// attribute is given to a file that no other process can find.
 func (f *File) commitDeferred(ctx context.Context) error {
 	f.table.mu.Lock()
 	d := f.group.deferred
 	f.table.mu.Unlock()
-	if d == nil {
-		return nil
+	if d != nil {
+		if err := d.commitEmpty(ctx); err != nil {
+			return err
+		}
 	}
-	return d.commitEmpty(ctx)
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	return f.group.discardCause
 }
 
-// commitReservations commits the reserved names of p and its ancestors, which may be lock files, before p changes
-// anything else. The caller may hold the editMu of a file that is not deferred.
-func (t *Table) commitReservations(ctx context.Context, p *process) error {
-	if t.deferredCount.Load() == 0 {
-		return nil
-	}
-	var reserved []*deferredCreate
-	t.mu.Lock()
-	for holder := p; holder != nil; holder = holder.parent {
-		reserved = append(reserved, holder.reservations...)
-	}
-	t.mu.Unlock()
-	var err error
-	for _, d := range reserved {
-		err = cmp.Or(err, d.commitEmpty(ctx))
-	}
-	return err
-}
-
-// editDeferredAttributes applies edit to a deferred file that caller has created, and reports whether it is one. Any other
-// deferred file is committed.
-func (f *File) editDeferredAttributes(ctx context.Context, caller Caller, edit namespace.AttributeEdit) (isDeferred bool, err error) {
+// editDeferredAttributes applies edit to a deferred file that caller has created, and reports whether it has.
+func (f *File) editDeferredAttributes(caller Caller, edit namespace.AttributeEdit) (isDeferred bool, err error) {
 	t := f.table
 	if !t.findDeferredNode(f.GetIdentity()).Exists() {
 		return false, nil
 	}
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
-	if d := f.group.deferred; d == nil || d.handle.file != f || d.handle.opener.id != caller.ProcessID {
-		return false, f.group.commitEmptyLocked(ctx)
+	d := f.group.deferred
+	if d == nil || d.handle.file != f || d.handle.opener.id != caller.ProcessID || d.mayBeCommitted || len(d.edits) == maxDeferredEdits {
+		return false, nil
 	}
 	root := *f.getNode().Root
 	if err := edit(caller.Credentials, &root); err != nil {
 		return true, err
 	}
-	root.ChangeTime = t.tree.Now()
+	root.ChangeTime, d.edits = t.tree.Now(), append(d.edits, attributeEdit{caller.Credentials, edit})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if f.state.Node.Root = &root; f.state.HasUnsavedContent {

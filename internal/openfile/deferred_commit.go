@@ -12,15 +12,12 @@ import (
 )
 
 // A deferred create ends in one of three ways: its name is committed; someone else has created the name, and the File
-// becomes a descriptor of that file, as if the open had found it; or the file is discarded and its handle fails.
+// adopts that file (deferred_adoption.go); or the file is discarded and its handle fails.
 
-var errReservationLost = errkind.LockLost.Errorf("another workstation created the name while this one was paused or cut off")
+var errDiscarded = errkind.Stale.Errorf("the new file was discarded, because its first save failed or its writer was killed")
 
 // commitEmpty ends the deferral, if that has not happened.
 func (d *deferredCreate) commitEmpty(ctx context.Context) error {
-	if <-d.opened; d.handle == nil {
-		return nil
-	}
 	group, t := d.handle.file.group, d.handle.file.table
 	t.mu.Lock()
 	isDeferred := group.deferred == d
@@ -57,85 +54,47 @@ func (g *fileGroup) commitEmptyLocked(ctx context.Context) error {
 func (d *deferredCreate) commitFile(ctx context.Context, a author, guards []*heldLock, file namespace.DeferredFile) (created tree.Node, err error) {
 	f, credentials := d.handle.file, *a.credentials
 	t := f.table
-	if credentials.LockSession, err = t.findLockSession(a.process, slices.Concat(d.guards, guards)); err == nil {
-		f.group.commitCount.Add(1)
-		file.IsReserved = d.reservation != nil
-		created, err = t.Namespace.CommitFile(ctx, &credentials, d.name.getEntry(), file)
-		f.group.commitCount.Add(1)
+	credentials.LockSession, err = t.findLockSession(a.process, slices.Concat(d.guards, guards))
+	for err == nil && !created.Exists() && f.group.deferred == d {
+		created, err = d.attemptCommit(ctx, &credentials, file)
 	}
 	switch errkind.Of(err) {
-	case errkind.Exists:
-		return tree.Node{}, d.adoptExistingFile(ctx)
-	case errkind.NotFound:
-		d.discard(errkind.Stale.Errorf("stale update refused: the directory was removed after the file was opened"))
-	case errkind.Stale: // An attempt whose outcome was unknown has committed, and the file has been moved.
-		current, err := t.loadCommitted(ctx, f.GetIdentity())
-		if current.Exists() {
-			d.adopt(current)
-		}
-		return tree.Node{}, err
-	case errkind.LockLost, errkind.CheckedOut, errkind.QuotaExceeded:
+	case errkind.Stale, errkind.LockLost, errkind.CheckedOut, errkind.QuotaExceeded, errkind.AccessDenied:
 		d.discard(err)
+	case errkind.OutcomeUnknown:
+		d.mayBeCommitted = true
 	}
 	return created, err
 }
 
-// adoptExistingFile handles a name that was found in use.
-func (d *deferredCreate) adoptExistingFile(ctx context.Context) error {
-	f := d.handle.file
-	current, err := f.table.loadName(ctx, d.name)
-	if err != nil && errkind.Of(err) != errkind.NotFound {
-		return err
-	}
-	switch {
-	case current != nil && current.node.Identity == f.GetIdentity():
-		d.adopt(current.node) // An attempt whose outcome was unknown has committed.
-	case d.reservation != nil:
-		d.discard(errReservationLost)
-	case current == nil || !current.node.Exists():
-		d.discard(namespace.NewStaleError(tree.Node{}))
-	case !d.mayAdopt(ctx, current.node) || !d.adopt(current.node):
-		d.discard(namespace.NewStaleError(current.node))
-	}
-	return nil
-}
-
-// mayAdopt reports whether the creator's open would have succeeded on existing. In a sticky directory that depends on
-// fs.protected_regular, which only the kernel applies.
-func (d *deferredCreate) mayAdopt(ctx context.Context, existing tree.Node) bool {
-	h, root := d.handle, existing.Root
-	if root.Kind != version.KindFile || h.credentials.CheckAccess(root, Intent{Reads: h.intent.Reads, Writes: true}.GetAccess()) != nil {
-		return false
-	}
-	directory, _ := h.file.table.loadCommitted(ctx, d.name.Directory)
-	return directory.Exists() && !namespace.IsProtectedFile(directory, existing, h.credentials.UID)
-}
-
-// adopt makes the File one of existing. If that has content, the File is at an empty version before it, so that a lock
-// moves it and a save is stale. It reports false if the kernel has another inode for existing.
-func (d *deferredCreate) adopt(existing tree.Node) bool {
+// attemptCommit returns neither a node nor an error if it has ended the deferral, or if the commit is to be repeated.
+func (d *deferredCreate) attemptCommit(
+	ctx context.Context, credentials *namespace.Credentials, file namespace.DeferredFile,
+) (tree.Node, error) {
 	f, t := d.handle.file, d.handle.file.table
-	t.mu.Lock()
-	if previous := f.GetIdentity(); existing.Identity != previous {
-		if t.groups[existing.Identity] != nil {
-			t.mu.Unlock()
-			return false
+	var created tree.Node
+	var commitErr error
+	f.group.commitCount.Add(1)
+	f.group.waitForCluster(func() { created, commitErr = t.Namespace.CommitFile(ctx, credentials, d.name.getEntry(), file) })
+	f.group.commitCount.Add(1)
+	switch errkind.Of(commitErr) {
+	case errkind.None:
+		return created, nil
+	case errkind.Exists:
+		return tree.Node{}, d.adoptExistingFile(ctx, credentials)
+	case errkind.NotFound:
+		if hasMoved, err := d.recreateDirectory(ctx, credentials); hasMoved || err != nil {
+			return tree.Node{}, err
 		}
-		delete(t.groups, previous)
-		t.groups[existing.Identity] = f.group
-		f.group.adoptedIdentity.Store(new(existing.Identity))
-		f.chooseInodeNumberLocked()
-		f.state.InodeNumber = f.inodeNumber
+	case errkind.Stale: // An attempt whose outcome was unknown has committed, and the file has been moved.
+		if current, err := t.loadCommitted(ctx, f.GetIdentity()); err != nil {
+			return tree.Node{}, err
+		} else if current.Exists() {
+			d.adopt(current)
+			return tree.Node{}, nil
+		}
 	}
-	t.mu.Unlock()
-	if existing.Root.Content.Size > 0 {
-		root := *existing.Root
-		root.Sequence, root.ContentSequence, root.Content = 0, 0, version.Content{}
-		existing = tree.Node{Identity: existing.Identity, Root: &root}
-	}
-	d.moveTo(existing)
-	t.Kernel.InvalidateAttributes(f.ID)
-	return true
+	return tree.Node{}, commitErr
 }
 
 // moveTo ends the deferral at node, which is empty, and gives everyone who knew the uncommitted file that base.
@@ -170,24 +129,20 @@ func (d *deferredCreate) moveTo(node tree.Node) {
 // discard ends the deferral without a file. If cause is not nil, the creator's handle reports it from now on.
 func (d *deferredCreate) discard(cause error) {
 	h, f, t := d.handle, d.handle.file, d.handle.file.table
-	h.failure = cmp.Or(h.failure, cause)
+	if h.failure == nil && cause != nil {
+		h.failure, h.isFailureUnlisted = cause, true
+	}
 	t.takeUnsavedMarker(namespace.GetBase(f.getNode()))
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if f.state.IsUnlinked = true; d.reservation != nil {
-		h.opener.lostReservations = append(h.opener.lostReservations, h)
-	}
+	f.state.IsUnlinked, f.group.discardCause = true, cmp.Or(h.failure, errDiscarded)
 	d.endLocked()
 }
 
 func (d *deferredCreate) endLocked() {
-	h, t := d.handle, d.handle.file.table
-	h.file.group.deferred, h.opener.reservations = nil, deleteValue(h.opener.reservations, d)
-	if delete(t.deferredCreates[d.name.Directory], d.name.Name); len(t.deferredCreates[d.name.Directory]) == 0 {
-		delete(t.deferredCreates, d.name.Directory)
-	}
-	t.deferredCount.Add(-1)
-	d.reservation.End()
+	d.handle.file.group.deferred = nil
+	d.removeNameLocked()
+	d.handle.file.table.deferredCount.Add(-1)
 }
 
 // saveDeferred commits a deferred file with content, which is its view and has only changes. It reports whether it did. If
@@ -235,14 +190,10 @@ func (h *Handle) closeCreated(ctx context.Context, caller Caller) {
 			h.acknowledgeCreate(ctx)
 		}
 	}
-	if h.failure != nil && caller.ProcessID == h.opener.id {
-		h.endLostReservation()
-	}
 }
 
 // releaseCreated discards a deferred file whose creator was killed, and commits any other.
 func (h *Handle) releaseCreated(ctx context.Context) error {
-	defer h.endLostReservation()
 	d := h.file.group.deferred
 	switch {
 	case d == nil || d.handle != h:
@@ -253,17 +204,4 @@ func (h *Handle) releaseCreated(ctx context.Context) error {
 	}
 	h.acknowledgeCreate(ctx)
 	return h.failure
-}
-
-func (h *Handle) endLostReservation() {
-	if h.intent.IsExclusive {
-		h.file.table.mu.Lock()
-		defer h.file.table.mu.Unlock()
-		h.opener.lostReservations = deleteValue(h.opener.lostReservations, h)
-	}
-}
-
-// hasLostReservationLocked reports whether p or an ancestor has a file open whose exclusive create has failed after all.
-func (p *process) hasLostReservationLocked() bool {
-	return p != nil && (len(p.lostReservations) > 0 || p.parent.hasLostReservationLocked())
 }

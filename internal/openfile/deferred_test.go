@@ -1,7 +1,7 @@
 package openfile
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -16,8 +16,12 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-func createExclusiveFile(t *testing.T, table *Table, caller Caller, name string) (handle *Handle) {
-	intent := Intent{Writes: true, IsNew: true, IsExclusive: true}
+func createExclusiveFile(t *testing.T, table *Table, caller Caller, name string) *Handle {
+	return createFile(t, table, caller, name, Intent{Writes: true, IsNew: true, IsExclusive: true})
+}
+
+// createFile returns the handle of a new file, through which name has been written.
+func createFile(t *testing.T, table *Table, caller Caller, name string, intent Intent) (handle *Handle) {
 	require.NoError(t, table.CreateAndOpen(t.Context(), caller, newRootName(name), 0o600, intent, func(node tree.Node) (_ *Handle, err error) {
 		file := lookUpFile(t, table, node)
 		defer file.Forget(1)
@@ -47,39 +51,53 @@ func getCommitIndex(t *testing.T, table *Table) id.CommitIndex {
 	return index
 }
 
-func TestUnpackingCommitsOnceForEachFile(t *testing.T) {
+func TestUnpackingCommitsTheNameTheModeAndTheContent(t *testing.T) {
 	runOnTables(t, func(t *testing.T, tables []*Table) {
 		table, caller := tables[0], newCaller(1, newCredentials(1000))
 		unpackFiles(t, table, caller, "first", 2)
 		start := getCommitIndex(t, table)
 		unpackFiles(t, table, caller, "file", 20)
-		require.EqualValues(t, 20, getCommitIndex(t, table)-start)
+		require.EqualValues(t, 60, getCommitIndex(t, table)-start)
 		root := resolveNode(t, tables[1], "file19").Root
-		require.Equal(t, []any{uint64(1), uint32(0o664), int64(1)}, []any{root.Sequence, root.Mode, root.ModifyTime.Unix()})
+		require.Equal(t, []any{uint64(3), uint32(0o664), int64(1)}, []any{root.Sequence, root.Mode, root.ModifyTime.Unix()})
 		require.Equal(t, "file19", readCurrentContent(t, tables[1], "file19"))
 	})
 }
 
-func TestLostReservationFencesItsProcessUntilTheClose(t *testing.T) {
+func TestExclusiveCreateOutlivesItsPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cluster := t.Context(), namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
+		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
 		table, caller := newTable(t, cluster.Namespaces[0], ""), newCaller(1, newCredentials(1000))
-		unpackFiles(t, table, caller, "file", 2)
+		unpackFiles(t, table, caller, "file", 3)
 		handle := createExclusiveFile(t, table, caller, "lock")
 
 		cluster.Isolate(0)
-		winner := createNode(t, cluster.Namespaces[1], "lock", newFile)
+		for range 2 {
+			_, err := cluster.Namespaces[1].Create(t.Context(), superuser, newRootName("lock").getEntry(), newFile)
+			require.ErrorIs(t, err, errkind.Exists)
+			time.Sleep(time.Minute)
+		}
 		cluster.Network.Heal()
-		require.ErrorIs(t, table.Unlink(ctx, caller, newRootName("file0")), errkind.LockLost)
-		require.NoError(t, table.Unlink(ctx, newCaller(2, caller.Credentials), newRootName("file1")), "another process is not fenced")
-		require.ErrorIs(t, handle.Close(ctx, caller, 0), errkind.LockLost)
-		require.NoError(t, table.Unlink(ctx, caller, newRootName("file0")))
-		require.NoError(t, handle.Release(context.Background()))
+		time.Sleep(time.Minute) // On the fake clock, the peer reconnects.
+		require.NoError(t, handle.Close(t.Context(), caller, 0))
+		require.NoError(t, handle.Release(t.Context()))
+		require.Equal(t, "lock", readCurrentContent(t, table, "lock"))
+	})
+}
 
-		require.Equal(t, winner.Pointer, resolveNode(t, table, "lock").Pointer)
-		conflicts, err := table.Namespace.ListConflicts(ctx, caller.Credentials)
+func TestAttributeChangeFollowsACreateWhoseOutcomeWasUnknown(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		table, caller := tables[0], newCaller(1, newCredentials(1000))
+		handle := createFile(t, table, caller, "frame", Intent{Writes: true, IsNew: true, Truncates: true})
+		d := handle.file.group.deferred
+		file := namespace.DeferredFile{Root: *handle.GetState().Node.Root}
+		_, err := table.Namespace.CommitFile(t.Context(), caller.Credentials, d.name.getEntry(), file)
 		require.NoError(t, err)
-		require.Len(t, conflicts, 1)
-		require.Equal(t, namespace.ConflictLockLost, conflicts[0].Reason)
+		d.mayBeCommitted = true
+
+		_, err = handle.file.SetAttributes(t.Context(), caller, namespace.Attributes{Mode: new(uint32(0o640))})
+		require.NoError(t, errors.Join(err, handle.Close(t.Context(), caller, 0), handle.Release(t.Context())))
+		require.EqualValues(t, 0o640, resolveNode(t, tables[1], "frame").Root.Mode)
+		require.Equal(t, "frame", readCurrentContent(t, tables[1], "frame"))
 	})
 }

@@ -39,17 +39,9 @@ func (n *usedName) getEntry() namespace.Entry {
 	return namespace.Entry{Directory: n.Directory, Name: n.Name.Name, Base: n.expected}
 }
 
-func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (entryChange, error) {
-	if err := t.commitReservations(ctx, t.findProcess(caller, true)); err != nil {
-		return entryChange{}, err
-	}
-	return t.beginDeferrableChange(ctx, caller)
-}
-
-// beginDeferrableChange is beginEntryChange for the create of a file, which replaces nothing that a lock file could guard.
-func (t *Table) beginDeferrableChange(ctx context.Context, caller Caller) (c entryChange, err error) {
+func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (c entryChange, err error) {
 	c.table = t
-	if c.author, err = t.fenceCredentials(t.findProcess(caller, true), *caller.Credentials); err == nil {
+	if c.author, err = t.getFencedCredentials(caller); err == nil {
 		c.rules, err = t.Namespace.GetSaveRules(ctx)
 	}
 	return c, err
@@ -116,6 +108,15 @@ func (t *Table) Link(ctx context.Context, caller Caller, name Name, source *File
 	return linked, err
 }
 
+// PrepareLink is namespace.Namespace.PrepareLink for the name by which the caller of Link has found source.
+func (t *Table) PrepareLink(ctx context.Context, source *File, name Name) error {
+	state, _, err := source.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	return t.Namespace.PrepareLink(ctx, state.Node, name.getEntry())
+}
+
 // Unlink removes a name of anything but a directory.
 func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 	c, err := t.beginEntryChange(ctx, caller)
@@ -142,7 +143,7 @@ func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 
 // RemoveDirectory removes an empty directory, whose identity the kernel has just looked up.
 func (t *Table) RemoveDirectory(ctx context.Context, caller Caller, name Name, identity id.Identity) error {
-	remover, err := t.getFencedCredentials(ctx, caller)
+	remover, err := t.getFencedCredentials(caller)
 	if err == nil {
 		err = t.checkNoDeferredEntries(identity)
 	}
@@ -262,7 +263,7 @@ func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutda
 	if isStale && used.rule != namespace.RuleScene {
 		err = nil
 	}
-	if used.unread = nil; current != nil && (isStale || used.known.isUnconfirmed) && current.node.Root.Content.Size > 0 {
+	if used.unread = nil; current != nil && (isStale || used.known.isUnconfirmed) && current.node.Root.Content.Size > 0 && !c.isLockedSQLiteJournal(used.Name) {
 		used.unread = current
 	}
 	return err
@@ -350,6 +351,7 @@ func (c entryChange) removeName(rule namespace.SaveRule, run func() (namespace.O
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if group := t.groups[outcome.Target.Identity]; group != nil {
+		group.notifyWatchesLocked(group.files[len(group.files)-1])
 		for _, file := range group.files {
 			if file.openState == nil {
 				continue

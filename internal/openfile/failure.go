@@ -1,26 +1,23 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// Content that is not published is listed as a conflict, where the cluster can store it.
+// Each save that fails is listed as a conflict, with its content where the cluster can store that.
 
-const (
-	// flushTimeout limits the storing of content whose save has used up its caller's time.
-	flushTimeout = 5 * time.Second
-	// Content is listed after an outage of up to keepTimeout.
-	keepTimeout       = 10 * time.Minute
-	keepRetryInterval = 2 * time.Second
-)
+// flushTimeout limits the storing of content whose save has used up its caller's time.
+const flushTimeout = 5 * time.Second
 
 var errWriterKilled = errkind.Unavailable.Errorf("a process that wrote to the file died of a signal, so the file was not saved")
 
@@ -28,7 +25,7 @@ var errWriterKilled = errkind.Unavailable.Errorf("a process that wrote to the fi
 type unsavedContent struct {
 	handle      *Handle
 	author      author
-	content     version.Content
+	editor      *version.FileEditor // nil for a new file without writes
 	sourceIndex id.CommitIndex
 	reason      namespace.ConflictReason
 	winner      tree.Node
@@ -53,6 +50,12 @@ func getReason(err error) namespace.ConflictReason {
 		return namespace.ConflictLockLost
 	case errkind.CheckedOut:
 		return namespace.ConflictCheckedOut
+	case errkind.QuotaExceeded:
+		return namespace.ConflictQuota
+	case errkind.NoSpace:
+		return namespace.ConflictNoSpace
+	case errkind.AccessDenied, errkind.NotPermitted:
+		return namespace.ConflictDenied
 	}
 	return namespace.ConflictFailed
 }
@@ -73,16 +76,16 @@ func (f *File) abandonChanges(ctx context.Context, changes *changeSet, reason na
 		f.dropChanges(changes)
 		return
 	}
-	err := f.keepChanges(ctx, changes, reason, errkind.Unavailable.Errorf("the writes were not saved (%s)", reason), tree.Node{})
-	f.table.Logger.Warn("a file was not saved", "path", changes.handle.getName().Path, "error", err)
+	cause := errkind.Unavailable.Errorf("the writes were not saved (%s)", reason)
+	_ = f.keepChanges(ctx, changes, reason, cause, tree.Node{}) // It logs that.
 }
 
 func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason namespace.ConflictReason, cause error, winner tree.Node) error {
-	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
-	defer cancel()
-	if content, err := f.flushChanges(flushContext, changes); err == nil {
-		cause = f.keepContent(ctx, unsavedContent{changes.handle, changes.author, content, changes.sourceIndex, reason, winner, changes.sourceIdentities}, cause)
-	}
+	changes.failWALConnections()
+	cause = f.keepContent(ctx, unsavedContent{
+		handle: changes.handle, author: changes.author, editor: cmp.Or(changes.editor, f.editor), reason: reason, winner: winner,
+		sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities,
+	}, cause)
 	for _, handle := range f.getHandles() {
 		if handle.changes == changes {
 			handle.failure = cause
@@ -92,35 +95,45 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 	return cause
 }
 
-// keepContent lists unsaved, in the background if the cluster does not answer. It returns cause with the outcome.
+// keepContent logs and lists unsaved, in the background if the cluster does not answer. It returns cause with the outcome.
 func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause error) error {
-	if unsaved.content.Size == 0 || errkind.Of(cause) == errkind.QuotaExceeded { // A conflict would take the space that was refused.
-		return cause
+	t, path, source := f.table, unsaved.handle.getName().Path, unsaved.editor
+	unsaved.handle.isFailureUnlisted = false
+	t.Logger.Warn("a file was not saved", "path", path, "uid", unsaved.author.credentials.UID, "reason", unsaved.reason, "error", cause)
+	request := namespace.SaveRequest{Replaces: f.getNode(), Path: path, SourceIdentities: unsaved.sourceIdentities}
+	conflict := &unlistedConflict{sourceIndex: unsaved.sourceIndex}
+	if conflict.draft = t.Namespace.DraftConflict(unsaved.author.credentials, request, unsaved.reason, unsaved.winner); source != nil {
+		conflict.draft.Size = source.Size()
 	}
-	t, upload := f.table, f.upload
-	request := namespace.SaveRequest{Replaces: f.getNode(), Content: unsaved.content, Upload: upload, SourceIndex: unsaved.sourceIndex, Path: unsaved.handle.getName().Path,
-		SourceIdentities: unsaved.sourceIdentities}
-	keep := func(ctx context.Context) (id.Version, error) {
-		return t.Namespace.KeepUnsavedContent(ctx, unsaved.author.credentials, request, unsaved.reason, unsaved.winner)
+	if path == unsaved.handle.openPath {
+		conflict.draft.OpenIndex = unsaved.handle.openIndex
 	}
-	if unsaved.reason != namespace.ConflictFailed {
-		kept, err := keep(ctx)
-		if cause = namespace.DescribeKeptContent(cause, kept, err); !isTransient(err) {
-			return cause
-		}
+	if conflict.draft.Size == 0 && (unsaved.reason == namespace.ConflictKilled || unsaved.reason == namespace.ConflictStopped) {
+		return cause // Nobody has asked for a save, and no byte is lost.
 	}
-	upload.retain()
-	go func() {
-		defer upload.release()
-		ctx, cancel := context.WithTimeout(t.lifetime, keepTimeout)
+	defer f.group.editMu.shareAfter(0)()
+	if unsaved.reason == namespace.ConflictQuota { // The content would take the space that was refused.
+		source = nil
+	} else if source != nil {
+		flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 		defer cancel()
-		for upload.Wait(ctx) == nil {
-			if _, err := keep(ctx); !isTransient(err) || !goroutine.Sleep(ctx, keepRetryInterval) {
-				return
-			}
+		if content, err := source.Flush(flushContext); err == nil {
+			conflict.content, conflict.upload = content, f.upload
 		}
-	}()
-	return cause
+	}
+	isOutage := unsaved.reason == namespace.ConflictFailed && isTransient(cause)
+	if isFlushed := source == nil || conflict.upload != nil; !isOutage && (isFlushed || unsaved.reason == namespace.ConflictNoSpace) {
+		kept, err := t.listConflict(context.WithValue(ctx, pointer.OutagePolicyKey{}, pointer.FailInOutage), conflict)
+		if err == nil && kept.IsZero() {
+			return fmt.Errorf("%w; `pumalo conflicts` lists the save without its content", cause)
+		} else if !isTransient(err) {
+			return namespace.DescribeKeptContent(cause, kept, err)
+		}
+	}
+	if err := t.queueConflict(conflict, source); err != nil {
+		return namespace.DescribeKeptContent(cause, id.Version{}, err)
+	}
+	return fmt.Errorf("%w; `pumalo conflicts` will list the save once the cluster answers", cause)
 }
 
 func isTransient(err error) bool {

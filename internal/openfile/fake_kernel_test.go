@@ -146,6 +146,8 @@ func (k *fakeKernel) StorePages(fileID uint64, offset int64, data []byte) {
 	})
 }
 
+func (*fakeKernel) NotifyWatches(uint64) {}
+
 func (k *fakeKernel) CanMapDirectHandles() bool { return true }
 
 func (k *fakeKernel) ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error) {

@@ -1,8 +1,8 @@
 package openfile
 
 import (
-	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/filelock"
@@ -41,6 +41,8 @@ type heldLock struct {
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 	isWALConnection  bool
+	// hasFailedWALSave is set, under Table.mu alone, by failWALConnections.
+	hasFailedWALSave atomic.Bool
 }
 
 // fencesChildren is false for shared record locks, which an editor holds on its database for days.
@@ -95,7 +97,7 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelock.Session, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() || p.hasLostReservationLocked() {
+	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() {
 		return nil, filelock.ErrSessionLost
 	}
 	for _, lock := range p.listLocksLocked() {
@@ -108,15 +110,8 @@ func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelo
 }
 
 // getFencedCredentials returns the credentials for a change that caller makes now.
-func (t *Table) getFencedCredentials(ctx context.Context, caller Caller) (author, error) {
-	p := t.findProcess(caller, true)
-	if err := t.commitReservations(ctx, p); err != nil {
-		return author{}, err
-	}
-	return t.fenceCredentials(p, *caller.Credentials)
-}
-
-func (t *Table) fenceCredentials(p *process, credentials namespace.Credentials) (author, error) {
+func (t *Table) getFencedCredentials(caller Caller) (author, error) {
+	p, credentials := t.findProcess(caller, true), *caller.Credentials
 	t.waitForLostLocks(p)
 	session, err := t.findLockSession(p, nil)
 	credentials.LockSession = session
@@ -124,8 +119,8 @@ func (t *Table) fenceCredentials(p *process, credentials namespace.Credentials) 
 }
 
 // GetFencedCredentials returns the credentials with which caller may change a directory.
-func (t *Table) GetFencedCredentials(ctx context.Context, caller Caller) (*namespace.Credentials, error) {
-	fenced, err := t.getFencedCredentials(ctx, caller)
+func (t *Table) GetFencedCredentials(caller Caller) (*namespace.Credentials, error) {
+	fenced, err := t.getFencedCredentials(caller)
 	return fenced.credentials, err
 }
 

@@ -21,6 +21,8 @@ type fileGroup struct {
 	adoptedIdentity atomic.Pointer[id.Identity]
 	// deferred is nil once the file's name is committed. It ends under both editMu and Table.mu.
 	deferred *deferredCreate
+	// discardCause is set under Table.mu if the deferral has ended without a file.
+	discardCause error
 	// editMu serializes this peer's writes, saves and lock updates of the identity.
 	editMu editMutex
 	// commitCount is odd during a commit.
@@ -102,6 +104,8 @@ type openState struct {
 	changeSets []*changeSet
 	appends    *appendBuffer
 	kernelSize kernelSize
+	// modeAfterWrites is the mode that a chmod has set since the last write, or zero.
+	modeAfterWrites uint32
 }
 
 // State is what a File shows at one moment.
@@ -248,6 +252,7 @@ func (f *File) isDiverged() bool { return f.view == viewDiverged }
 // recordModification updates the view and the times after a write with credentials.
 func (f *File) recordModification(credentials *namespace.Credentials) {
 	f.updateView(tree.Node{}, f.isDiverged())
+	f.modeAfterWrites = 0
 	now := f.table.tree.Now()
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()

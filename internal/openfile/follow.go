@@ -105,7 +105,7 @@ func (f *File) tryExtend(ctx context.Context, node tree.Node) bool {
 	case isAdopted:
 		t.Kernel.InvalidateAttributes(f.ID)
 		return true
-	case f.editor != nil || node.Root.Sequence <= state.Node.Root.Sequence:
+	case f.editor != nil || f.appends != nil && f.appends.wasRead.Load() || node.Root.Sequence <= state.Node.Root.Sequence:
 		return false
 	}
 	content, extends := state.Node.Root.Content, false

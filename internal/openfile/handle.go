@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -58,6 +59,9 @@ type Handle struct {
 	getName     func() Name
 	directory   id.Identity // that had the name at the open
 	openTime    time.Time
+	// openIndex is the newest commit that the peer knew when it opened the file at openPath.
+	openIndex id.CommitIndex
+	openPath  string
 	// initialBase is the opener's base for the name, from before the open read the current version.
 	initialBase base
 
@@ -85,10 +89,12 @@ type Handle struct {
 	// hadDescriptor reports any close. The kernel releases the handle without one if its opener is killed during the open.
 	hadDescriptor bool
 	changes       *changeSet
-	// logOffset is the descriptor's offset after its last append to a log.
+	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change.
 	logOffset int64
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.
 	failure error
+	// isFailureUnlisted reports that failure has discarded the handle's new file, and that no conflict says so yet.
+	isFailureUnlisted bool
 }
 
 func (h *Handle) isWritable() bool { return h.intent.Writes }
@@ -128,11 +134,9 @@ func (h *Handle) PrepareRead(ctx context.Context) error {
 	if err := h.checkVersion(); err != nil || !h.intent.Reads || view != viewClean || !previous.HasUnsavedContent {
 		return err
 	}
-	f.group.editMu.Lock()
-	err := f.settleAppends(ctx)
-	f.group.editMu.Unlock()
-	if err != nil || h.GetState().Size == previous.Size {
-		return err
+	unlock := f.lockForReading(ctx)
+	if unlock(); h.GetState().Size == previous.Size {
+		return nil
 	}
 	return f.replacePages(ctx, previous.Node.Root.Content.Size)
 }
@@ -164,29 +168,34 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 }
 
 func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+	var appended []byte
 	state, view := f.getView()
 	if view != viewClean || (state.HasUnsavedContent && offset+int64(length) > state.Node.Root.Content.Size) {
-		f.group.editMu.Lock()
-		defer f.group.editMu.Unlock()
-		if err := f.settleAppends(ctx); err != nil {
-			return nil, err
-		}
+		unlock := f.lockForReading(ctx)
+		defer unlock()
 		if state, _ = f.getView(); f.editor != nil {
 			count, err := f.editor.ReadAt(ctx, buffer[:length], offset)
 			return [][]byte{buffer[:count]}, tree.ClassifyBlockError(err)
 		}
+		appended = f.readAppends(offset, length)
 	}
 	parts, err := f.table.tree.Versions.ReadSlices(ctx, state.Node.Root.Content, offset, length)
+	if len(appended) > 0 {
+		parts = append(slices.Clip(parts), appended)
+	}
 	return parts, tree.ClassifyBlockError(err)
 }
 
 // Seek returns the offset of the next data or hole at or after offset, which is inside the file.
 func (h *Handle) Seek(ctx context.Context, offset int64, findHole bool) (int64, error) {
 	f := h.file
-	f.group.editMu.Lock()
-	defer f.group.editMu.Unlock()
-	if err := f.settleAppends(ctx); err != nil {
-		return 0, err
+	unlock := f.lockForReading(ctx)
+	defer unlock()
+	if f.appends != nil { // A file system may report a hole as data.
+		if findHole {
+			return h.GetState().Size, nil
+		}
+		return offset, nil
 	}
 	content, err := f.flushView(ctx)
 	if err != nil {

@@ -30,7 +30,7 @@ var (
 )
 
 func newCredentials(uid uint32) *namespace.Credentials {
-	return &namespace.Credentials{UID: uid, GID: uid, User: fmt.Sprint("user", uid), IsMount: true}
+	return &namespace.Credentials{UID: uid, GID: uid, User: fmt.Sprint("user", uid)}
 }
 
 func createNode(t *testing.T, peer *namespace.Namespace, name string, node namespace.NewNode) tree.Node {
@@ -46,6 +46,7 @@ func (*passiveWorkstation) InvalidateAttributes(uint64)                 {}
 func (*passiveWorkstation) InvalidatePages(uint64, int64)               {}
 func (*passiveWorkstation) ResetPages(uint64, int64)                    {}
 func (*passiveWorkstation) StorePages(uint64, int64, []byte)            {}
+func (*passiveWorkstation) NotifyWatches(uint64)                        {}
 func (*passiveWorkstation) CanMapDirectHandles() bool                   { return true }
 func (*passiveWorkstation) WasKilled(uint32) bool                       { return false }
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }

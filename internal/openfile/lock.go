@@ -32,7 +32,7 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	if err := f.commitDeferred(ctx); err != nil {
 		return nil, err
 	}
-	locker, err := t.getFencedCredentials(ctx, caller)
+	locker, err := t.getFencedCredentials(caller)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +123,9 @@ func (r *LockRequest) Finish(ctx context.Context) error {
 		if r.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx); r.lock.ExcludesOtherCaches {
 			err = r.Try(ctx)
 		}
+	}
+	if err == nil && r.lock.ExcludesOtherCaches {
+		err = f.checkNewWALConnection()
 	}
 	if err != nil && r.isFirst {
 		f.group.editMu.Lock()

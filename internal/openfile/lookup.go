@@ -162,10 +162,11 @@ func (f *File) catchUp(ctx context.Context, node tree.Node) {
 	}
 }
 
+// waitForCommit waits for a running commit, unless that is slow.
 func (g *fileGroup) waitForCommit() {
 	if g.commitCount.Load()%2 == 1 {
-		g.editMu.Lock()
-		defer g.editMu.Unlock()
+		_, unlock := g.editMu.lockOrShare()
+		unlock()
 	}
 }
 
@@ -190,6 +191,30 @@ func waitForHandles(handles []*Handle, timeout time.Duration) {
 			return
 		}
 	}
+}
+
+// notifyWatchesLocked reports a save through saved to the watches of the other Files, for which the kernel raises no event.
+func (g *fileGroup) notifyWatchesLocked(saved *File) {
+	for _, file := range g.files {
+		if file != saved {
+			file.referenceCount++
+			go func() {
+				defer file.Forget(1)
+				file.table.Kernel.NotifyWatches(file.ID)
+			}()
+		}
+	}
+}
+
+// Retain adds a reference to the File, and reports false if it has none left.
+func (f *File) Retain() bool {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if f.referenceCount == 0 {
+		return false
+	}
+	f.referenceCount++
+	return true
 }
 
 // Forget drops count references to the File.

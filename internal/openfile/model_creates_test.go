@@ -59,16 +59,7 @@ func (o *oracle) checkCreates(s *step, d *descriptionRecord) {
 	if d != nil && d.intent.IsNew && d.intent.Truncates && d.file.node.Exists() && !strings.HasSuffix(d.name, ".log") {
 		o.reportViolation("visible empty file", "%s exists before its first save", d.name)
 	}
-	// An exclusive create holds its name against every open that begins after it.
-	for _, other := range o.descriptions {
-		isMissed := errkind.Of(s.err) == errkind.NotFound || (d != nil && d.intent.IsNew)
-		if isMissed && other != d && other.name == s.name && other.intent.IsExclusive && other.isUncommitted() && !o.hasLostLock(other.opener) {
-			o.reportViolation("two winners", "#%d has created %s exclusively", other.id, s.name)
-		}
+	if d != nil && d.intent.IsExclusive && !d.file.node.Exists() {
+		o.reportViolation("two winners", "the exclusive create of %s has returned, and the name is unused on other peers", d.name)
 	}
-}
-
-// hasLostLock reports whether a change of p may have been fenced.
-func (o *oracle) hasLostLock(p *fakeProcess) bool {
-	return slices.Contains(o.kernelsWithLostSession, p.kernel)
 }

@@ -344,7 +344,7 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 	}
 	d.file.failedPeers = nil
 	isLog := strings.HasSuffix(d.name, ".log")
-	record := &writeRecord{time: time.Now(), writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && !d.intent.Reads)}
+	record := &writeRecord{time: time.Now(), writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && (!d.intent.Reads || d.intent.Truncates))}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
 		record.guards = slices.DeleteFunc(slices.Clone(o.locks), func(held *lockRecord) bool {
 			// The parent of an orphan cannot be found.

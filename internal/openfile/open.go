@@ -75,6 +75,7 @@ type opening struct {
 func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName func() Name, readCurrent func() (tree.Node, error)) (*Handle, error) {
 	t, name := f.table, getName()
 	o := opening{threadID: caller.ThreadID, Handle: &Handle{file: f, intent: intent, credentials: caller.Credentials, getName: getName, directory: name.Directory, openTime: time.Now()}}
+	o.openIndex, o.openPath = t.tree.Ring.GetObservedIndex(), name.Path
 	if o.opener = t.findProcess(caller, intent.Writes); intent.Writes {
 		t.waitForLostLocks(o.opener)
 	}
@@ -92,7 +93,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	}
 	if !intent.Writes {
 		o.rule = t.Namespace.GetCachedSaveRules().Classify(name.Name)
-	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials.UID, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current); err != nil {
+	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current); err != nil {
 		return nil, err
 	} else if err := o.checkBase(ctx, name); err != nil {
 		return nil, err
@@ -152,6 +153,10 @@ func (o *opening) addHandleToBusyFile(ctx context.Context, caller Caller, name N
 // addHandle fails with errFileBusy if the File cannot serve the open while it has its present handles.
 func (o *opening) addHandle(ctx context.Context, name Name) error {
 	f, t := o.file, o.file.table
+	if o.intent.Writes { // Readers need openMu, so a writer waits for a slow commit without it.
+		f.group.editMu.Lock()
+		f.group.editMu.Unlock() //nolint:staticcheck // The critical section is empty on purpose.
+	}
 	f.openMu.Lock()
 	defer f.openMu.Unlock()
 	cache, isOnlyHandle, err := o.attachHandle(ctx)

@@ -92,11 +92,12 @@ var plantedFaults = []plantedFault{
 	{"a close leaves an empty new file uncommitted", "lost create", 11, []patch{
 		{"deferred_commit.go", "!d.wasKilled {", "!$planted && $0"},
 	}},
-	{"an exclusive create reserves nothing", "two winners", 0, []patch{
-		{"deferred.go", "if intent.IsExclusive {", "if !$planted && intent.IsExclusive {"},
+	{"an exclusive create is deferred", "two winners", 0, []patch{
+		{"deferred.go", "if intent.IsExclusive || !intent.Truncates",
+			"if (!$planted && intent.IsExclusive) || (!intent.Truncates && !intent.IsExclusive)"},
 	}},
 	{"a new file overwrites one that was created meanwhile", "silent overwrite", 24, []patch{
-		{"deferred_commit.go", "if existing.Root.Content.Size > 0", "$0 && !$planted"},
+		{"deferred_adoption.go", "if existing.Root.Content.Size > 0", "$0 && !$planted"},
 	}},
 	{"a released file keeps its upload", "leak", 0, []patch{
 		{"handle.go", "closed.discardEditor()", "if !$planted { $0 }"},

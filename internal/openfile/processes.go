@@ -32,9 +32,6 @@ type process struct {
 	bases baseTable
 	// locks are those that the process took, or that were taken through a handle that it opened.
 	locks []*heldLock
-	// reservations are the exclusive creates that are still deferred, and lostReservations the open handles of failed ones.
-	reservations     []*deferredCreate
-	lostReservations []*Handle
 	// orphanedLocks were held when an earlier run of the peer ended.
 	orphanedLocks []id.Identity
 

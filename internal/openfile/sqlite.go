@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
 )
 
 // The connections to an SQLite database in WAL mode hold only shared locks on it, and coordinate through a mapped file.
@@ -52,9 +54,81 @@ func (h *Handle) saveWAL(ctx context.Context, lockOwnerID uint64) error {
 	return t.savePlacedFile(ctx, lock.locker, log.node.Identity, func() error { return nil })
 }
 
+// A failed save takes back writes that SQLite has seen succeed, but only from one of the database, its log and its index. So
+// no connection may then write to any of them, and no new one may begin, until all have closed. The next one rebuilds
+// the index from what was saved, as after a power loss.
+
+var errWALSaveFailed = errkind.Unavailable.Errorf("a save of the SQLite database, its log or its index has failed; close every connection to it")
+
+// belongsToDatabase reports whether the handle is of the database that connection locks, or of its log or index.
+func (h *Handle) belongsToDatabase(connection *Handle) bool {
+	name, database := h.getName(), connection.getName()
+	return h.file.group == connection.file.group ||
+		(name.Directory == database.Directory && (name.Name == database.Name+"-wal" || name.Name == database.Name+"-shm"))
+}
+
+// failWALConnections follows the failure of the changes, and marks every connection to their database, if they have one.
+func (c *changeSet) failWALConnections() {
+	t := c.handle.file.table
+	var connections []*Handle
+	t.mu.Lock()
+	for _, lock := range appendMissing(c.author.listLocksLocked(), c.guards...) {
+		if lock.isWALConnection {
+			connections = append(connections, lock.handle)
+		}
+	}
+	t.mu.Unlock()
+	if index := slices.IndexFunc(connections, c.handle.belongsToDatabase); index >= 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for _, lock := range connections[index].file.group.locks {
+			lock.hasFailedWALSave.Store(lock.isWALConnection)
+		}
+	}
+}
+
+// checkWALConnections fails if guards has a marked connection to the handle's database.
+func (h *Handle) checkWALConnections(guards []*heldLock) error {
+	for _, lock := range guards {
+		if !lock.hasFailedWALSave.Load() {
+			continue
+		}
+		h.file.table.mu.Lock()
+		connection := lock.handle
+		h.file.table.mu.Unlock()
+		if h.belongsToDatabase(connection) {
+			return errWALSaveFailed
+		}
+	}
+	return nil
+}
+
+// checkNewWALConnection fails with errkind.WouldBlock, which is SQLITE_BUSY, while the database has a marked connection.
+func (f *File) checkNewWALConnection() error {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	for _, lock := range f.group.locks {
+		if lock.hasFailedWALSave.Load() {
+			return errkind.WouldBlock
+		}
+	}
+	return nil
+}
+
 // isLockedSQLiteJournal reports that changes are those of a transaction to its rollback journal. With
 // journal_mode=persist it overwrites that of the previous transaction, of which it has read only the header.
 func (h *Handle) isLockedSQLiteJournal(changes *changeSet) bool {
-	return strings.HasSuffix(h.getName().Name, "-journal") &&
-		slices.ContainsFunc(changes.guards, func(lock *heldLock) bool { return !lock.owner.isFlock })
+	return isJournalUnderLock(h.getName(), changes.guards)
+}
+
+// isLockedSQLiteJournal reports that the caller removes a journal during a transaction. It has rolled that journal back or
+// found it void, and neither reads every byte.
+func (c entryChange) isLockedSQLiteJournal(name Name) bool {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	return isJournalUnderLock(name, c.locks)
+}
+
+func isJournalUnderLock(name Name, locks []*heldLock) bool {
+	return strings.HasSuffix(name.Name, "-journal") && slices.ContainsFunc(locks, func(lock *heldLock) bool { return !lock.owner.isFlock })
 }

@@ -16,12 +16,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -36,6 +38,8 @@ type Kernel interface {
 	ResetPages(fileID uint64, size int64)
 	// StorePages puts data into the pages, and raises the kernel's size to its end.
 	StorePages(fileID uint64, offset int64, data []byte)
+	// NotifyWatches reports a save to the inotify watches of a File. The caller holds a reference to it, and no lock.
+	NotifyWatches(fileID uint64)
 	// CanMapDirectHandles reports whether a handle that bypasses the page cache supports shared mappings.
 	CanMapDirectHandles() bool
 }
@@ -64,7 +68,9 @@ type Config struct {
 	// BaseLogPath, if not empty, is a file in which the processes' bases outlive a restart of the peer. It is valid
 	// only for the boot that BootID names.
 	BaseLogPath, BootID string
-	Logger              *slog.Logger
+	// SpoolDirectory, if not empty, is where failed saves outlive a restart of the peer until they are listed as conflicts.
+	SpoolDirectory string
+	Logger         *slog.Logger
 }
 
 // Caller is the thread that makes a call. Its IDs are zero if they are unknown.
@@ -93,6 +99,7 @@ type Table struct {
 	cancel   context.CancelFunc
 	// removalMu is held for reading by each unlink and rename, until the handles of the removed file know of it.
 	removalMu sync.RWMutex
+	unlisted  conflictQueue
 
 	mu         sync.Mutex
 	lastFileID uint64
@@ -114,11 +121,17 @@ func New(config Config) (*Table, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	t := &Table{Config: config, tree: config.Namespace.Tree, groups: map[id.Identity]*fileGroup{}, retries: map[uint32]*openRetry{}}
 	t.deferredCreates = map[id.Identity]map[string]*deferredCreate{}
+	t.unlisted.added = goroutine.NewSignal()
+	if err := t.loadSpool(); err != nil {
+		return nil, fmt.Errorf("load the unsaved files in %q: %w", t.SpoolDirectory, err)
+	}
 	if err := t.processes.initialize(config); err != nil {
 		return nil, err
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	context.AfterFunc(t.lifetime, t.tree.OnPurge(t.removePurgedSpoolFiles))
 	go t.sweepProcesses()
+	go t.listQueuedConflicts()
 	return t, nil
 }
 
@@ -160,6 +173,9 @@ func (f *File) keepUnsavedWrites(ctx context.Context) error {
 		return nil
 	}
 	err := f.saveAppends(ctx)
+	if f.appends != nil {
+		err = f.failAppends(ctx, err, tree.Node{})
+	}
 	for len(f.changeSets) > 0 {
 		f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)
 	}
@@ -190,6 +206,6 @@ func (t *Table) loadVersion(ctx context.Context, node tree.Node) (tree.Node, err
 		return node, errkind.NotFound // The transaction that created the file also deleted it.
 	}
 	var err error
-	node.Root, err = t.tree.Versions.LoadRoot(ctx, node.Pointer.Version)
-	return node, tree.ClassifyBlockError(err)
+	node.Root, err = t.tree.LoadRoot(ctx, node.Pointer.Version)
+	return node, err
 }

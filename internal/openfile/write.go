@@ -62,8 +62,9 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	switch {
 	case h.Caching == BypassPages:
 		f.invalidateReaderPages(min(offset, actualOffset))
-	case actualOffset != offset:
-		// The kernel has put the bytes at an outdated size, and holds those pages locked until this call returns.
+	case err != nil, actualOffset != offset:
+		// The kernel has cached bytes that were refused, or put them at an outdated size. It may hold those pages locked
+		// until this call returns.
 		go f.table.Kernel.InvalidatePages(f.ID, min(offset, actualOffset))
 	}
 	return err
@@ -228,9 +229,12 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	}
 	writer := author{h.opener, h.credentials}
 	if change.writer != nil {
-		writer.process = change.writer
+		writer.process, h.logOffset = change.writer, -1
 	}
 	guards, sharedLocks := h.findGuards(writer.process, change.affected)
+	if err := h.checkWALConnections(guards); err != nil {
+		return err
+	}
 	if h.failure != nil {
 		sharedLocks = nil
 	}
@@ -246,10 +250,12 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 			return f.failChanges(ctx, changes, err, tree.Node{})
 		}
 	}
-	err := change.apply(f.editor)
-	if err == nil && changes.editor != nil {
-		err = change.apply(changes.editor)
-	}
+	var err error
+	f.group.waitForCluster(func() {
+		if err = change.apply(f.editor); err == nil && changes.editor != nil {
+			err = change.apply(changes.editor)
+		}
+	})
 	if err = tree.ClassifyBlockError(err); errkind.Of(err) == errkind.TooLarge || errkind.Of(err) == errkind.Invalid {
 		return err // The editor refused the arguments and changed nothing.
 	} else if err != nil {
@@ -268,8 +274,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 }
 
 // checkQuota fails if a save of byteCount new bytes would, which keeps an endless write from filling the cluster.
-func (h *Handle) checkQuota(ctx context.Context, byteCount int64) error {
-	return h.file.table.Namespace.Policy.CheckWrite(ctx, h.credentials.UID, h.directory, byteCount)
+func (h *Handle) checkQuota(ctx context.Context, byteCount int64) (err error) {
+	h.file.group.waitForCluster(func() { err = h.file.table.Namespace.Policy.CheckWrite(ctx, h.credentials, h.directory, byteCount) })
+	return err
 }
 
 func appendMissing[Value comparable](values []Value, added ...Value) []Value {

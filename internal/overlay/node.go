@@ -95,6 +95,7 @@ type Node struct {
 		probes            map[uint64]*probeCall // in flight, by target session
 		gateway           string                // for the next position check
 		multicastHandlers map[string]MulticastHandler
+		relayedMethods    map[uint32]*rpc.Method
 	}
 }
 
@@ -116,7 +117,7 @@ func New(config Config) *Node {
 	}
 	n.table = newTable(n.self, n.probeSignal, n.routeSignal)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.mu.probes = map[uint64]*probeCall{}
+	n.mu.probes, n.mu.relayedMethods = map[uint64]*probeCall{}, map[uint32]*rpc.Method{}
 	n.mu.multicastHandlers = map[string]MulticastHandler{joinTopic: n.handleJoinAnnouncement}
 	n.markJoined = sync.OnceFunc(func() {
 		close(n.joined)
@@ -131,6 +132,7 @@ func New(config Config) *Node {
 	rpc.Handle(config.Transport, locateMethod, n.handleLocate)
 	rpc.Handle(config.Transport, multicastMethod, n.handleMulticast)
 	rpc.Handle(config.Transport, leaveMethod, n.handleLeave)
+	rpc.Handle(config.Transport, relayMethod, n.handleRelay)
 	return n
 }
 

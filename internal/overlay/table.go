@@ -135,6 +135,16 @@ func (t *table) findEntryLocked(nodeID ID) *neighbor {
 	return nil
 }
 
+// findMember returns the entry for nodeID, even a suspect one, or nil.
+func (t *table) findMember(nodeID ID) *member {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if entry := t.findEntryLocked(nodeID); entry != nil {
+		return entry.member
+	}
+	return nil
+}
+
 // findSessionLocked returns the entry of this run of target, or nil.
 func (t *table) findSessionLocked(target *member) *neighbor {
 	if entry := t.findEntryLocked(target.ID); entry != nil && entry.session == target.session {

@@ -28,3 +28,6 @@ func EncodeTombstones(tombstones []Tombstone) []byte {
 
 // Purged is the pointer that Ring.ReadAt returns for a purged identity, at every commit index.
 var Purged = Pointer{UnixNano: -1}
+
+// ErasureKey is the key of the record that demands an erasure of every peer. Each transaction with tombstones writes it.
+const ErasureKey = "gc/erasure"

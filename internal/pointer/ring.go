@@ -28,6 +28,7 @@ type Retained struct {
 //
 // Calls wait through a failover until ctx ends. A call that needs a majority fails with errkind.Unavailable: within
 // seconds of the start of an outage if current reads continue, and otherwise once that has lasted for the peer's timeout.
+// CheckMajority and the reads of records instead follow the OutagePolicy of ctx.
 type Ring interface {
 	// Read returns the current pointers of identities, all as of the returned index. It is linearizable: it
 	// reflects every commit that was acknowledged before the call. identities may be empty. It needs a majority, or a
@@ -61,6 +62,9 @@ type Ring interface {
 	// ObserveCommit records a commit index that another peer has reported, for GetLastKnown.
 	ObserveCommit(index id.CommitIndex)
 
+	// GetObservedIndex returns the newest commit index that this client has observed, without a network call.
+	GetObservedIndex() id.CommitIndex
+
 	// GetClock returns the commit clock of the newest reachable member. It advances by periodic ticks, also
 	// while nothing is committed, and stops without a majority.
 	GetClock(ctx context.Context) (time.Time, error)
@@ -92,6 +96,8 @@ type Ring interface {
 	// partitions together list every version that was current, in retained history or pinned at index and is still
 	// retained, and may list later ones. It needs no majority.
 	ScanRetained(ctx context.Context, index id.CommitIndex, partition, partitionCount int, cursor []byte) (Retained, error)
+	// ScanIdentities pages likewise through the identities of those versions. It may repeat some.
+	ScanIdentities(ctx context.Context, index id.CommitIndex, cursor []byte) (identities []id.Identity, next []byte, err error)
 }
 
 // LaggingError reports the newest commit index of the reachable members, which is older than one that was observed.

@@ -5,80 +5,69 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
 	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
-
-// Entry is a name in a directory. The zero value is none.
-type Entry struct {
-	Directory id.Identity
-	Name      string
-}
-
-// Effect is what a mutation is about to do to one file or directory.
-type Effect struct {
-	UID  uint32
-	User string
-	// Before does not exist if the node is new. After is nil if it is deleted; its link count and parent may not be final.
-	Before tree.Node
-	After  *version.Root
-	// From is the entry that the node loses, and To the one that it gains.
-	From, To Entry
-	// Directory has a name of the node, if the caller knows one. It stands in for a parent that Before does not record.
-	Directory id.Identity
-}
-
-func (e *Effect) getRoot() *version.Root {
-	if e.After != nil {
-		return e.After
-	}
-	return e.Before.Root
-}
-
-func (e *Effect) isDirectory() bool { return e.getRoot().Kind == version.KindDirectory }
 
 // admission has the decisions about one transaction. It implements tree.Supervisor.
 type admission struct {
 	enforcer *Enforcer
+	change   *tree.Change
 	table    *Table
 	// mutations has the effects of each admitted mutation, for a decision on a newer table.
 	mutations [][]Effect
 	// isConfirmed is set once the table has been refreshed for a refusal, and isOutdated if that has reversed an admission.
 	isConfirmed, isOutdated bool
+	isSent                  bool
 	sendTime                time.Duration
+	restoreUsages           restoreUsages
+	// isCorrected has the quotas about which the accountant has been asked.
+	isCorrected map[*quotaState]bool
+	// reservations are those of the attempt to commit that is in flight.
+	reservations []reservation
 	decisions
 }
 
 // decisions follow from the table and the admitted effects.
 type decisions struct {
-	edit           Edit
-	newDirectories map[id.Identity]scope
-	fileCheckouts  map[id.Identity]*policypb.Checkout // for layout.files
-	deltas         []Delta
-	growth         growthList
+	edit Edit
+	// extendsCheckout states that a directory moves into a checkout, which other peers learn only from the new table.
+	extendsCheckout bool
+	newDirectories  map[id.Identity]scope
+	// nameCheckouts has those of the drafted files, as far as that can matter.
+	nameCheckouts map[id.Identity][]*policypb.Checkout
+	deltas        []Delta
+	growth        growthList
+	// checkedBytes has the growth that each quota has been found to have space for.
+	checkedBytes   map[id.Identity]int64
+	restoreSamples map[id.Identity]restoreSample // by quota
 }
 
-// Admit is the last check of a mutation. It makes the commit of change conditional on its decision, and records
+// Admit is the last check of a mutation by caller. It makes the commit of change conditional on its decision, and records
 // nothing if it refuses.
-func (e *Enforcer) Admit(ctx context.Context, change *tree.Change, effects []Effect) error {
+func (e *Enforcer) Admit(ctx context.Context, caller Caller, change *tree.Change, effects []Effect) error {
 	a, _ := change.Supervisor.(*admission)
 	if a == nil {
-		a = &admission{enforcer: e, table: e.table.Load()}
+		a = &admission{enforcer: e, change: change, table: e.table.Load()}
 		change.Supervisor = a
 	}
 	err := a.decide(ctx, effects)
 	if isRefusal(err) && !a.isConfirmed {
-		a.isConfirmed = true
-		return e.confirmRefusal(ctx, func(table *Table) error {
+		if a.isConfirmed = true; effects[0].IsRestore && errkind.Of(err) == errkind.QuotaExceeded {
+			goroutine.Sleep(ctx, reportDelay) // Another peer may have just deleted the files.
+			a.restoreUsages = restoreUsages{}
+		}
+		return e.confirmRefusal(ctx, caller, func(table *Table) error {
 			a.isOutdated = a.decideAgain(ctx, table) != nil
 			return a.decide(ctx, effects)
 		})
 	}
 	e.countRefusal(err)
-	return err
+	return e.DescribeRefusal(ctx, caller, err)
 }
 
 // decide checks all effects before it records any.
@@ -86,11 +75,15 @@ func (a *admission) decide(ctx context.Context, effects []Effect) error {
 	if a.table.revision != 0 {
 		verdicts := make([]verdict, len(effects))
 		for index := range effects {
-			if err := a.judge(ctx, &effects[index], &verdicts[index]); err != nil {
+			var partner id.Identity // in an exchange
+			if len(effects) == 2 && effects[1].gainsName() {
+				partner = effects[1-index].Before.Identity
+			}
+			if err := a.judge(ctx, &effects[index], &verdicts[index], partner); err != nil {
 				return err
 			}
 		}
-		if err := a.checkGrowth(effects[0].UID, verdicts); err != nil {
+		if err := a.checkGrowth(ctx, effects, verdicts); err != nil {
 			return err
 		}
 		for index := range effects {
@@ -103,6 +96,9 @@ func (a *admission) decide(ctx context.Context, effects []Effect) error {
 
 func (a *admission) decideAgain(ctx context.Context, table *Table) error {
 	mutations := a.mutations
+	if table != a.table {
+		a.restoreUsages = restoreUsages{} // They lack the new charges.
+	}
 	a.table, a.mutations, a.decisions = table, nil, decisions{}
 	for _, effects := range mutations {
 		if err := a.decide(ctx, effects); err != nil {
@@ -114,49 +110,68 @@ func (a *admission) decideAgain(ctx context.Context, table *Table) error {
 
 // verdict is what is known about an admissible effect.
 type verdict struct {
-	// source and destination are the scopes of the node's directories before and after. Without a move they are equal.
-	source, destination scope
-	// fileCheckout is that of a file before the effect, where that matters.
-	fileCheckout *policypb.Checkout
+	before, after placement
+	listings      []listing
+	// isRecorded states that a new link leaves the file's record complete.
+	isRecorded bool
+	// movesQuota states that a directory with a quota gets other ancestors.
+	movesQuota bool
 	charge
 }
 
 func (a *admission) findScope(ctx context.Context, directory id.Identity) (scope, error) {
-	if found, isNew := a.newDirectories[directory]; isNew || directory.IsZero() || len(a.table.checkouts)+len(a.table.quotas) == 0 {
+	if found, isNew := a.newDirectories[directory]; isNew || len(a.table.checkouts)+len(a.table.quotas) == 0 {
 		return found, nil
 	}
 	return a.table.layout.findScope(ctx, a.enforcer.tree, directory)
 }
 
-func (a *admission) judge(ctx context.Context, effect *Effect, v *verdict) (err error) {
-	source, destination := effect.getDirectories()
-	if v.source, err = a.findScope(ctx, source); err != nil {
+func (a *admission) judge(ctx context.Context, effect *Effect, v *verdict, partner id.Identity) (err error) {
+	v.isRecorded = !effect.hasUnrecordedNames() && a.enforcer.tree.RecordsLinks()
+	if effect.hasUnrecordedNames() || effect.movesDirectory() {
+		a.enforcer.RepairCheckouts(ctx, a.table) // A repair changes the head, so the commit then decides again.
+	}
+	v.before.directories, v.after.directories = effect.getDirectories()
+	if err := v.before.findScopes(ctx, a.findScope); err != nil {
 		return err
 	}
-	if v.destination = v.source; destination != source {
-		if v.destination, err = a.findScope(ctx, destination); err != nil {
-			return err
-		}
+	if slices.Equal(v.before.directories, v.after.directories) {
+		v.after = v.before
+	} else if err := v.after.findScopes(ctx, a.findScope); err != nil {
+		return err
 	}
 	if err := a.checkCheckouts(ctx, effect, v); err != nil {
 		return err
 	}
-	if err := a.table.checkQuotaDirectory(effect); err != nil || !a.table.IsAccounting() {
+	if err := a.checkQuotaDirectory(ctx, effect, v); err != nil || !a.table.IsAccounting() {
 		return err
 	}
-	v.charge, err = computeCharge(ctx, a.enforcer.tree.Versions, effect)
-	return err
+	if v.charge, err = computeCharge(ctx, a.enforcer.tree.Versions, effect); err != nil {
+		return err
+	}
+	if effect.movesDirectory() {
+		return a.measureMove(ctx, effect, v, partner)
+	}
+	if effect.IsRestore && (v.addsData || effect.gainsName()) {
+		a.measureRestore(ctx, effect, v)
+	}
+	return nil
 }
 
 func (a *admission) record(effect *Effect, v *verdict) {
 	identity := effect.getRoot().Identity
-	switch after := v.destination.enter(effect.To.Name); {
+	switch target := v.after.enter(effect.To); {
 	case !effect.isDirectory():
-		a.recordFileCheckout(effect, v)
+		if v.before.hasCheckedOutSibling() || v.after.hasCheckedOutSibling() {
+			a.nameCheckouts = setValue(a.nameCheckouts, identity, v.after.nameCheckouts)
+		}
 	case !effect.Before.Exists():
-		a.newDirectories = setValue(a.newDirectories, identity, after)
-	case effect.To != Entry{} && !after.equals(v.source.enter(effect.From.Name)):
-		a.edit.hasMove = true
+		a.newDirectories = setValue(a.newDirectories, identity, target)
+	case effect.gainsName() && (v.movesQuota || !target.equals(v.before.enter(effect.From))):
+		a.edit.hasMove, a.extendsCheckout = true, a.extendsCheckout || target.checkout != nil || target.node != nil
+	}
+	for _, added := range v.listings {
+		a.edit.applyNestedListing(a.table, added)
 	}
 	if a.table.IsAccounting() {
 		a.deltas = v.appendDeltas(a.deltas, effect)
@@ -164,9 +179,9 @@ func (a *admission) record(effect *Effect, v *verdict) {
 	}
 }
 
-func setValue[Value any](values map[id.Identity]Value, key id.Identity, value Value) map[id.Identity]Value {
+func setValue[Key comparable, Value any](values map[Key]Value, key Key, value Value) map[Key]Value {
 	if values == nil {
-		values = map[id.Identity]Value{}
+		values = map[Key]Value{}
 	}
 	values[key] = value
 	return values
@@ -174,10 +189,36 @@ func setValue[Value any](values map[id.Identity]Value, key id.Identity, value Va
 
 // AppendWrites implements tree.Supervisor.
 func (a *admission) AppendWrites(writes []pointer.RecordWrite) ([]pointer.RecordWrite, error) {
-	if a.sendTime = a.enforcer.readClock(); a.isOutdated {
+	if a.isSent, a.sendTime = true, a.enforcer.readClock(); a.isOutdated {
 		return nil, tree.ErrRetry
 	}
-	return a.edit.appendWrites(writes, a.table), nil
+	edit := a.edit
+	for _, grown := range a.growth {
+		byteCount := a.getNetBytes(grown)
+		if byteCount <= 0 {
+			continue
+		}
+		reserved, doesFit := a.table.quotas[grown.quota].reserveBytes(byteCount, min(byteCount, a.checkedBytes[grown.quota]))
+		if !doesFit { // Another commit of this peer has taken the space since the decision.
+			a.ObserveFailure(tree.ErrRetry)
+			return nil, tree.ErrRetry
+		}
+		if a.reservations = append(a.reservations, reserved); reserved.charged != nil {
+			edit.SetQuota(grown.quota, reserved.charged)
+		}
+	}
+	return edit.appendWrites(writes, a.table), nil
+}
+
+// ObserveFailure implements tree.Supervisor.
+func (a *admission) ObserveFailure(err error) {
+	isUnknown := errkind.Of(err) == errkind.OutcomeUnknown
+	for _, reserved := range a.reservations {
+		reserved.abort(isUnknown)
+	}
+	if a.reservations = nil; isUnknown && len(a.deltas) > 0 {
+		a.enforcer.reportDeltas(0, []Delta{NewCountRequest()})
+	}
 }
 
 // ResolveConflict implements tree.Supervisor. A large change that was built again after each checkout might never commit.
@@ -202,15 +243,34 @@ func (a *admission) ObserveCommit(change *tree.Change, commit pointer.Commit) {
 	for directory, created := range a.newDirectories {
 		a.table.layout.scopes.Set(directory, created)
 	}
-	for file, checkout := range a.fileCheckouts {
+	for file, checkouts := range a.nameCheckouts {
 		if saved := change.GetResult(file); saved.Exists() {
-			a.table.layout.files.Set(saved.Pointer.Version, checkout)
+			a.table.layout.files.Set(saved.Pointer.Version, checkouts)
 		}
 	}
-	for _, grown := range a.growth {
-		a.table.quotas[grown.quota].addOwnBytes(grown.byteCount)
+	var changed []*quotaState
+	for _, reserved := range a.reservations {
+		if reserved.charged != nil {
+			changed, a.deltas[len(a.deltas)-1].CompletesCharge = append(changed, reserved.quota), true
+		}
 	}
 	if len(a.deltas) > 0 {
-		a.enforcer.report(commit.Index, a.deltas)
+		a.enforcer.reportDeltas(commit.Index, a.deltas)
+	}
+	for _, reserved := range a.reservations { // A correction that starts from now on includes the deltas.
+		reserved.commit()
+	}
+	a.reservations = nil
+	for _, grown := range a.growth {
+		q, byteCount := a.table.quotas[grown.quota], a.getNetBytes(grown)
+		if byteCount < 0 && q.releaseBytes(-byteCount) || byteCount <= 0 && a.edit.hasMove { // A directory leaves unmeasured.
+			changed = append(changed, q)
+		}
+	}
+	for _, q := range changed {
+		q.announceUsage(context.Background(), a.enforcer)
+	}
+	if a.extendsCheckout {
+		WaitForPeers(context.Background())
 	}
 }

@@ -23,7 +23,7 @@ import (
 
 const (
 	// tableLifetime is how long after its last confirmation a table decides about an open, which commits nothing. The
-	// commands wait that long after their commit, so an open that follows one is refused at once.
+	// commands, and a move into a checkout, wait that long after their commit, so an open that follows one is refused at once.
 	tableLifetime = 250 * time.Millisecond
 	// earlyRefreshTimeout limits how long an open waits for a newer table.
 	earlyRefreshTimeout = 2 * time.Second
@@ -38,13 +38,18 @@ type Enforcer struct {
 	creationTime     time.Time
 	refreshLock      chan struct{}
 
-	reportUsage atomic.Pointer[func(id.CommitIndex, []Delta)]
-	refusals    *prometheus.CounterVec
+	// repairLock guards nextRepairTime, which is a result of readClock.
+	repairLock     chan struct{}
+	nextRepairTime time.Duration
+
+	accountant atomic.Pointer[Accountant]
+	refusals   *prometheus.CounterVec
 }
 
 // New returns an Enforcer that assumes an empty table until the ring corrects it. metrics may be nil.
 func New(source *tree.Tree, metrics prometheus.Registerer) *Enforcer {
-	e := &Enforcer{tree: source, creationTime: time.Now().Add(-time.Hour), refreshLock: make(chan struct{}, 1)}
+	e := &Enforcer{tree: source, creationTime: time.Now().Add(-time.Hour)}
+	e.refreshLock, e.repairLock = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.table.Store(&Table{})
 	e.refusals = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "pumalo_policy_refusals_total", Help: "Opens, writes and changes that this peer refused for a checkout or a quota.",
@@ -57,15 +62,20 @@ func New(source *tree.Tree, metrics prometheus.Registerer) *Enforcer {
 // IsInUse reports whether the cluster has ever had a checkout or a quota, as far as this peer knows.
 func (e *Enforcer) IsInUse() bool { return e.table.Load().revision != 0 }
 
-// SetUsageReporter makes report receive the usage of each commit, and no deltas after a refusal for a quota. It must not block.
-func (e *Enforcer) SetUsageReporter(report func(id.CommitIndex, []Delta)) {
-	e.reportUsage.Store(&report)
+// SetAccountant connects the accounting of usage.
+func (e *Enforcer) SetAccountant(accountant Accountant) { e.accountant.Store(&accountant) }
+
+func (e *Enforcer) reportDeltas(index id.CommitIndex, deltas []Delta) {
+	if accountant := e.accountant.Load(); accountant != nil {
+		(*accountant).ReportDeltas(index, deltas)
+	}
 }
 
-func (e *Enforcer) report(index id.CommitIndex, deltas []Delta) {
-	if report := e.reportUsage.Load(); report != nil {
-		(*report)(index, deltas)
+func (e *Enforcer) readUsage(ctx context.Context, query UsageQuery) (usage Usage, isKnown bool) {
+	if accountant := e.accountant.Load(); accountant != nil {
+		return (*accountant).ReadUsage(ctx, query)
 	}
+	return Usage{}, false
 }
 
 func (e *Enforcer) readClock() time.Duration { return time.Since(e.creationTime) }
@@ -118,7 +128,10 @@ func (e *Enforcer) readTable(ctx context.Context, known *Table) (*Table, error) 
 		}
 	} else {
 		records, err = e.tree.Ring.ListRecords(ctx, headKey, false)
-		known, records = &Table{}, slices.DeleteFunc(records, func(record pointer.Record) bool { return record.Key == headKey })
+		if err != nil {
+			return nil, err
+		}
+		return known.replaceRecords(heads[0], slices.DeleteFunc(records, func(record pointer.Record) bool { return record.Key == headKey }))
 	}
 	if err != nil {
 		return nil, err
@@ -169,13 +182,13 @@ func isRefusal(err error) bool {
 }
 
 // confirmRefusal runs check on the current table, after it has refused on an older one.
-func (e *Enforcer) confirmRefusal(ctx context.Context, check func(*Table) error) error {
+func (e *Enforcer) confirmRefusal(ctx context.Context, caller Caller, check func(*Table) error) error {
 	table, err := e.Refresh(ctx)
 	if err == nil {
 		err = check(table)
 	}
 	e.countRefusal(err)
-	return err
+	return e.DescribeRefusal(ctx, caller, err)
 }
 
 func (e *Enforcer) countRefusal(err error) {
@@ -183,12 +196,13 @@ func (e *Enforcer) countRefusal(err error) {
 		e.refusals.WithLabelValues("checkout").Inc()
 	} else if kind == errkind.QuotaExceeded {
 		e.refusals.WithLabelValues("quota").Inc()
-		e.report(0, nil) // That restarts the accountant, which notices when history expires.
+		e.reportDeltas(0, nil) // That restarts the accountant, which notices when history expires.
 	}
 }
 
-// CheckOpen fails if a commit by uid to file would be refused for a checkout or, if file is not committed yet, for a quota.
-func (e *Enforcer) CheckOpen(ctx context.Context, uid uint32, entry Entry, file tree.Node) error {
+// CheckOpen fails if a commit by caller to file would be refused for a checkout or, if file is not committed yet, for a quota.
+func (e *Enforcer) CheckOpen(ctx context.Context, caller Caller, entry Entry, file tree.Node) error {
+	uid := caller.GetUID()
 	check := func(table *Table) error {
 		if len(table.checkouts)+len(table.quotas) == 0 || entry.Directory.IsZero() {
 			return nil
@@ -197,23 +211,23 @@ func (e *Enforcer) CheckOpen(ctx context.Context, uid uint32, entry Entry, file 
 		if err == nil {
 			err = checkHolder(uid, parent.enter(entry.Name).checkout)
 		}
-		if err == nil && file.Exists() && file.Root.ParentDirectory.IsZero() {
-			err = checkHolder(uid, table.layout.parentlessFiles[file.Identity])
+		if err == nil && len(table.checkouts) > 0 && !file.Pointer.Version.IsZero() && file.Exists() && file.Root.ParentDirectory.IsZero() {
+			err = e.RepairCheckouts(ctx, table).layout.checkFile(ctx, e.tree, uid, file)
 		}
 		if err == nil && file.Pointer.Version.IsZero() {
-			err = table.checkSpace(uid, parent, 1)
+			err = e.checkSpace(ctx, table, uid, parent, 1)
 		}
 		return err
 	}
 	if err := check(e.getRecentTable(ctx)); !isRefusal(err) {
 		return err
 	}
-	return e.confirmRefusal(ctx, check)
+	return e.confirmRefusal(ctx, caller, check)
 }
 
 // CheckWrite fails with errkind.QuotaExceeded if a commit of byteCount new bytes in directory would. It stops a
-// writer before its blocks fill the cluster. Unless it refuses, it asks the ring nothing about a known directory.
-func (e *Enforcer) CheckWrite(ctx context.Context, uid uint32, directory id.Identity, byteCount int64) error {
+// writer before its blocks fill the cluster. Unless it refuses, it sends no request about a known directory.
+func (e *Enforcer) CheckWrite(ctx context.Context, caller Caller, directory id.Identity, byteCount int64) error {
 	table := e.table.Load()
 	if len(table.quotas) == 0 || directory.IsZero() {
 		return nil
@@ -226,15 +240,15 @@ func (e *Enforcer) CheckWrite(ctx context.Context, uid uint32, directory id.Iden
 		if found, err = table.layout.findScope(ctx, e.tree, directory); err != nil {
 			return err
 		}
-		return table.checkSpace(uid, found, byteCount)
+		return e.checkSpace(ctx, table, caller.GetUID(), found, byteCount)
 	}
 	err := check(table)
 	if isRefusal(err) {
-		err = e.confirmRefusal(ctx, check)
+		err = e.confirmRefusal(ctx, caller, check)
 	}
 	if errkind.Of(err) != errkind.QuotaExceeded {
 		return nil // The commit reports an outage.
 	}
-	table.recordRefusal(uid, found, byteCount)
+	table.recordRefusal(caller.GetUID(), found.quotas, byteCount)
 	return err
 }

@@ -1,245 +1,116 @@
 package policy
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
-	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-const (
-	// minFileBytes is the least that a current file counts, so that a quota also stops a flood of empty ones.
-	minFileBytes = 512
-	// ownBytesLifetime exceeds the time until the record of a quota includes a commit, if that matters.
-	ownBytesLifetime = 5 * time.Second
-
-	// The blocks of a refused write stay until the next collection. So after maxRefusalCount refusals of at least
-	// minCountedRefusalBytes, the user's writes on this peer are refused at once, until they pause for refusalLifetime.
-	maxRefusalCount        = 8
-	minCountedRefusalBytes = 256 << 10
-	refusalLifetime        = 30 * time.Second
-)
-
-// GetFileBytes returns what the current version of a file counts.
-func GetFileBytes(root *version.Root) int64 { return max(root.Content.GetStoredBytes(), minFileBytes) }
-
-// Delta changes the usage of one user's files in a directory or, if Parent is not zero, moves or creates the directory.
-type Delta struct {
-	Directory, Parent          id.Identity
-	User                       string
+// Usage is that of a directory with everything below it. HistoryBytes includes snapshots, and OriginBytes.
+type Usage struct {
 	CurrentBytes, HistoryBytes int64
+	// OriginBytes stop counting as history if a file is restored from the given origin.
+	OriginBytes int64
 }
 
-// quotaState adds what this peer knows to the record of a quota. A new record replaces it.
-type quotaState struct {
-	*policypb.Quota
+func (u Usage) getTotalBytes() int64 { return u.CurrentBytes + u.HistoryBytes }
 
-	mu sync.Mutex
-	// ownBytes is the growth by this peer's commits since ownBytesTime.
-	ownBytes     int64
-	ownBytesTime time.Time
-	refusals     map[uint32]refusalRun // by UID
+// UsageQuery selects a Usage. Only Directory is required.
+type UsageQuery struct {
+	Directory id.Identity
+	Origin    version.Origin
+	// A version does not count if it also has a name outside Directory that is below one of Excluded.
+	Excluded []id.Identity
+	// UpdatesRecords makes the accountant first rewrite the records of quotas that are out of tolerance.
+	UpdatesRecords bool
+	// Charges are those of the quota of Directory. The ones that the accountant lacks count as CurrentBytes.
+	Charges []*policypb.Charge
+	// WaitsForCount makes the query wait through a change of the accountant, and for its first count.
+	WaitsForCount bool
 }
 
-type refusalRun struct {
-	count    int
-	lastTime time.Time
+// Accountant is this peer's connection to the accounting of usage.
+type Accountant interface {
+	// ReportDeltas receives the usage of each commit, and no deltas after a refusal for a quota. It must not block.
+	ReportDeltas(index id.CommitIndex, deltas []Delta)
+	// ReadUsage includes every commit that this peer has reported. It gives up within seconds, unless query.WaitsForCount is set.
+	ReadUsage(ctx context.Context, query UsageQuery) (usage Usage, isKnown bool)
 }
 
-// newQuotaState keeps those of the own bytes of previous, which may be nil, that the growth of the record does not explain.
-func newQuotaState(quota *policypb.Quota, previous *quotaState) *quotaState {
-	q := &quotaState{Quota: quota}
-	if previous != nil && quota.UsedBytes >= previous.UsedBytes {
-		previous.mu.Lock()
-		defer previous.mu.Unlock()
-		q.ownBytes, q.ownBytesTime = max(previous.UsedBytes+previous.ownBytes-quota.UsedBytes, 0), previous.ownBytesTime
-	}
-	return q
-}
-
-func (q *quotaState) addOwnBytes(byteCount int64) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if time.Since(q.ownBytesTime) > ownBytesLifetime {
-		q.ownBytes, q.ownBytesTime = 0, time.Now()
-	}
-	q.ownBytes += byteCount
-}
-
-func (q *quotaState) checkSpace(uid uint32, byteCount int64) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	usedBytes := q.UsedBytes
-	if q.ownBytes != 0 && time.Since(q.ownBytesTime) <= ownBytesLifetime {
-		usedBytes += q.ownBytes
-	}
-	run := q.refusals[uid]
-	isLooping := run.count >= maxRefusalCount && time.Since(run.lastTime) <= refusalLifetime
-	if isLooping {
-		q.refusals[uid] = refusalRun{run.count, time.Now()}
-	} else if byteCount <= q.LimitBytes-usedBytes {
-		return nil
-	}
-	formatSize := func(size int64) string { return humanize.IBytes(uint64(max(size, 0))) }
-	cause := "this needs " + formatSize(byteCount) + " more"
-	if isLooping {
-		cause = "writes that do not fit keep being retried; stop them for " + refusalLifetime.String()
-	}
-	return errkind.QuotaExceeded.Errorf("quota exceeded: %q uses %s of its %s, history included, and %s", q.Path, formatSize(usedBytes), formatSize(q.LimitBytes), cause)
-}
-
-func (t *Table) checkSpace(uid uint32, s scope, byteCount int64) error {
+// checkSpace fails unless byteCount fits each quota of s. It is for opens and writes, which are many and commit nothing.
+func (e *Enforcer) checkSpace(ctx context.Context, table *Table, uid uint32, s scope, byteCount int64) error {
 	for _, directory := range s.quotas {
-		if err := t.quotas[directory].checkSpace(uid, byteCount); err != nil {
+		q := table.quotas[directory]
+		err := q.checkSpace(uid, byteCount, false)
+		if err != nil && q.isNearLimit(byteCount) {
+			q.correctUsage(ctx, e, correctionInterval)
+			err = q.checkSpace(uid, byteCount, false)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Table) recordRefusal(uid uint32, s scope, byteCount int64) {
-	for _, directory := range s.quotas {
-		q := t.quotas[directory]
-		if byteCount < minCountedRefusalBytes || q.checkSpace(uid, byteCount) == nil {
-			continue
-		}
-		q.mu.Lock()
-		run := q.refusals[uid]
-		if time.Since(run.lastTime) > refusalLifetime {
-			run.count = 0
-		}
-		if q.refusals == nil {
-			q.refusals = map[uint32]refusalRun{}
-		}
-		q.refusals[uid] = refusalRun{run.count + 1, time.Now()}
-		q.mu.Unlock()
+func (t *Table) recordRefusal(uid uint32, quotas []id.Identity, byteCount int64) {
+	for _, directory := range quotas {
+		t.quotas[directory].recordRefusal(uid, byteCount)
 	}
 }
 
-// checkQuotaDirectory keeps a script that removes or renames its output directory, and creates it again, within its quota.
-func (t *Table) checkQuotaDirectory(effect *Effect) error {
-	quota := t.quotas[effect.Before.Identity]
-	if quota == nil || effect.From == (Entry{}) || effect.After != nil && effect.UID == 0 {
+// checkQuotaDirectory keeps a script that removes or renames its output directory, or one above it, and creates it again,
+// within its quota. It sets v.movesQuota.
+func (a *admission) checkQuotaDirectory(ctx context.Context, effect *Effect, v *verdict) error {
+	if len(a.table.quotas) == 0 || !effect.isDirectory() || !effect.losesName() {
 		return nil
 	}
-	return errkind.NotPermitted.Errorf("%q has a quota, so only root may rename it, and nobody may remove it before `pumalo quota remove`", quota.Path)
-}
-
-// getDirectories returns the directories whose usage has the node before and after the effect. Either may be zero.
-func (e *Effect) getDirectories() (source, destination id.Identity) {
-	if e.Before.Exists() {
-		source = cmp.Or(e.From.Directory, e.Before.Root.ParentDirectory, e.Directory)
-	}
-	return source, cmp.Or(e.To.Directory, source)
-}
-
-// charge is the effect of a mutation on usage. A replaced version counts the bytes that its successor does not share.
-type charge struct {
-	beforeBytes, historyBytes, afterBytes int64
-	// addsData is set for a new node or new content. Nothing else is refused within one quota.
-	addsData bool
-}
-
-func computeCharge(ctx context.Context, versions *version.Store, effect *Effect) (c charge, err error) {
-	before, after := effect.Before.Root, effect.After
-	c.addsData = before == nil || after != nil && after.Content.Size > 0 && !after.Content.Equal(before.Content)
-	if effect.isDirectory() {
-		return charge{addsData: before == nil}, nil
-	}
-	if before != nil && after != nil && (effect.From == Entry{}) != (effect.To == Entry{}) {
-		return charge{}, nil // One of several names comes or goes, and the file counts once.
-	}
-	var next version.Content
-	if after != nil {
-		c.afterBytes, next = GetFileBytes(after), after.Content
-	}
-	if before != nil {
-		c.beforeBytes = GetFileBytes(before)
-		c.historyBytes, err = versions.CountUnsharedBytes(ctx, before.Content, next)
-	}
-	if errkind.Of(err) == errkind.NotFound || errkind.Of(err) == errkind.Unavailable { // A damaged file can still be replaced.
-		c.historyBytes, err = before.Content.GetStoredBytes(), ctx.Err()
-	}
-	return c, tree.ClassifyBlockError(err)
-}
-
-func (v *verdict) appendDeltas(deltas []Delta, effect *Effect) []Delta {
-	source, destination := effect.getDirectories()
-	if effect.isDirectory() && effect.To != (Entry{}) && source != destination {
-		return append(deltas, Delta{Directory: effect.After.Identity, Parent: destination})
-	}
-	if v.beforeBytes > 0 && !source.IsZero() {
-		deltas = append(deltas, Delta{Directory: source, User: effect.Before.Root.Author, CurrentBytes: -v.beforeBytes, HistoryBytes: v.historyBytes})
-	}
-	if v.afterBytes > 0 && !destination.IsZero() {
-		deltas = append(deltas, Delta{Directory: destination, User: effect.User, CurrentBytes: v.afterBytes})
-	}
-	return deltas
-}
-
-// growthList has the growth of each quota that a transaction touches, which are few.
-type growthList []quotaGrowth
-
-type quotaGrowth struct {
-	quota     id.Identity
-	byteCount int64
-}
-
-func (l growthList) find(quota id.Identity) int {
-	return slices.IndexFunc(l, func(grown quotaGrowth) bool { return grown.quota == quota })
-}
-
-func (l growthList) get(quota id.Identity) int64 {
-	if position := l.find(quota); position >= 0 {
-		return l[position].byteCount
-	}
-	return 0
-}
-
-func (l growthList) add(quotas []id.Identity, byteCount int64) growthList {
-	for _, quota := range quotas {
-		if position := l.find(quota); position >= 0 {
-			l[position].byteCount += byteCount
-		} else {
-			l = append(l, quotaGrowth{quota, byteCount})
+	quota := a.table.quotas[effect.Before.Identity]
+	if quota == nil && effect.gainsName() {
+		ancestors, err := a.table.layout.findQuotaAncestors(ctx, a.enforcer.tree)
+		if err != nil {
+			return err
 		}
+		quota = a.table.quotas[ancestors[effect.Before.Identity]]
 	}
-	return l
+	if quota == nil || effect.gainsName() && effect.UID == 0 {
+		v.movesQuota = quota != nil && effect.From.Directory != effect.To.Directory
+		return nil
+	}
+	const rule = "has a quota, so only root may rename it or a directory above it, and nobody may remove it before `pumalo quota remove`"
+	return &refusal{error: errkind.NotPermitted.Errorf("a directory that you may not list " + rule), quota: quota.Quota, details: rule}
 }
 
-func (v *verdict) addGrowth(growth growthList) growthList {
-	return growth.add(v.source.quotas, v.historyBytes-v.beforeBytes).add(v.destination.quotas, v.afterBytes)
-}
-
-// checkGrowth refuses a mutation that adds data to a quota, or moves a node into one, unless that fits. The size of a
-// directory is not known here, so it moves into any quota that is not full.
-func (a *admission) checkGrowth(uid uint32, verdicts []verdict) error {
-	growth := make(growthList, 0, 8)
+// checkGrowth refuses a mutation that adds data to a quota, or brings more into one than it takes out, unless that fits.
+func (a *admission) checkGrowth(ctx context.Context, effects []Effect, verdicts []verdict) error {
+	growth, movesDirectory := make(growthList, 0, 8), false
 	for index := range verdicts {
-		growth = verdicts[index].addGrowth(growth)
+		growth, movesDirectory = verdicts[index].addGrowth(growth), movesDirectory || effects[index].movesDirectory()
 	}
 	for index := range verdicts {
-		v := &verdicts[index]
-		for _, quota := range v.destination.quotas {
-			if !v.addsData && slices.Contains(v.source.quotas, quota) {
+		effect, v := &effects[index], &verdicts[index]
+		for _, quota := range v.after.quotas {
+			earlier, added := a.growth.get(quota), growth.get(quota)
+			if !v.addsData && (added.totalBytes <= 0 || slices.Contains(v.before.quotas, quota)) ||
+				effect.IsRestore && a.admitsRestore(earlier.add(added)) {
 				continue
 			}
-			byteCount := growth.get(quota)
-			if err := a.table.quotas[quota].checkSpace(uid, a.growth.get(quota)+max(byteCount, 1)); err != nil {
-				if a.isConfirmed {
-					a.table.recordRefusal(uid, v.destination, byteCount)
+			q, byteCount := a.table.quotas[quota], earlier.totalBytes+max(added.totalBytes, 1)
+			if !a.isCorrected[q] && q.isNearLimit(byteCount) {
+				q.correctUsage(ctx, a.enforcer, 0)
+				a.isCorrected = setValue(a.isCorrected, q, true)
+			}
+			if err := q.checkSpace(effect.UID, byteCount, movesDirectory); err != nil {
+				if a.isConfirmed && v.addsData && !effect.IsRestore { // Nothing else has uploaded blocks.
+					a.table.recordRefusal(effect.UID, v.after.quotas, added.totalBytes)
 				}
 				return err
 			}
+			a.checkedBytes = setValue(a.checkedBytes, quota, byteCount)
 		}
 	}
 	return nil

@@ -1,9 +1,12 @@
 package policy
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -51,6 +54,16 @@ func (s scope) enter(name string) scope {
 	return child
 }
 
+// getOwnCheckout returns the checkout of exactly the path of s, or nil.
+func (s scope) getOwnCheckout() *policypb.Checkout {
+	if s.node == nil {
+		return nil
+	}
+	return s.node.checkout
+}
+
+func (s scope) hasCheckedOutChild() bool { return s.node != nil && s.node.hasCheckedOutChild }
+
 func (s scope) equals(other scope) bool {
 	return s.node == other.node && s.checkout == other.checkout && slices.Equal(s.quotas, other.quotas)
 }
@@ -71,23 +84,31 @@ func GetOriginalName(name string) string {
 	return name
 }
 
+// CoversPath reports whether candidate is path, below it, or one of its backup names.
+func CoversPath(path, candidate string) bool {
+	return candidate == path || strings.HasPrefix(candidate, path+"/") || GetOriginalName(candidate) == path
+}
+
 // layout maps identities to the paths of a table. A transaction that changes the scope of an existing directory also
 // changes the head, which replaces the layout, so a cached scope never expires.
 type layout struct {
-	root            *pathNode
-	parentlessFiles map[id.Identity]*policypb.Checkout
-	hasQuota        map[id.Identity]bool
+	root              *pathNode
+	unrecordedFiles   map[id.Identity][]*policypb.Checkout
+	hasIncompleteList bool
+	hasQuota          map[id.Identity]bool
 
 	scopes *otter.Cache[id.Identity, scope] // of directories
-	// files has the checkout, or nil, of versions in the directories with checked-out children. A rename makes a new version.
-	files *otter.Cache[id.Version, *policypb.Checkout]
+	// files has the nameCheckouts of versions in the directories with checked-out children. Each change of a name makes a new version.
+	files *otter.Cache[id.Version, []*policypb.Checkout]
+	// quotaAncestors has the result of findQuotaAncestors.
+	quotaAncestors atomic.Pointer[map[id.Identity]id.Identity]
 }
 
 func newLayout(table *Table) *layout {
 	l := &layout{
-		root: &pathNode{}, parentlessFiles: map[id.Identity]*policypb.Checkout{}, hasQuota: map[id.Identity]bool{},
+		root: &pathNode{}, unrecordedFiles: map[id.Identity][]*policypb.Checkout{}, hasQuota: map[id.Identity]bool{},
 		scopes: otter.Must(&otter.Options[id.Identity, scope]{MaximumSize: maxCachedScopes}),
-		files:  otter.Must(&otter.Options[id.Version, *policypb.Checkout]{MaximumSize: maxCachedScopes}),
+		files:  otter.Must(&otter.Options[id.Version, []*policypb.Checkout]{MaximumSize: maxCachedScopes}),
 	}
 	for directory := range table.quotas {
 		l.hasQuota[directory] = true
@@ -104,8 +125,9 @@ func newLayout(table *Table) *layout {
 			parent, node = node, node.children[name]
 		}
 		node.checkout, parent.hasCheckedOutChild = checkout, true
-		for files := checkout.ParentlessFiles; len(files) >= len(id.Identity{}); files = files[len(id.Identity{}):] {
-			l.parentlessFiles[id.Identity(files)] = checkout
+		l.hasIncompleteList = l.hasIncompleteList || !checkout.IsListComplete
+		for files := checkout.UnrecordedFiles; len(files) >= len(id.Identity{}); files = files[len(id.Identity{}):] {
+			l.unrecordedFiles[id.Identity(files)] = append(l.unrecordedFiles[id.Identity(files)], checkout)
 		}
 	}
 	return l
@@ -153,43 +175,56 @@ func (l *layout) readScope(ctx context.Context, source *tree.Tree, snapshot *tre
 		return scope{}, err
 	}
 	parent, err := l.readScope(ctx, source, snapshot, node.Root.ParentDirectory, found, depth+1)
-	var name string
+	var names []string
 	if err == nil && parent.node != nil {
-		name, err = findName(ctx, source, snapshot, node.Root.ParentDirectory, parent.node, directory)
+		names, err = findNames(ctx, source, snapshot, node.Root.ParentDirectory, parent.node, directory)
 	}
-	found[directory] = l.addOwnQuota(parent.enter(name), directory)
+	found[directory] = l.addOwnQuota(parent.enter(cmp.Or(names...)), directory)
 	return found[directory], err
 }
 
-// findName returns the child of node under which directory has identity, or the empty string.
-func findName(ctx context.Context, source *tree.Tree, snapshot *tree.Snapshot, directory id.Identity, node *pathNode, identity id.Identity) (string, error) {
+// findNames returns the children of node under which directory has identity.
+func findNames(ctx context.Context, source *tree.Tree, snapshot *tree.Snapshot, directory id.Identity, node *pathNode,
+	identity id.Identity,
+) (names []string, err error) {
 	parent, err := snapshot.Load(ctx, directory)
 	if err != nil || !parent.IsDirectory() {
-		return "", err
+		return nil, err
 	}
 	for name := range node.children {
-		if entry, _, err := source.Versions.LookupEntry(ctx, parent.Root.Content, name); err != nil || entry.Identity == identity {
-			return name, tree.ClassifyBlockError(err)
+		entry, _, err := source.Versions.LookupEntry(ctx, parent.Root.Content, name)
+		if err != nil {
+			return nil, tree.ClassifyBlockError(err)
+		}
+		if entry.Identity == identity {
+			names = append(names, name)
 		}
 	}
-	return "", nil
+	return names, nil
 }
 
-// findFileCheckout returns the checkout of a file in the directory that has the scope parent.
-func (l *layout) findFileCheckout(ctx context.Context, source *tree.Tree, file tree.Node, parent scope) (*policypb.Checkout, error) {
-	if parent.checkout != nil || parent.node == nil || !parent.node.hasCheckedOutChild {
-		return parent.checkout, nil
+// findQuotaAncestors maps each directory above a quota to one of the quotas below it. The result is immutable.
+func (l *layout) findQuotaAncestors(ctx context.Context, source *tree.Tree) (map[id.Identity]id.Identity, error) {
+	if cached := l.quotaAncestors.Load(); cached != nil {
+		return *cached, nil
 	}
-	if cached, isCached := l.files.GetIfPresent(file.Pointer.Version); isCached {
-		return cached, nil
+	snapshot, err := source.Pin(ctx)
+	if err != nil {
+		return nil, err
 	}
-	var name string
-	err := source.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
-		name, err = findName(ctx, source, snapshot, file.Root.ParentDirectory, parent.node, file.Identity)
-		return err
-	})
-	if err == nil && !file.Pointer.Version.IsZero() {
-		l.files.Set(file.Pointer.Version, parent.enter(name).checkout)
+	ancestors := map[id.Identity]id.Identity{}
+	for pending := slices.Collect(maps.Keys(l.hasQuota)); len(pending) > 0; {
+		nodes, err := snapshot.LoadMany(ctx, pending)
+		if pending = nil; err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			if node.Exists() && ancestors[node.Root.ParentDirectory].IsZero() {
+				ancestors[node.Root.ParentDirectory] = cmp.Or(ancestors[node.Identity], node.Identity)
+				pending = append(pending, node.Root.ParentDirectory)
+			}
+		}
 	}
-	return parent.enter(name).checkout, err
+	l.quotaAncestors.Store(&ancestors)
+	return ancestors, nil
 }

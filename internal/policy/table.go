@@ -35,8 +35,15 @@ func (t *Table) IsAccounting() bool { return t.head.GetIsAccounting() }
 // GetCheckout returns the checkout of exactly this path, or nil.
 func (t *Table) GetCheckout(path string) *policypb.Checkout { return t.checkouts[path] }
 
-// CountCheckouts returns the number of checkouts.
-func (t *Table) CountCheckouts() int { return len(t.checkouts) }
+// CountCheckouts returns the number of a user's checkouts.
+func (t *Table) CountCheckouts(uid uint32) (count int) {
+	for _, checkout := range t.checkouts {
+		if checkout.Uid == uid {
+			count++
+		}
+	}
+	return count
+}
 
 // ListCheckouts yields every checkout, in no particular order.
 func (t *Table) ListCheckouts() iter.Seq[*policypb.Checkout] { return maps.Values(t.checkouts) }
@@ -98,6 +105,18 @@ func (t *Table) applyRecords(headRecord pointer.Record, records []pointer.Record
 	return next, nil
 }
 
+// replaceRecords is applyRecords for a listing of all records.
+func (t *Table) replaceRecords(headRecord pointer.Record, records []pointer.Record) (*Table, error) {
+	next, err := (&Table{}).applyRecords(headRecord, records, true)
+	if err != nil {
+		return nil, err
+	}
+	for directory, state := range next.quotas {
+		state.localUsage = t.quotas[directory].getLocalUsage()
+	}
+	return next, nil
+}
+
 func (t *Table) applyRecord(record pointer.Record) (isLayoutChanged bool, err error) {
 	if path, isCheckout := strings.CutPrefix(record.Key, checkoutKeyPrefix); isCheckout {
 		if delete(t.checkouts, path); record.Revision != 0 {
@@ -113,7 +132,7 @@ func (t *Table) applyRecord(record pointer.Record) (isLayoutChanged bool, err er
 	previous, quota := t.quotas[directory], &policypb.Quota{}
 	if delete(t.quotas, directory); record.Revision != 0 {
 		err = quota.UnmarshalVT(record.Value)
-		t.quotas[directory] = newQuotaState(quota, previous)
+		t.quotas[directory] = newQuotaState(quota, record.Revision, previous.getLocalUsage())
 	}
 	return previous == nil || record.Revision == 0, err
 }

@@ -13,10 +13,12 @@ import (
 
 // Status is the part of a thread's /proc status that the mount uses.
 type Status struct {
-	ProcessID uint32
-	Groups    []uint32
+	ProcessID, ProcessGroupID uint32
+	Groups                    []uint32
 	// IsTerminating reports a pending, unblocked signal with which users end a program.
 	IsTerminating bool
+	// IsKilled reports a pending signal that ends the thread as soon as its system call returns.
+	IsKilled bool
 }
 
 const terminationSignals = 1<<(unix.SIGHUP-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGKILL-1) | 1<<(unix.SIGTERM-1)
@@ -27,7 +29,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10))}
+	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10)), ProcessGroupID: uint32(parseField(text, "NSpgid", 10))}
 	for field := range strings.FieldsSeq(findField(text, "Groups")) {
 		group, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {
@@ -37,6 +39,8 @@ func ReadStatus(threadID uint32) (Status, error) {
 	}
 	pending := (parseField(text, "SigPnd", 16) | parseField(text, "ShdPnd", 16)) &^ parseField(text, "SigBlk", 16)
 	status.IsTerminating = pending&terminationSignals != 0
+	// The kernel turns a fatal signal into SIGKILL. A thread that is exiting already has no memory.
+	status.IsKilled = pending&(1<<(unix.SIGKILL-1)) != 0 && findField(text, "VmSize") != ""
 	return status, nil
 }
 
@@ -125,15 +129,23 @@ func HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Descript
 	return false
 }
 
-// ListMappers returns the processes that map a file with inodeNumber, on any file system.
-func ListMappers(inodeNumber uint64) (processIDs []uint32) {
+// ListIDs returns the IDs of all processes.
+func ListIDs() (processIDs []uint32) {
 	entries, _ := os.ReadDir("/proc")
-	inodeField := fmt.Sprintf(" %d ", inodeNumber)
 	for _, entry := range entries {
 		if processID, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
-			if text, _ := readFile(uint32(processID), "maps"); strings.Contains(text, inodeField) {
-				processIDs = append(processIDs, uint32(processID))
-			}
+			processIDs = append(processIDs, uint32(processID))
+		}
+	}
+	return processIDs
+}
+
+// ListMappers returns the processes that map a file with inodeNumber, on any file system.
+func ListMappers(inodeNumber uint64) (processIDs []uint32) {
+	inodeField := fmt.Sprintf(" %d ", inodeNumber)
+	for _, processID := range ListIDs() {
+		if text, _ := readFile(processID, "maps"); strings.Contains(text, inodeField) {
+			processIDs = append(processIDs, processID)
 		}
 	}
 	return processIDs
@@ -153,8 +165,9 @@ func findField(text, key string) string {
 	return strings.TrimSpace(value)
 }
 
-// parseField returns zero for a missing or malformed field.
+// parseField returns the first number of a field, or zero if that is missing or malformed.
 func parseField(text, key string, base int) uint64 {
-	value, _ := strconv.ParseUint(findField(text, key), base, 64)
+	first, _, _ := strings.Cut(findField(text, key), "\t")
+	value, _ := strconv.ParseUint(first, base, 64)
 	return value
 }

@@ -1,14 +1,20 @@
 package process
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const maxBlockingPolls = 100
+const (
+	maxBlockingPolls = 100
+	// runningText is the system call of a thread that is not blocked.
+	runningText = "running\n"
+)
 
 // entryOnlyCalls can answer from the mere existence and type of their last name, as with EEXIST.
 var entryOnlyCalls = []int{
@@ -19,18 +25,51 @@ var entryOnlyCalls = []int{
 // openFlagArguments has the index of the flags of each call that opens a path.
 var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
 
-// MayAnswerFromEntry reports whether the thread's system call may return a result for a directory without asking for
-// its attributes. It is true if that call is unknown. It can block like ReadOrigin.
-func MayAnswerFromEntry(threadID uint32) bool {
+// repeatedCalls can change a directory, and the kernel repeats them once after ESTALE.
+var repeatedCalls = []int{
+	unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT,
+	unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
+}
+
+// ReadSystemCall returns the number, arguments and call site of the system call in which the thread waits for the mount.
+// It can block like ReadOrigin.
+func ReadSystemCall(threadID uint32) string {
 	text, _ := readFile(threadID, "syscall")
 	// A thread that has just sent its request may not have blocked yet.
-	for attempt := 0; text == "running\n" && attempt < maxBlockingPolls; attempt++ {
+	for attempt := 0; text == runningText && attempt < maxBlockingPolls; attempt++ {
 		time.Sleep(time.Millisecond)
 		text, _ = readFile(threadID, "syscall")
 	}
-	var number int
-	var arguments [3]uint64
-	if _, err := fmt.Sscan(text, &number, &arguments[0], &arguments[1], &arguments[2]); err != nil {
+	return text
+}
+
+func parseSystemCall(systemCall string) (number int, arguments [3]uint64, err error) {
+	_, err = fmt.Sscan(systemCall, &number, &arguments[0], &arguments[1], &arguments[2])
+	return number, arguments, err
+}
+
+// HasLeftSystemCall reports whether the thread is provably gone, or blocked elsewhere than in systemCall.
+func HasLeftSystemCall(threadID uint32, systemCall string) bool {
+	text, err := readFile(threadID, "syscall")
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)
+	}
+	return text != systemCall && text != runningText
+}
+
+// IsRepeatedIfStale reports whether the kernel walks the path of systemCall again if its change fails with ESTALE.
+func IsRepeatedIfStale(systemCall string) bool {
+	number, arguments, err := parseSystemCall(systemCall)
+	isOnDescriptor := number == unix.SYS_UTIMENSAT && arguments[1] == 0
+	return err == nil && slices.Contains(repeatedCalls, number) && !isOnDescriptor
+}
+
+// MayAnswerFromEntry reports whether the thread's system call may return a result for a directory without asking for
+// its attributes. It is true if that call is unknown. It can block like ReadOrigin.
+func MayAnswerFromEntry(threadID uint32) bool {
+	number, arguments, err := parseSystemCall(ReadSystemCall(threadID))
+	if err != nil {
 		return true
 	}
 	index, isOpening := openFlagArguments[number]

@@ -199,7 +199,8 @@ func (s *Service) exchange(ctx context.Context, at cursor, additions []Access, a
 	return page{accesses, max(response.LastSequence, at.afterSequence), response.HasMore, response.IsEstablished}, err
 }
 
-// findProfile returns the first page of the directory's profile, and the copy that has answered.
+// findProfile returns the first page of the directory's profile, and the copy that has it. An empty page counts as a
+// failure of that copy, because a root that is new or has restarted has no profiles.
 func (s *Service) findProfile(directory string) (first page, at cursor, err error) {
 	type answer struct {
 		page
@@ -223,7 +224,7 @@ func (s *Service) findProfile(directory string) (first page, at cursor, err erro
 				hedge.Reset(hedgeDelay)
 			}
 		case received := <-answers:
-			if err = received.err; err == nil {
+			if err = received.err; err == nil && len(received.accesses) > 0 {
 				return received.page, received.cursor, nil
 			}
 			failureCount++

@@ -3,126 +3,105 @@ package purge
 import (
 	"bytes"
 	"context"
-	"errors"
 	"path"
 	"slices"
 
-	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/location"
 	"github.com/pumalo/pumalo/internal/purge/purgepb"
 	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
-// name is a directory entry.
-type name struct {
-	directory, identity id.Identity
-	path                string
-}
-
-var errAllFound = errors.New("every name was found")
-
-// nameSearch finds the directory entries of some files.
-type nameSearch struct {
-	snapshot *tree.Snapshot
-	// missingCounts has the number of each file's names that are not in names yet.
-	missingCounts map[id.Identity]uint32
-	names         []name
-	isSearched    map[id.Identity]bool
-}
-
-// findNames returns every name of files in snapshot. It searches their recorded directories and likelyDirectory, and then
-// the whole tree if a hard link or a file from before format level 2 is elsewhere.
-func (p *Purger) findNames(ctx context.Context, snapshot *tree.Snapshot, files []tree.Node, likelyDirectory string) ([]name, error) {
-	s := nameSearch{snapshot: snapshot, missingCounts: map[id.Identity]uint32{}, isSearched: map[id.Identity]bool{}}
-	var directories []id.Identity
-	for _, file := range files {
-		if s.missingCounts[file.Identity] = file.Root.LinkCount; !file.Root.ParentDirectory.IsZero() {
-			directories = append(directories, file.Root.ParentDirectory)
-		}
-	}
-	if likely, _ := p.Namespace.ResolveAt(ctx, snapshot, superuser, likelyDirectory, true); likely.Node.IsDirectory() {
-		directories = append(directories, likely.Node.Identity)
-	}
-	var err error
-	for index := 0; err == nil && index < len(directories); index++ {
-		err = s.searchDirectory(ctx, directories[index], false)
-	}
-	if err == nil {
-		err = s.searchDirectory(ctx, id.RootIdentity, true)
-	}
-	if errors.Is(err, errAllFound) {
-		err = nil
-	}
-	return s.names, err
-}
-
-func (s *nameSearch) searchDirectory(ctx context.Context, identity id.Identity, isRecursive bool) error {
-	wasSearched := s.isSearched[identity]
-	if len(s.missingCounts) == 0 {
-		return errAllFound
-	} else if wasSearched && !isRecursive {
-		return nil
-	}
-	if !isRecursive {
-		s.isSearched[identity] = true
-	}
-	directory, err := s.snapshot.Load(ctx, identity)
-	if err != nil || !directory.IsDirectory() {
-		return err
-	}
-	var directoryPath string
-	return s.snapshot.VisitEntries(ctx, directory, func(entry version.Entry) (err error) {
-		if entry.Kind == version.KindDirectory && isRecursive {
-			return s.searchDirectory(ctx, entry.Identity, true)
-		}
-		if s.missingCounts[entry.Identity] == 0 || wasSearched {
-			return nil
-		}
-		if s.missingCounts[entry.Identity]--; s.missingCounts[entry.Identity] == 0 {
-			delete(s.missingCounts, entry.Identity)
-		}
-		if directoryPath == "" {
-			directoryPath, err = s.snapshot.FindPath(ctx, identity)
-		}
-		s.names = append(s.names, name{identity, entry.Identity, path.Join(directoryPath, entry.Name)})
-		return err
-	})
-}
-
-// describeSharingFiles gives each version the path that its file has, or had last. It leaves out a path that it cannot find.
+// describeSharingFiles lists each version under every path that its file has, or else under the last one. It leaves out
+// a path that it cannot find.
 func (p *Purger) describeSharingFiles(ctx context.Context, versions map[id.Identity]id.Version) (files []*purgepb.SharingFile) {
-	paths := map[id.Identity]string{}
+	paths := map[id.Identity][]string{}
 	if snapshot, err := p.pinTree(ctx); err == nil {
 		var current []tree.Node
 		for identity := range versions {
 			if node, _ := snapshot.Load(ctx, identity); node.Exists() {
 				current = append(current, node)
 			} else {
-				paths[identity], _ = p.findFormerPath(ctx, snapshot.GetIndex(), identity)
+				paths[identity] = []string{p.findLastPath(ctx, snapshot, identity)}
 			}
 		}
-		names, _ := p.findNames(ctx, snapshot, current, "/")
+		names, _ := location.FindNames(ctx, snapshot, current)
 		for _, found := range names {
-			paths[found.identity] = found.path
+			paths[found.File] = append(paths[found.File], found.Path)
 		}
 	}
 	for identity, shared := range versions {
-		files = append(files, &purgepb.SharingFile{Path: []byte(paths[identity]), Version: shared[:]})
+		if len(paths[identity]) == 0 {
+			paths[identity] = []string{""}
+		}
+		for _, sharingPath := range paths[identity] {
+			files = append(files, &purgepb.SharingFile{Path: []byte(sharingPath), Version: shared[:]})
+		}
 	}
 	slices.SortFunc(files, func(a, b *purgepb.SharingFile) int { return bytes.Compare(a.Path, b.Path) })
 	return files
 }
 
-// findFormerPath returns the path that a deleted file had just before its deletion.
-func (p *Purger) findFormerPath(ctx context.Context, index id.CommitIndex, identity id.Identity) (string, error) {
-	pointers, err := p.tree.Ring.ReadHistory(ctx, identity, index, 1)
-	if err != nil || len(pointers) == 0 {
-		return "", errors.Join(err, errkind.NotFound)
+// findLastPath returns the path of a directory in current, or that of a deleted file or directory in the last retained tree
+// that has it. It is empty if that is unknown.
+func (p *Purger) findLastPath(ctx context.Context, current *tree.Snapshot, identity id.Identity) string {
+	if found, err := current.FindPath(ctx, identity); err == nil {
+		return found
 	}
-	formerPath, err := p.tree.At(pointers[0].Index-1).FindPath(ctx, identity)
+	var indexes []id.CommitIndex
+	if pointers, err := p.tree.Ring.ReadHistory(ctx, identity, current.GetIndex(), 1); err == nil && len(pointers) > 0 {
+		pinned, _ := p.listPinnedIndexes(ctx)
+		position, _ := slices.BinarySearch(pinned, pointers[0].Index)
+		if pointers[0].Version.IsZero() { // The deletion is retained.
+			indexes = slices.Concat(pinned[max(position-1, 0):position], []id.CommitIndex{pointers[0].Index - 1})
+		} else {
+			indexes = pinned[position:min(position+1, len(pinned))]
+		}
+	}
+	for _, index := range slices.Backward(indexes) {
+		if found, err := p.tree.At(index).FindPath(ctx, identity); err == nil {
+			return found
+		}
+	}
+	return ""
+}
+
+// listPinnedIndexes returns, in ascending order, the indexes that snapshots, pinned mounts and tasks retain.
+func (p *Purger) listPinnedIndexes(ctx context.Context) ([]id.CommitIndex, error) {
+	snapshots, err := history.New(history.Config{Namespace: p.Namespace}).ListSnapshots(ctx, "")
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return formerPath, nil
+	indexes, err := p.Namespace.ListPinnedIndexes(ctx)
+	for _, snapshot := range snapshots {
+		indexes = append(indexes, snapshot.Index)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes), err
+}
+
+// listTopmostPaths sorts paths, and leaves out each that is below another.
+func listTopmostPaths(paths []string) (topmost [][]byte) {
+	isListed := map[string]bool{}
+	for _, listed := range paths {
+		isListed[listed] = true
+	}
+	for listed := range isListed {
+		ancestor := path.Dir(listed)
+		for ancestor != "/" && !isListed[ancestor] {
+			ancestor = path.Dir(ancestor)
+		}
+		if ancestor == "/" {
+			topmost = append(topmost, []byte(listed))
+		}
+	}
+	return sortPaths(topmost)
+}
+
+// sortPaths also removes repetitions, and applies maxListedPaths.
+func sortPaths(paths [][]byte) [][]byte {
+	slices.SortFunc(paths, bytes.Compare)
+	paths = slices.CompactFunc(paths, bytes.Equal)
+	return paths[:min(len(paths), maxListedPaths)]
 }

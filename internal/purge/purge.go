@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/location"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/purge/purgepb"
@@ -75,14 +76,12 @@ func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, er
 	if err != nil || len(found.tombstones)+len(found.removals) > 0 {
 		return found, err
 	}
-	events, err := audit.ListEvents(ctx, p.tree.Ring)
-	wasPurged := slices.ContainsFunc(events, func(event audit.Event) bool {
-		return event.Action == audit.Purge && string(event.Path) == targets.path
-	})
+	wasPurged := slices.ContainsFunc(found.earlierPurges, func(event audit.Event) bool { return string(event.Path) == targets.path })
 	switch {
-	case err != nil || wasPurged:
-	case len(found.report.KeptPaths) > 0:
-		err = errkind.NotFound.Errorf("%q: everything that it has held is now under another name; purge that", request.Path)
+	case wasPurged || found.keepsDeletedMember:
+	case len(found.report.OutsidePaths) > 0:
+		err = errkind.NotFound.Errorf("%q: everything that it has held has another path, such as %q; purge that",
+			request.Path, found.report.OutsidePaths[0])
 	default:
 		err = errkind.NotFound.Errorf("%q: nothing to purge, now or in retained history", request.Path)
 	}
@@ -155,12 +154,12 @@ func (p *Purger) removeCurrentNames(ctx context.Context, request Request) (*plan
 }
 
 // commitRemovals skips each name that has changed since the plan, and each directory that has gained an entry.
-func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Credentials, removals []name) error {
+func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Credentials, removals []location.Name) error {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
 	var identities []id.Identity
 	for _, removal := range removals {
-		identities = append(identities, removal.directory, removal.identity)
+		identities = append(identities, removal.Directory, removal.File)
 	}
 	_, _, err := p.Namespace.Update(ctx, credentials, func(change *namespace.Change) error {
 		change.AllowMerges()
@@ -173,15 +172,15 @@ func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Cred
 	return err
 }
 
-func draftRemoval(ctx context.Context, change *namespace.Change, removal name) error {
-	target, err := change.LookupEntry(ctx, namespace.Entry{Directory: removal.directory, Name: path.Base(removal.path)})
-	if err == nil && target.Node.Identity == removal.identity {
+func draftRemoval(ctx context.Context, change *namespace.Change, removal location.Name) error {
+	target, err := change.LookupEntry(ctx, namespace.Entry{Directory: removal.Directory, Name: path.Base(removal.Path)})
+	if err == nil && target.Node.Identity == removal.File {
 		err = change.Remove(ctx, target, target.Node.IsDirectory(), namespace.Base{})
 	}
 	if err == nil || errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.NotEmpty) {
 		return nil
 	}
-	return fmt.Errorf("remove %q: %w", removal.path, err)
+	return fmt.Errorf("remove %q: %w", removal.Path, err)
 }
 
 // commitTombstones keeps their order, in which a directory follows its entries, so a repeated purge finds the rest.
@@ -192,7 +191,20 @@ func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, req
 		Detail: fmt.Sprintf("%d versions of %d files and %d directories, %d conflicts, %s", report.VersionCount, report.FileCount, report.DirectoryCount,
 			report.ConflictCount, humanize.IBytes(uint64(report.ByteCount))),
 	})}
-	for remaining := found.tombstones; len(remaining) > 0 || len(writes) > 0; writes = nil {
+	if err := p.writeTombstones(ctx, hold, found.tombstones, writes...); err != nil {
+		return err
+	}
+	late, err := p.planLateConflicts(ctx, found)
+	if err != nil {
+		return err
+	}
+	return p.writeTombstones(ctx, hold, late)
+}
+
+// writeTombstones commits writes in its first transaction.
+func (p *Purger) writeTombstones(ctx context.Context, hold *retention.Hold, tombstones []pointer.Tombstone, writes ...pointer.RecordWrite,
+) error {
+	for remaining := tombstones; len(remaining) > 0 || len(writes) > 0; writes = nil {
 		if count := min(len(remaining), tombstonesPerTransaction); count > 0 {
 			writes = append(writes, pointer.RecordWrite{Key: pointer.TombstoneKeyPrefix + id.NewIdentity().String(), Value: pointer.EncodeTombstones(remaining[:count])})
 			remaining = remaining[count:]

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -23,25 +24,30 @@ func isBackupPath(original, candidate string) bool {
 	return candidate != original && policy.GetOriginalName(candidate) == original
 }
 
+// isWithin reports whether candidate is ancestor, or below it.
+func isWithin(candidate, ancestor string) bool {
+	rest, hasPrefix := strings.CutPrefix(candidate, ancestor)
+	return hasPrefix && (rest == "" || rest[0] == '/')
+}
+
 // targets are the identities that have held a path or one of its backup names.
 type targets struct {
-	path string // absolute, with the symlinks of its existing parents resolved
-	// formerPaths has the path that each identity had.
-	formerPaths map[id.Identity]string
-	isDirectory map[id.Identity]bool
+	path   string      // absolute, with the symlinks of its existing parents resolved
+	parent id.Identity // the directory above path, or zero if there is none now
+	// filePaths has the path that each file had.
+	filePaths   map[id.Identity]string
+	directories []id.Identity
 }
 
 // covers reports whether candidate is the path, below it, or one of its backup names.
-func (t targets) covers(candidate string) bool {
-	return strings.HasPrefix(candidate+"/", t.path+"/") || isBackupPath(t.path, candidate)
-}
+func (t targets) covers(candidate string) bool { return policy.CoversPath(t.path, candidate) }
 
 func (p *Purger) findTargets(ctx context.Context, requestedPath string) (targets, error) {
 	snapshot, err := p.pinTree(ctx)
 	if err != nil {
 		return targets{}, err
 	}
-	found := targets{formerPaths: map[id.Identity]string{}, isDirectory: map[id.Identity]bool{}}
+	found := targets{filePaths: map[id.Identity]string{}}
 	if found.path, err = p.Namespace.FindCanonicalPath(ctx, snapshot, superuser, requestedPath, false); err != nil {
 		return found, err
 	}
@@ -51,6 +57,7 @@ func (p *Purger) findTargets(ctx context.Context, requestedPath string) (targets
 	paths := []string{found.path, found.path + "~", found.path + "@", found.path + "1"}
 	parent, err := p.Namespace.ResolveAt(ctx, snapshot, superuser, path.Dir(found.path), true)
 	if parent.Node.IsDirectory() {
+		found.parent = parent.Node.Identity
 		err = snapshot.VisitEntries(ctx, parent.Node, func(entry version.Entry) error {
 			if candidate := path.Join(path.Dir(found.path), entry.Name); isBackupPath(found.path, candidate) && !slices.Contains(paths, candidate) {
 				paths = append(paths, candidate)
@@ -67,8 +74,10 @@ func (p *Purger) findTargets(ctx context.Context, requestedPath string) (targets
 		}
 		request := history.Request{Credentials: superuser, Path: held, StepTimeout: retention.RequestTimeout}
 		err := history.New(history.Config{Namespace: p.Namespace}).Log(ctx, request, snapshot.GetIndex(), func(entry history.LogEntry) error {
-			if found.formerPaths[entry.Identity] == "" && (held == found.path || !entry.IsDirectory()) {
-				found.formerPaths[entry.Identity], found.isDirectory[entry.Identity] = held, entry.IsDirectory()
+			if !entry.IsDirectory() {
+				found.filePaths[entry.Identity] = cmp.Or(found.filePaths[entry.Identity], held)
+			} else if held == found.path && !slices.Contains(found.directories, entry.Identity) {
+				found.directories = append(found.directories, entry.Identity)
 			}
 			return nil
 		})

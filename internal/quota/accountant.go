@@ -1,10 +1,12 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,8 +18,10 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/policy"
+	"github.com/pumalo/pumalo/internal/policy/policypb"
 	"github.com/pumalo/pumalo/internal/quota/quotapb"
 	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -25,6 +29,8 @@ const (
 	renewalInterval = 2 * time.Second
 	publishInterval = 500 * time.Millisecond
 	orphansPerRound = 1024
+	// maxReportedChargeCount is the number of charges that stay in a record after they have been reported.
+	maxReportedChargeCount = 16
 
 	// A count notices expired history. It runs countsPerRetention times in a retention period, and for at most a tenth of the time.
 	countsPerRetention = 48
@@ -37,16 +43,17 @@ type accountant struct {
 	*Service
 	// leaseRevision belongs to the goroutine that renews the lease.
 	leaseRevision id.CommitIndex
+	leaseExpiry   atomic.Pointer[time.Time]
 	ended         chan struct{}
 	countSignal   goroutine.Signal
 	// publishLock orders the rounds that read the ledger and write the records of quotas.
 	publishLock *semaphore.Weighted
+	// missingCharges has, by commit index, when a round first lacked each charge. publishLock guards it.
+	missingCharges map[uint64]time.Time
 
 	mu sync.Mutex
-	// active answers. Until the first count has finished, it has only the deltas since the accountant's start, and
-	// baselines has the usage that each quota's record had then.
-	active    *ledger
-	baselines map[id.Identity]int64
+	// active answers. Until the first count has finished, its index is zero and it has only the deltas since the accountant's start.
+	active *ledger
 	// counting is the ledger of the running count, or nil. While its index is being read, earlyDeltas collects for it.
 	counting    *ledger
 	earlyDeltas []*quotapb.Delta
@@ -56,28 +63,31 @@ type accountant struct {
 	countTime  time.Time
 	countErr   error
 	counted    chan struct{}
+	// needsCount is set while some hard links are not recorded, or deltas are lost. A count for that may start at earliestCountTime.
+	needsCount        bool
+	earliestCountTime time.Time
 }
 
 func newAccountant(s *Service) *accountant {
 	return &accountant{publishLock: semaphore.NewWeighted(1), Service: s, ended: make(chan struct{}), countSignal: goroutine.NewSignal(), active: newLedger(0),
-		baselines: map[id.Identity]int64{}, counted: make(chan struct{})}
+		counted: make(chan struct{})}
 }
 
 func (a *accountant) renewLease(ctx context.Context) error {
 	value, _ := (&quotapb.Accountant{FormatVersion: formatVersion, Address: a.Namespace.Transport.Address()}).MarshalVT() // a string always encodes
+	expiryTime := time.Now().Add(leaseTimeToLive)
 	commit, err := a.Namespace.Tree.CommitRecords(ctx, pointer.RecordWrite{Key: accountantKey, ExpectedRevision: a.leaseRevision, Value: value, TimeToLive: leaseTimeToLive})
-	if errkind.Of(err) == errkind.Stale && a.leaseRevision != 0 {
-		a.leaseRevision = 0 // The lease has lapsed, and another peer may have received reports meanwhile.
-		a.countSignal.Notify()
-		return a.renewLease(ctx)
-	}
 	if err == nil {
 		a.leaseRevision = commit.Index
+		a.leaseExpiry.Store(&expiryTime)
 	}
 	return err
 }
 
-// run returns once another peer has taken the lease, or this one stops.
+// hasLease reports false if another peer may have received reports, so that the ledger may be too low.
+func (a *accountant) hasLease() bool { return time.Now().Before(*a.leaseExpiry.Load()) }
+
+// run returns once the lease has lapsed, or this peer stops.
 func (a *accountant) run() {
 	a.Logger.Info("this peer is now the accountant of usage")
 	ctx, cancel := context.WithCancel(a.lifetime)
@@ -86,6 +96,7 @@ func (a *accountant) run() {
 	loops.Go(func() {
 		for goroutine.Sleep(ctx, publishInterval) {
 			_ = a.publishUsage(ctx, false) // The next round repeats it.
+			a.requestEarlyCount()
 		}
 	})
 	for goroutine.Sleep(ctx, renewalInterval) {
@@ -109,11 +120,12 @@ func (a *accountant) applyReport(report *quotapb.Report) error {
 	if slices.ContainsFunc(report.Deltas, func(delta *quotapb.Delta) bool {
 		return len(delta.Directory) != identitySize || len(delta.Parent) != 0 && len(delta.Parent) != identitySize
 	}) {
-		return errkind.Invalid.Errorf("a delta has a malformed directory identity")
+		return errkind.Invalid.Errorf("a delta has a malformed identity")
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, delta := range report.Deltas {
+		a.needsCount = a.needsCount || delta.NeedsCount
 		if a.active.applyDelta(delta); a.counting != nil {
 			a.counting.applyDelta(delta)
 		} else if a.isStarting {
@@ -121,6 +133,14 @@ func (a *accountant) applyReport(report *quotapb.Report) error {
 		}
 	}
 	return nil
+}
+
+func (a *accountant) requestEarlyCount() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.needsCount && a.Namespace.Tree.RecordsLinks() && !a.isStarting && a.counting == nil && time.Now().After(a.earliestCountTime) {
+		a.countSignal.Notify()
+	}
 }
 
 func (a *accountant) runCounts(ctx context.Context) {
@@ -136,6 +156,7 @@ func (a *accountant) runCounts(ctx context.Context) {
 			delay = max(countRetryDelay, time.Since(startTime))
 		}
 		a.mu.Lock()
+		a.earliestCountTime = time.Now().Add(max(9*time.Since(startTime), minCountInterval))
 		if a.countErr = err; err == nil {
 			a.countIndex, a.countTime = index, startTime
 		}
@@ -148,7 +169,7 @@ func (a *accountant) runCounts(ctx context.Context) {
 // replaceLedger counts the current tree, and returns its commit index.
 func (a *accountant) replaceLedger(ctx context.Context) (id.CommitIndex, error) {
 	a.mu.Lock()
-	a.isStarting = true
+	a.isStarting, a.needsCount = true, false
 	a.mu.Unlock()
 	readContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	_, index, err := a.ring.Read(readContext, nil)
@@ -160,36 +181,41 @@ func (a *accountant) replaceLedger(ctx context.Context) (id.CommitIndex, error) 
 	}
 	a.counting, a.earlyDeltas, a.isStarting = counting, nil, false
 	a.mu.Unlock()
+	var hasFoundLinks bool
 	if err == nil {
-		err = a.countTree(ctx, counting)
+		hasFoundLinks, err = a.countTree(ctx, counting)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.needsCount = a.needsCount || hasFoundLinks
 	if a.counting = nil; err == nil {
-		a.active, a.baselines = counting, nil
+		a.active = counting
 	}
 	return index, err
 }
 
 // findParents reads the parents of the directories that no count or report has placed.
 func (a *accountant) findParents(ctx context.Context, target *ledger) error {
+	if err := target.resolveLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer target.resolveLock.Release(1)
 	for range 64 { // Each round climbs one level.
 		orphans := target.takeOrphans(orphansPerRound)
 		if len(orphans) == 0 {
 			break
 		}
-		_, index, err := a.ring.Read(ctx, nil)
+		reader, err := a.newCurrentReader(ctx)
 		if err != nil {
 			return err
 		}
-		reader := retention.NewHistoryReader(a.ring, a.Fetch, index)
 		var group errgroup.Group
 		group.SetLimit(countConcurrency)
 		for _, directory := range orphans {
 			group.Go(func() error {
 				root, err := reader.ReadNewestRoot(ctx, directory)
 				if root != nil {
-					target.setParent(directory, root.ParentDirectory, index)
+					target.setParent(directory, root.ParentDirectory, reader.Index)
 				}
 				return err
 			})
@@ -211,27 +237,46 @@ func (a *accountant) publishUsage(ctx context.Context, isExact bool) error {
 	}
 	defer a.publishLock.Release(1)
 	a.mu.Lock()
-	active, baselines := a.active, a.baselines
+	active := a.active
 	a.mu.Unlock()
-	return errors.Join(a.findParents(ctx, active), a.Namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
-		for directory, quota := range table.ListQuotas() {
+	if active.index == 0 { // The peers' charges keep the records current.
+		return nil
+	}
+	var readErr error
+	missingCharges := map[uint64]time.Time{}
+	err := a.Namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
+		if !a.hasLease() {
+			return errNotAccountant
+		}
+		quotas, missing := table.ListQuotas(), map[id.Identity][]*policypb.Charge{}
+		for directory, quota := range quotas {
+			missing[directory] = sliceutil.Filter(quota.Charges, func(c *policypb.Charge) bool { return active.lacksCharge(c.CommitIndex) })
+		}
+		readErr = errors.Join(a.resolveOrigins(ctx, active), a.findParents(ctx, active))
+		for directory, quota := range quotas {
 			usedBytes := sumUsage(active.getTotal(directory).encode(""))
-			if baselines != nil {
-				if _, isKnown := baselines[directory]; !isKnown {
-					baselines[directory] = quota.UsedBytes
-				}
-				total := active.getTotal(directory)
-				usedBytes = max(baselines[directory]+total.current+total.history, 0)
+			for _, charge := range missing[directory] {
+				usedBytes += charge.ByteCount
+				missingCharges[charge.CommitIndex] = cmp.Or(a.missingCharges[charge.CommitIndex], time.Now())
 			}
 			change := max(usedBytes-quota.UsedBytes, quota.UsedBytes-usedBytes)
-			if change > 0 && (isExact || change > (quota.LimitBytes-quota.UsedBytes)/4) {
+			hasManyCharges := len(quota.Charges)-len(missing[directory]) > maxReportedChargeCount
+			if hasManyCharges || change > 0 && (isExact || change > policy.GetTolerance(quota)) {
 				quota = proto.CloneOf(quota)
-				quota.UsedBytes = usedBytes
+				quota.UsedBytes, quota.Charges = usedBytes, missing[directory]
 				edit.SetQuota(directory, quota)
 			}
 		}
 		return nil
-	}))
+	})
+	a.missingCharges = missingCharges
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.needsCount = a.needsCount || active.hasOverdueMeasurement()
+	for _, startTime := range missingCharges { // Its peer has failed, or cannot reach this one.
+		a.needsCount = a.needsCount || time.Since(startTime) > reportTimeout
+	}
+	return errors.Join(readErr, err)
 }
 
 func sumUsage(usage *quotapb.Usage) int64 {
@@ -268,7 +313,22 @@ func (a *accountant) answerQuery(ctx context.Context, query *quotapb.Query) (*qu
 	if err != nil {
 		return nil, err
 	}
-	answer := &quotapb.Answer{}
+	if query.UpdatesRecords {
+		_ = a.publishUsage(ctx, false) // The next round repeats it.
+	}
+	missingIndexes := sliceutil.Filter(query.ChargeIndexes, active.lacksCharge)
+	_ = a.findParents(ctx, active)    // The report of a new directory may come after that of a file in it.
+	_ = a.resolveOrigins(ctx, active) // Until a later attempt succeeds, the answer is too high.
+	originBytes, err := a.countOriginBytes(ctx, active, query)
+	if err != nil {
+		return nil, errkind.Unavailable.Errorf("read the history of a restored file: %v", err) // as in waitForCount
+	}
+	answer := &quotapb.Answer{OriginBytes: originBytes, IsForReader: query.Reader != nil, MissingChargeIndexes: missingIndexes}
+	if query.Reader != nil {
+		if active, err = a.selectVisible(ctx, active, query.Reader); err != nil {
+			return nil, errkind.Unavailable.Errorf("read the permissions of the directories: %v", err) // as in waitForCount
+		}
+	}
 	if !countTime.IsZero() {
 		answer.CountUnixNano = countTime.UnixNano()
 	}
@@ -277,7 +337,9 @@ func (a *accountant) answerQuery(ctx context.Context, query *quotapb.Query) (*qu
 		if err != nil {
 			return nil, err
 		}
-		if answer.Directories = append(answer.Directories, active.getTotal(directory).encode("")); position > 0 || !query.ListsUsers {
+		total := active.getTotal(directory)
+		total.add(active.sumSharedUsage(directory, unpackIdentities(query.ExcludedDirectories)), -1)
+		if answer.Directories = append(answer.Directories, total.encode("")); position > 0 || !query.ListsUsers {
 			continue
 		}
 		for _, usage := range active.listUsers(directory) {

@@ -19,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
 	"github.com/pumalo/pumalo/internal/quota/quotapb"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -49,7 +50,7 @@ func (s *Service) findDirectory(ctx context.Context, credentials *namespace.Cred
 	if err != nil {
 		return found, err
 	}
-	if err := credentials.CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
+	if err := credentials.CheckDirectory(location.Node, listAccess); err != nil {
 		return found, fmt.Errorf("%q: %w", given, err)
 	}
 	found.Node = location.Node
@@ -93,17 +94,21 @@ func (s *Service) SetQuota(ctx context.Context, credentials *namespace.Credentia
 	if err != nil {
 		return nil, err
 	}
-	quota := &policypb.Quota{Directory: found.Identity[:], Path: []byte(found.path), LimitBytes: limitBytes, UsedBytes: sumUsage(answer.Directories[0])}
+	usedBytes := sumUsage(answer.Directories[0])
+	quota := &policypb.Quota{Directory: found.Identity[:], Path: []byte(found.path), LimitBytes: limitBytes}
 	err = s.updateTable(ctx, func(table *policy.Table, edit *policy.Edit) error {
-		if quotas := table.ListQuotas(); quotas[found.Identity] == nil && len(quotas) >= maxQuotaCount {
+		quotas := table.ListQuotas()
+		previous := quotas[found.Identity]
+		if previous == nil && len(quotas) >= maxQuotaCount {
 			return errkind.TooLarge.Errorf("the cluster has %d quotas, which is the limit; remove one first", len(quotas))
 		}
+		quota.UsedBytes, quota.Charges = max(usedBytes, previous.GetUsedBytes()), previous.GetCharges()
 		edit.SetQuota(found.Identity, quota)
 		edit.OtherWrites = s.newAuditWrites(credentials, audit.SetQuota, quota)
 		return nil
 	})
 	policy.WaitForPeers(ctx)
-	return &quotapb.QuotaStatus{Path: quota.Path, LimitBytes: limitBytes, UsedBytes: quota.UsedBytes}, err
+	return &quotapb.QuotaStatus{Path: quota.Path, LimitBytes: limitBytes, UsedBytes: usedBytes}, err
 }
 
 // RemoveQuota removes the quota of a directory. The caller checks that the user is an administrator.
@@ -132,7 +137,7 @@ func (s *Service) ListDirectories(ctx context.Context) ([]id.Identity, error) {
 	return slices.Collect(maps.Keys(table.ListQuotas())), nil
 }
 
-// ListQuotas returns, in path order, the quotas of the directories that the user can reach. While the accountant is being
+// ListQuotas returns, in path order, the quotas of the directories that the user may list. While the accountant is being
 // replaced, it returns the usage that is being enforced.
 func (s *Service) ListQuotas(ctx context.Context, credentials *namespace.Credentials) (*quotapb.QuotaList, error) {
 	list, query := &quotapb.QuotaList{}, &quotapb.Query{}
@@ -145,15 +150,12 @@ func (s *Service) ListQuotas(ctx context.Context, credentials *namespace.Credent
 		return nil, err
 	}
 	for identity, quota := range table.ListQuotas() {
-		status := &quotapb.QuotaStatus{Path: quota.Path, LimitBytes: quota.LimitBytes, UsedBytes: quota.UsedBytes}
-		location, err := s.Namespace.ResolveAt(ctx, snapshot, credentials, string(status.Path), false)
-		if location.Node.Identity != identity {
-			if moved, findErr := snapshot.FindPath(ctx, identity); findErr == nil {
-				status.Path = []byte(moved)
-				_, err = s.Namespace.ResolveAt(ctx, snapshot, credentials, moved, false)
-			}
+		quotaPath, isVisible, err := policy.FindQuotaPath(ctx, snapshot, credentials, quota)
+		if err != nil {
+			return nil, err
 		}
-		if errkind.Of(err) != errkind.AccessDenied {
+		if isVisible {
+			status := &quotapb.QuotaStatus{Path: []byte(quotaPath), LimitBytes: quota.LimitBytes, UsedBytes: quota.UsedBytes}
 			list.Quotas, query.Directories = append(list.Quotas, status), append(query.Directories, identity[:])
 		}
 	}
@@ -185,28 +187,30 @@ func (s *Service) Recount(ctx context.Context) error {
 	return err
 }
 
-// GetDiskUsage returns the usage of a directory, of its subdirectories and of its users, the largest first.
+// GetDiskUsage returns the usage of a directory, of its subdirectories and of its users, the largest first. It leaves out
+// every directory that the user may not list.
 func (s *Service) GetDiskUsage(ctx context.Context, credentials *namespace.Credentials, given string) (*quotapb.DiskUsage, error) {
 	found, err := s.findDirectory(ctx, credentials, given)
 	if err != nil {
 		return nil, err
 	}
-	names, directories := []string{found.path}, [][]byte{found.Identity[:]}
-	err = found.snapshot.VisitEntries(ctx, found.Node, func(entry version.Entry) error {
-		if entry.Kind == version.KindDirectory {
-			names, directories = append(names, entry.Name), append(directories, entry.Identity[:])
-		}
-		return nil
-	})
+	names, directories, err := found.listVisibleDirectories(ctx, credentials)
+	var reader *quotapb.Reader
+	if !credentials.IsRoot() {
+		reader = &quotapb.Reader{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups, Top: found.Identity[:]}
+	}
 	if err := cmp.Or(err, s.startAccounting(ctx)); err != nil {
 		return nil, err
 	}
 	result := &quotapb.DiskUsage{}
 	var usages []*quotapb.Usage
 	for chunk := range slices.Chunk(directories, directoriesPerQuery) {
-		answer, err := s.sendQuery(ctx, &quotapb.Query{Directories: chunk, MinCountIndex: anyCountIndex, ListsUsers: usages == nil})
+		answer, err := s.sendQuery(ctx, &quotapb.Query{Directories: chunk, MinCountIndex: anyCountIndex, ListsUsers: usages == nil, Reader: reader})
 		if err != nil {
 			return nil, err
+		}
+		if reader != nil && !answer.IsForReader {
+			return nil, errkind.Unsupported.Errorf("only root can read the usage until the peer that keeps it is upgraded")
 		}
 		usages, result.Users, result.CountUnixNano = append(usages, answer.Directories...), append(result.Users, answer.Users...), answer.CountUnixNano
 	}
@@ -220,4 +224,26 @@ func (s *Service) GetDiskUsage(ctx context.Context, credentials *namespace.Crede
 		})
 	}
 	return result, nil
+}
+
+// listVisibleDirectories returns d, whose name is its path, and those of its subdirectories that the user may list.
+func (d directory) listVisibleDirectories(ctx context.Context, credentials *namespace.Credentials) (names []string, fields [][]byte, err error) {
+	var entries []version.Entry
+	err = d.snapshot.VisitEntries(ctx, d.Node, func(entry version.Entry) error {
+		if entry.Kind == version.KindDirectory {
+			entries = append(entries, entry)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	nodes, err := d.snapshot.LoadMany(ctx, sliceutil.Map(entries, func(entry version.Entry) id.Identity { return entry.Identity }))
+	names, fields = []string{d.path}, [][]byte{d.Identity[:]}
+	for index := 0; err == nil && index < len(nodes); index++ {
+		if credentials.CheckDirectory(nodes[index], listAccess) == nil {
+			names, fields = append(names, entries[index].Name), append(fields, entries[index].Identity[:])
+		}
+	}
+	return names, fields, err
 }

@@ -2,14 +2,18 @@ package quota
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/location"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/retention"
@@ -17,59 +21,115 @@ import (
 )
 
 const (
-	countConcurrency = 16
-	entriesPerChunk  = 1024
-	filesPerTask     = 64
+	countConcurrency  = 16
+	entriesPerChunk   = 1024
+	filesPerTask      = 64
+	filesPerRecording = 256
 )
 
-// counter adds every retained version up to one commit index to a ledger. A version belongs to the directory that it
+// retentionState says why a past version is retained.
+type retentionState struct {
+	// horizon is the start of the retention period. snapshotIndexes are ascending.
+	horizon         time.Time
+	snapshotIndexes []id.CommitIndex
+}
+
+// counter adds every retained version up to one commit index to a ledger. A version belongs to the directories that it
 // records, and to its author.
 type counter struct {
 	ledger *ledger
 	reader *retention.HistoryReader
 	tasks  *errgroup.Group
-	// horizon is the start of the retention period. snapshotIndexes are ascending.
-	horizon         time.Time
-	snapshotIndexes []id.CommitIndex
-	// countedVersions has those that record no parent, and that another directory may lead to as well.
-	countedVersions sync.Map
+	// countedFiles has those with a retained version that several directories may lead to.
+	countedFiles sync.Map
+
+	mu sync.Mutex
+	// sharedRevisions enter the ledger last, when it has the parents of all their directories.
+	sharedRevisions []countedRevision
+	// unrecordedNames has the current names of the hard links whose record is incomplete.
+	unrecordedNames map[id.Identity][]namespace.Entry
 }
 
-func (s *Service) countTree(ctx context.Context, target *ledger) error {
+type countedRevision struct {
+	charge
+	origin        version.Origin
+	replacedIndex id.CommitIndex
+	// unrecordedFile is not zero if the directories are to come from counter.unrecordedNames.
+	unrecordedFile id.Identity
+}
+
+// countTree also records the hard links from before format level 3. hasFoundLinks states that it has found some.
+func (s *Service) countTree(ctx context.Context, target *ledger) (hasFoundLinks bool, err error) {
 	c := &counter{ledger: target, reader: retention.NewHistoryReader(s.ring, s.Fetch, target.index)}
-	if err := c.readRetention(ctx, s); err != nil {
-		return err
+	c.unrecordedNames = map[id.Identity][]namespace.Entry{}
+	if target.retention, err = s.readRetention(ctx); err != nil {
+		return false, err
 	}
-	c.tasks, ctx = errgroup.WithContext(ctx)
+	var walkContext context.Context
+	c.tasks, walkContext = errgroup.WithContext(ctx)
 	c.tasks.SetLimit(countConcurrency)
 	c.tasks.Go(func() error {
-		pointers, err := c.reader.ReadPointers(ctx, []id.Identity{id.RootIdentity})
+		pointers, err := c.reader.ReadPointers(walkContext, []id.Identity{id.RootIdentity})
 		if err != nil {
 			return err
 		}
-		return c.countDirectory(ctx, id.RootIdentity, pointers[0])
+		return c.countDirectory(walkContext, id.RootIdentity, pointers[0])
 	})
-	return c.tasks.Wait()
+	if err := c.tasks.Wait(); err != nil {
+		return false, err
+	}
+	for _, counted := range c.sharedRevisions {
+		if names := c.unrecordedNames[counted.unrecordedFile]; names != nil {
+			counted.directories = listDirectories(names)
+		}
+		target.addCharge(counted.charge, counted.origin, counted.replacedIndex)
+	}
+	s.recordNames(ctx, c.unrecordedNames)
+	return len(c.unrecordedNames) > 0, s.resolveOrigins(ctx, target)
 }
 
-func (c *counter) readRetention(ctx context.Context, s *Service) error {
+func listDirectories(names []namespace.Entry) []id.Identity {
+	directories := map[id.Identity]bool{}
+	for _, name := range names {
+		directories[name.Directory] = true
+	}
+	return slices.Collect(maps.Keys(directories))
+}
+
+// recordNames leaves what fails to the next count.
+func (s *Service) recordNames(ctx context.Context, names map[id.Identity][]namespace.Entry) {
+	for files := range slices.Chunk(slices.Collect(maps.Keys(names)), filesPerRecording) {
+		chunk := make(map[id.Identity][]namespace.Entry, len(files))
+		for _, file := range files {
+			chunk[file] = names[file]
+		}
+		commitContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+		err := s.Namespace.RecordNames(commitContext, chunk)
+		if cancel(); err != nil {
+			s.Logger.Debug("recording the directories of hard links failed", "error", err)
+			return
+		}
+	}
+}
+
+func (s *Service) readRetention(ctx context.Context) (state retentionState, err error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
 	period, err := s.Namespace.GetRetention(ctx)
 	if err != nil {
-		return err
+		return state, err
 	}
 	now, err := s.ring.GetClock(ctx)
 	if err != nil {
-		return err
+		return state, err
 	}
 	snapshots, err := history.New(history.Config{Namespace: s.Namespace}).ListSnapshots(ctx, "")
 	for _, snapshot := range snapshots {
-		c.snapshotIndexes = append(c.snapshotIndexes, snapshot.Index)
+		state.snapshotIndexes = append(state.snapshotIndexes, snapshot.Index)
 	}
-	slices.Sort(c.snapshotIndexes)
-	c.horizon = now.Add(-period)
-	return err
+	slices.Sort(state.snapshotIndexes)
+	state.horizon = now.Add(-period)
+	return state, err
 }
 
 // runTask calls task on another goroutine if one is free, and otherwise on this one.
@@ -126,59 +186,116 @@ func (c *counter) countEntry(ctx context.Context, directory id.Identity, entry r
 		c.ledger.setParent(entry.Identity, directory, c.ledger.index)
 		return c.runTask(func() error { return c.countDirectory(ctx, entry.Identity, current) })
 	}
+	return c.countFile(ctx, directory, entry, current, root)
+}
+
+// countFile counts the versions of a file that are in directory, or all of them if one is a hard link or records no directory.
+func (c *counter) countFile(ctx context.Context, directory id.Identity, entry retention.PastEntry, current pointer.Pointer,
+	root *version.Root,
+) error {
+	if root != nil && !location.IsComplete(root) {
+		if len(entry.CurrentNames) == 0 { // A directory that has it now counts it.
+			return nil
+		} else if root.LinkCount > 1 {
+			c.addUnrecordedNames(directory, entry)
+		}
+	}
+	if _, isCounted := c.countedFiles.Load(entry.Identity); isCounted {
+		return nil
+	}
+	revisions, isEachInOneDirectory, err := c.readRevisions(ctx, directory, entry.Identity, current, root)
+	if err != nil {
+		return err
+	}
+	switch {
+	case isEachInOneDirectory:
+		revisions = slices.DeleteFunc(revisions, func(counted countedRevision) bool { return counted.directories[0] != directory })
+	case root != nil && root.LinkCount == 1 && !location.IsComplete(root): // No other directory gets here.
+	default:
+		if _, isCounted := c.countedFiles.LoadOrStore(entry.Identity, nil); isCounted {
+			return nil
+		}
+	}
+	for _, counted := range revisions {
+		if len(counted.directories) == 1 && counted.unrecordedFile.IsZero() {
+			c.ledger.addCharge(counted.charge, counted.origin, counted.replacedIndex)
+			continue
+		}
+		c.mu.Lock()
+		c.sharedRevisions = append(c.sharedRevisions, counted)
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+func hasUnrecordedLinks(root *version.Root) bool {
+	return root != nil && root.LinkCount > 1 && !location.IsComplete(root)
+}
+
+func (c *counter) addUnrecordedNames(directory id.Identity, entry retention.PastEntry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range entry.CurrentNames {
+		c.unrecordedNames[entry.Identity] = append(c.unrecordedNames[entry.Identity], namespace.Entry{Directory: directory, Name: name})
+	}
+}
+
+// readRevisions returns those that count. One that records no directory is in those of its successor, or else in directory.
+func (c *counter) readRevisions(ctx context.Context, directory, file id.Identity, current pointer.Pointer, root *version.Root,
+) (revisions []countedRevision, isEachInOneDirectory bool, err error) {
 	var newer version.Content
+	directories, isEachInOneDirectory := []id.Identity{directory}, true
 	visit := func(revision retention.Revision) (err error) {
 		if revision.Root == nil {
 			return nil
 		}
-		if c.claimRevision(directory, entry, revision) {
-			err = c.countRevision(ctx, directory, revision, newer)
+		if recorded := location.GetDirectories(revision.Root); len(recorded) > 0 {
+			directories = recorded
 		}
-		newer = revision.Root.Content
+		counted := countedRevision{origin: revision.Root.Origin, replacedIndex: revision.Successor.Index}
+		if hasUnrecordedLinks(root) && hasUnrecordedLinks(revision.Root) {
+			counted.unrecordedFile = file
+		}
+		if counted.charge, err = c.ledger.retention.computeCharge(ctx, c.reader, revision, newer, directories); !counted.isZero() {
+			revisions = append(revisions, counted)
+		}
+		newer, isEachInOneDirectory = revision.Root.Content, isEachInOneDirectory && !revision.Root.ParentDirectory.IsZero()
 		return err
 	}
-	if root != nil && (root.Sequence == 1 || c.predatesHistory(current)) {
-		return visit(retention.Revision{Pointer: current, Root: root, IsCurrent: true})
+	if root != nil && (root.Sequence == 1 || c.ledger.retention.predatesHistory(current)) {
+		err = visit(retention.Revision{Pointer: current, Root: root, IsCurrent: true})
+	} else {
+		err = c.reader.VisitRevisions(ctx, file, current, visit)
 	}
-	return c.reader.VisitRevisions(ctx, entry.Identity, current, visit)
+	return revisions, isEachInOneDirectory, err
 }
 
 // predatesHistory reports whether no version before current is retained, which saves most files a request.
-func (c *counter) predatesHistory(current pointer.Pointer) bool {
-	return time.Unix(0, current.UnixNano).Before(c.horizon) && (len(c.snapshotIndexes) == 0 || current.Index <= c.snapshotIndexes[0])
+func (s *retentionState) predatesHistory(current pointer.Pointer) bool {
+	return time.Unix(0, current.UnixNano).Before(s.horizon) && (len(s.snapshotIndexes) == 0 || current.Index <= s.snapshotIndexes[0])
 }
 
-// claimRevision reports whether revision counts in directory.
-func (c *counter) claimRevision(directory id.Identity, entry retention.PastEntry, revision retention.Revision) bool {
-	switch parent := revision.Root.ParentDirectory; {
-	case !parent.IsZero():
-		return parent == directory
-	case revision.IsCurrent && (len(entry.CurrentNames) == 0 || revision.Root.LinkCount == 1):
-		return len(entry.CurrentNames) > 0
-	}
-	_, isCounted := c.countedVersions.LoadOrStore(revision.Version, nil)
-	return !isCounted
-}
-
-func (c *counter) countRevision(ctx context.Context, directory id.Identity, revision retention.Revision, newer version.Content) error {
+// computeCharge takes the content of the next retained version as newer.
+func (s *retentionState) computeCharge(ctx context.Context, reader *retention.HistoryReader, revision retention.Revision,
+	newer version.Content, directories []id.Identity,
+) (charge, error) {
 	var counts byteCounts
 	if revision.IsCurrent {
 		counts.current = policy.GetFileBytes(revision.Root)
 	} else {
-		byteCount, err := c.reader.Versions.CountUnsharedBytes(ctx, revision.Root.Content, newer)
+		byteCount, err := policy.CountHistoryBytes(ctx, reader.Versions, revision.Root.Content, newer)
 		if err != nil && !retention.IsUnreadable(err) {
-			return err
+			return charge{}, err
 		}
-		if counts.history = byteCount; c.isOnlyInSnapshot(revision) {
+		if counts.history = byteCount; s.isOnlyInSnapshot(revision) {
 			counts = byteCounts{snapshot: byteCount}
 		}
 	}
-	c.ledger.addUsage(directory, revision.Root.Author, counts)
-	return nil
+	return charge{directories, userUsage{unique.Make(revision.Root.Author), counts}}, nil
 }
 
-func (c *counter) isOnlyInSnapshot(revision retention.Revision) bool {
-	position, _ := slices.BinarySearch(c.snapshotIndexes, revision.Index)
-	return time.Unix(0, revision.Successor.UnixNano).Before(c.horizon) && position < len(c.snapshotIndexes) &&
-		(revision.Successor.Index == 0 || c.snapshotIndexes[position] < revision.Successor.Index)
+func (s *retentionState) isOnlyInSnapshot(revision retention.Revision) bool {
+	position, _ := slices.BinarySearch(s.snapshotIndexes, revision.Index)
+	return time.Unix(0, revision.Successor.UnixNano).Before(s.horizon) && position < len(s.snapshotIndexes) &&
+		(revision.Successor.Index == 0 || s.snapshotIndexes[position] < revision.Successor.Index)
 }

@@ -191,3 +191,38 @@ func TestExpiredHistoryIsReleasedUnlessASnapshotKeepsIt(t *testing.T) {
 		require.NoError(t, f.writeFile(1, "ana", "/show/file", 0, fileSize))
 	})
 }
+
+// Each operation goes to another peer as soon as the previous one has returned, so no periodic report comes between them.
+func TestSequenceAcrossPeersFillsAQuotaExactly(t *testing.T) {
+	const fileSize, fittingCount = 50_000, 7
+	for _, operation := range []string{"link", "move", "save"} {
+		t.Run(operation, func(t *testing.T) {
+			runWithFixture(t, 0, func(t *testing.T, f *fixture) {
+				f.setQuota("/show", fittingCount*fileSize)
+				addFile := func(index int) (err error) {
+					peerIndex, name := index%len(f.Peers), fmt.Sprint("/", index)
+					if operation == "save" {
+						return f.writeFile(peerIndex, "ana", "/show"+name, 0, fileSize)
+					}
+					require.NoError(t, f.writeFile(peerIndex, "ana", name, 0, fileSize))
+					source, file := f.locate(name)
+					if target, _ := f.locate("/show" + name); operation == "link" {
+						_, err = f.Namespaces[peerIndex].Link(t.Context(), superuser, target, file.Identity)
+					} else {
+						_, err = f.Namespaces[peerIndex].Rename(t.Context(), superuser, source, target, namespace.RenameReplace)
+					}
+					return err
+				}
+				for index := range fittingCount {
+					require.NoError(t, addFile(index))
+				}
+				require.ErrorIs(t, addFile(fittingCount), errkind.QuotaExceeded)
+				source, _ := f.locate("/show/0")
+				target, _ := f.locate("/released")
+				_, err := f.Namespaces[0].Rename(t.Context(), superuser, source, target, namespace.RenameReplace)
+				require.NoError(t, err)
+				require.NoError(t, addFile(fittingCount+1))
+			})
+		})
+	}
+}

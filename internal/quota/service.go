@@ -2,8 +2,8 @@
 // that package policy enforces.
 //
 // One peer, the accountant, keeps the usage of every directory in memory. It counts the retained tree when it starts and
-// periodically, and in between adds the deltas that the peers report after their commits. No save waits for it. When a
-// quota's usage has changed enough to matter, it rewrites that quota's record. Accounting starts at the first quota or query.
+// periodically, and in between adds the deltas that the peers report after their commits. Peers add large changes to a
+// quota's record themselves, and it rewrites one that is off by enough to matter. Accounting starts at the first quota or query.
 package quota
 
 import (
@@ -22,9 +22,11 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/policy"
+	"github.com/pumalo/pumalo/internal/policy/policypb"
 	"github.com/pumalo/pumalo/internal/quota/quotapb"
 	"github.com/pumalo/pumalo/internal/retention"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -62,6 +64,8 @@ type Service struct {
 	// accountantAddress is the last known one, or nil.
 	accountantAddress atomic.Pointer[string]
 
+	recentUsages usageCache // for statfs
+
 	queueSignal goroutine.Signal
 	// sendLock is held while a report is in flight.
 	sendLock chan struct{}
@@ -80,7 +84,7 @@ func New(config Config) *Service {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	rpc.Handle(config.Namespace.Transport, reportMethod, s.handleReport)
 	rpc.Handle(config.Namespace.Transport, queryMethod, s.handleQuery)
-	config.Namespace.Policy.SetUsageReporter(s.enqueueDeltas)
+	config.Namespace.Policy.SetAccountant(s)
 	s.background.Go(s.runReports)
 	return s
 }
@@ -100,18 +104,52 @@ func (s *Service) Close() error {
 	return nil
 }
 
-func (s *Service) enqueueDeltas(index id.CommitIndex, deltas []policy.Delta) {
+// ReportDeltas implements policy.Accountant.
+func (s *Service) ReportDeltas(index id.CommitIndex, deltas []policy.Delta) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for position := 0; position < len(deltas) && len(s.queue) < maxQueuedDeltas; position++ {
-		delta := &deltas[position]
-		encoded := &quotapb.Delta{CommitIndex: uint64(index), Directory: delta.Directory[:], User: []byte(delta.User), CurrentBytes: delta.CurrentBytes, HistoryBytes: delta.HistoryBytes}
-		if !delta.Parent.IsZero() {
-			encoded.Parent = delta.Parent[:]
-		}
-		s.queue = append(s.queue, encoded)
+		s.queue = append(s.queue, encodeDelta(index, deltas[position]))
 	}
 	s.queueSignal.Notify()
+}
+
+func encodeDelta(index id.CommitIndex, delta policy.Delta) *quotapb.Delta {
+	encoded := &quotapb.Delta{
+		CommitIndex: uint64(index), Directory: delta.Directories[0][:], OtherDirectories: packIdentities(delta.Directories[1:]),
+		User: []byte(delta.User), CurrentBytes: delta.CurrentBytes, HistoryBytes: delta.HistoryBytes, NeedsCount: delta.NeedsCount,
+		Origin: encodeOrigin(delta.Origin), CompletesCharge: delta.CompletesCharge,
+	}
+	if !delta.Parent.IsZero() {
+		encoded.Parent = slices.Clone(delta.Parent[:])
+	}
+	return encoded
+}
+
+// ReadUsage implements policy.Accountant.
+func (s *Service) ReadUsage(ctx context.Context, query policy.UsageQuery) (usage policy.Usage, isKnown bool) {
+	timeout, minCountIndex := reportTimeout, uint64(0)
+	if query.WaitsForCount {
+		timeout, minCountIndex = namespace.DefaultTimeout, anyCountIndex
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answer, _ := s.sendQuery(ctx, &quotapb.Query{
+		Directories: [][]byte{query.Directory[:]}, Origin: encodeOrigin(query.Origin), ExcludedDirectories: packIdentities(query.Excluded),
+		UpdatesRecords: query.UpdatesRecords, ChargeIndexes: sliceutil.Map(query.Charges, (*policypb.Charge).GetCommitIndex),
+		MinCountIndex: minCountIndex,
+	})
+	if answer.GetCountUnixNano() == 0 {
+		return usage, false
+	}
+	total := answer.Directories[0]
+	for _, charge := range query.Charges {
+		if slices.Contains(answer.MissingChargeIndexes, charge.CommitIndex) {
+			total.CurrentBytes += charge.ByteCount
+		}
+	}
+	historyBytes := total.HistoryBytes + total.SnapshotBytes
+	return policy.Usage{CurrentBytes: total.CurrentBytes, HistoryBytes: historyBytes, OriginBytes: answer.OriginBytes}, true
 }
 
 func (s *Service) runReports() {
@@ -140,7 +178,9 @@ func (s *Service) sendReports(ctx context.Context) error {
 		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
 		wasSent, err := s.callAccountant(callContext, reportMethod, &quotapb.Report{Deltas: deltas[:count]}, &quotapb.Empty{})
 		if cancel(); wasSent {
-			deltas = deltas[count:]
+			if deltas = deltas[count:]; err != nil && count > 0 {
+				deltas = append(slices.Clip(deltas), encodeDelta(0, policy.NewCountRequest()))
+			}
 		}
 		if err != nil {
 			s.mu.Lock()
@@ -200,7 +240,7 @@ func (s *Service) findAccountant(ctx context.Context) (address string, err error
 
 func (s *Service) handleReport(_ context.Context, _ *rpc.Caller, report *quotapb.Report) (*quotapb.Empty, error) {
 	a := s.accountant.Load()
-	if a == nil {
+	if a == nil || !a.hasLease() {
 		return nil, errNotAccountant
 	}
 	return &quotapb.Empty{}, a.applyReport(report)
@@ -208,7 +248,7 @@ func (s *Service) handleReport(_ context.Context, _ *rpc.Caller, report *quotapb
 
 func (s *Service) handleQuery(ctx context.Context, _ *rpc.Caller, query *quotapb.Query) (*quotapb.Answer, error) {
 	a := s.accountant.Load()
-	if a == nil {
+	if a == nil || !a.hasLease() {
 		return nil, errNotAccountant
 	}
 	return a.answerQuery(ctx, query)

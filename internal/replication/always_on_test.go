@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // declareAlwaysOn returns the options of a cluster whose first alwaysOnCount peers are always on.
@@ -26,7 +27,7 @@ func isAlwaysOn(peer *testPeer) bool { return peer.Service.IsAlwaysOn() }
 func requireAlwaysOnCopies(t *testing.T, c *cluster, hashes []id.Hash) {
 	t.Helper()
 	for _, hash := range hashes {
-		require.True(t, slices.ContainsFunc(listHolders(c, hash), isAlwaysOn), "block %s has no always-on copy", hash)
+		require.GreaterOrEqual(t, len(sliceutil.Filter(listHolders(c, hash), isAlwaysOn)), 2, "always-on copies of block %s", hash)
 	}
 }
 
@@ -52,7 +53,7 @@ func installArchive(c *cluster) *fakeArchive {
 	return archive
 }
 
-func TestEachSaveHasAnAlwaysOnCopyWhileAnAlwaysOnHolderFails(t *testing.T) {
+func TestEachSaveHasTwoAlwaysOnCopiesWhileAnAlwaysOnHolderFails(t *testing.T) {
 	for name, setFault := range holderFaults {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, declareAlwaysOn(20, 3), func(t *testing.T, c *cluster) {
@@ -86,18 +87,15 @@ func TestExistingBucketsMoveToAlwaysOnPeersAndStay(t *testing.T) {
 		status := getStatus(t, c)
 		require.Equal(t, status.BucketCount, status.WithoutAlwaysOnBucketCount)
 		alwaysOnCount = len(c.Peers) / 8
-		for _, peer := range c.Peers[:alwaysOnCount] {
-			peer.Kill()
-			peer.Start()
-		}
+		restartPeers(c.Peers[:alwaysOnCount])
 		initialBytes := sumCopiedBytes(t, c.Peers)
-		duration := waitUntil(t, 10*time.Minute, "each bucket has an always-on member", func() bool { return getStatus(t, c).WithoutAlwaysOnBucketCount == 0 })
+		duration := waitForAlwaysOnMembers(t, c)
 		time.Sleep(time.Duration(selectScale(5, 30)) * time.Minute)
 		waitUntilSettled(t, c, time.Minute, hashes)
 		requireAlwaysOnCopies(t, c, hashes)
 		ratio := (sumCopiedBytes(t, c.Peers) - initialBytes) / float64(len(hashes)*blockSize)
 		t.Logf("moved in %s, copying %.2f times the data, into %d copysets", duration, ratio, getStatus(t, c).CopysetCount)
-		require.Less(t, ratio, 1.5)
+		require.Less(t, ratio, 2.5, "two copies move, and the other peers then rebalance")
 	})
 }
 
@@ -141,8 +139,8 @@ func TestSavesContinueWithoutUsableAlwaysOnPeers(t *testing.T) {
 		runCluster(t, declareAlwaysOn(40, 1), func(t *testing.T, c *cluster) {
 			time.Sleep(2 * time.Minute)
 			status := getStatus(t, c)
-			require.Greater(t, status.WithoutAlwaysOnBucketCount, status.BucketCount/4, "one peer has a copy of nearly every save")
-			require.Less(t, status.WithoutAlwaysOnBucketCount, status.BucketCount*3/4)
+			require.Equal(t, status.BucketCount, status.OneAlwaysOnBucketCount)
+			require.Less(t, slices.Max(measureSaves(t, c.Peers[39:], 20, 100)), 100*time.Millisecond)
 		})
 	})
 }

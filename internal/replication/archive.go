@@ -9,23 +9,26 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/repair"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // Archive is the erasure-coded store behind the whole copies.
 type Archive interface {
-	// Reconstruct returns verified blocks, and nil for each that it cannot decode. It returns within 5 seconds.
-	Reconstruct(ctx context.Context, hashes []id.Hash) [][]byte
+	// ReconstructWithTokens returns verified blocks, and nil for each that it cannot decode. It returns within 5 seconds.
+	ReconstructWithTokens(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token)
 	repair.Archive
 }
 
 // noArchive is the Archive of a Service that has not been given one.
 type noArchive struct{}
 
-func (noArchive) Reconstruct(context.Context, []id.Hash) [][]byte { return nil }
-func (noArchive) IsActive() bool                                  { return false }
-func (noArchive) ExpectsAbsentPeers() bool                        { return false }
+func (noArchive) ReconstructWithTokens(context.Context, []id.Hash) ([][]byte, []purgefence.Token) {
+	return nil, nil
+}
+func (noArchive) IsActive() bool           { return false }
+func (noArchive) ExpectsAbsentPeers() bool { return false }
 
 // SetArchive makes reads fall back to archive, and lets repair rely on it.
 func (s *Service) SetArchive(archive Archive) { s.archive.Store(&archive) }
@@ -40,6 +43,7 @@ type BucketMembers struct {
 	IsComplete bool // this peer is among Members
 	// Members are the reachable complete members. Partners are all reachable members but this peer.
 	Members, Partners []overlay.Contact
+	AlwaysOnMembers   []overlay.ID // those of Members that are always on
 }
 
 // ListHeldBuckets makes no call.
@@ -47,7 +51,10 @@ func (s *Service) ListHeldBuckets() []BucketMembers {
 	getContact := func(member *peers.Peer) overlay.Contact { return member.Contact }
 	return sliceutil.Map(s.holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State != bucket.None }), func(b bucket.Number) BucketMembers {
 		held := s.holdings.GetHolding(b)
+		alwaysOn := sliceutil.Filter(held.CompleteMembers, func(member *peers.Peer) bool { return member.IsAlwaysOn.Load() })
 		return BucketMembers{
+			AlwaysOnMembers: sliceutil.Map(alwaysOn, func(member *peers.Peer) overlay.ID { return member.ID }),
+
 			Bucket: uint32(b), ByteCount: held.ByteCount,
 			IsMember: held.State.IsMember(), IsComplete: held.State.IsComplete() && slices.Contains(held.CompleteMembers, s.peers.Self),
 			Members:  sliceutil.Map(held.CompleteMembers, getContact),

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/blockslice"
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -21,8 +23,8 @@ type fakeArchive struct {
 	expectsAbsentPeers atomic.Bool
 }
 
-func (a *fakeArchive) Reconstruct(_ context.Context, hashes []id.Hash) [][]byte {
-	return sliceutil.Map(hashes, func(hash id.Hash) []byte { return a.blocks[hash] })
+func (a *fakeArchive) ReconstructWithTokens(_ context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
+	return sliceutil.Map(hashes, func(hash id.Hash) []byte { return a.blocks[hash] }), make([]purgefence.Token, len(hashes))
 }
 
 func (a *fakeArchive) IsActive() bool           { return true }
@@ -113,6 +115,106 @@ func TestReadFromSlowHoldersOutlastsTheReadTimeout(t *testing.T) {
 	})
 }
 
+// A substitute becomes a member only if it keeps a block for a grace period, so it must not prevent the recreation.
+func TestBucketWithOnlySubstitutesIsRecreated(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hashes := uploadBlocks(t, c.Peers[0], 1, 100)
+		time.Sleep(time.Minute)
+		holders := listHolders(c, hashes[0])
+		data, err := holders[0].Store.Get(hashes[0])
+		require.NoError(t, err)
+		for _, holder := range holders {
+			holder.Kill()
+		}
+		lostCount, substitute := getStatus(t, c).UnreachableBucketCount, c.ListRunning()[0]
+		require.NoError(t, substitute.Store.Put(t.Context(), []blockstore.Block{{Hash: hashes[0], Data: data, Epoch: 1}}))
+		require.Equal(t, lostCount-1, getStatus(t, c).UnreachableBucketCount)
+		for _, expectedCount := range []int{lostCount, 0} {
+			count, err := substitute.Service.RecreateUnreachableBuckets(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, count)
+		}
+		waitUntilSettled(t, c, 5*time.Minute, hashes)
+		require.Equal(t, lostCount, getStatus(t, c).RecreatedBucketCount)
+	})
+}
+
+func TestRecreatedBucketNeitherDeniesNorLosesTheBlocksOfAbsentHolders(t *testing.T) {
+	for _, fault := range []string{"killed", "silent"} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, options{PeerCount: 12, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+				time.Sleep(5 * time.Minute)
+				hashes := uploadBlocks(t, c.Peers[0], 1, 100)
+				time.Sleep(time.Minute)
+				holders, writer := listHolders(c, hashes[0]), findNonHolder(c, hashes[0])
+				if !slices.Contains(holders, c.Peers[0]) {
+					holders = append(holders, c.Peers[0]) // its cache has the block
+				}
+				for _, holder := range holders {
+					holderFaults[fault](c, holder, true)
+				}
+				substitutedHashes := uploadBlocks(t, writer, 40, 100)
+				time.Sleep(20 * time.Second)
+				count, err := writer.Service.RecreateUnreachableBuckets(t.Context())
+				require.NoError(t, err)
+				require.Positive(t, count)
+				for range 2 { // before and after the substitutes' handover
+					_, err = writer.Service.Get(t.Context(), hashes[0])
+					require.Equal(t, errkind.Unavailable, errkind.Of(err))
+					blocks, err := writer.Service.FetchUncached(t.Context(), substitutedHashes)
+					require.NoError(t, err)
+					require.NotContains(t, blocks, []byte(nil))
+					time.Sleep(5 * time.Minute)
+				}
+				for _, holder := range holders {
+					holderFaults[fault](c, holder, false)
+				}
+				waitUntilSettled(t, c, 10*time.Minute, slices.Concat(hashes, substitutedHashes))
+				require.Zero(t, getStatus(t, c).RecreatedBucketCount)
+			})
+		})
+	}
+}
+
+// The check finds the block on a substitute, so it proves nothing about the empty members that are recruited meanwhile.
+func TestVerificationWaitsForTheHandoverOfSubstitutes(t *testing.T) {
+	runCluster(t, options{PeerCount: 12, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Minute)
+		hash := uploadBlocks(t, c.Peers[0], 1, 100)[0]
+		time.Sleep(time.Minute)
+		holders := listHolders(c, hash)
+		data, err := holders[0].Store.Get(hash)
+		require.NoError(t, err)
+		for _, holder := range holders {
+			holder.Kill()
+		}
+		time.Sleep(5 * time.Minute)
+		var checkedCopyCount atomic.Int64
+		for _, peer := range c.ListRunning() {
+			peer.Service.StartVerification(func(context.Context) error {
+				checkedCopyCount.CompareAndSwap(0, int64(len(listHolders(c, hash))))
+				return nil
+			})
+		}
+		// Each substitute withdraws before the grace period after which it would become a member.
+		substitutes := c.ListRunning()
+		for index, substitute := range substitutes {
+			require.NoError(t, substitute.Store.Put(t.Context(), []blockstore.Block{{Hash: hash, Data: data, Epoch: 1}}))
+			if index > 0 {
+				_, err := substitutes[index-1].Store.Delete(t.Context(), []id.Hash{hash}, func(blockstore.Entry) bool { return true })
+				require.NoError(t, err)
+			}
+			time.Sleep(20 * time.Second)
+		}
+		_, err = substitutes[0].Service.RecreateUnreachableBuckets(t.Context())
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute)
+		require.GreaterOrEqual(t, checkedCopyCount.Load(), int64(3))
+		require.Zero(t, getStatus(t, c).RecreatedBucketCount)
+	})
+}
+
 func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *testing.T) {
 	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 		time.Sleep(5 * time.Minute)
@@ -129,6 +231,7 @@ func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *tes
 		waitUntilSettled(t, c, 5*time.Minute, uploadBlocks(t, c.ListRunning()[0], 1, 100))
 		require.Equal(t, lostCount, getStatus(t, c).RecreatedBucketCount)
 
+		time.Sleep(time.Second) // ListHeldBuckets reports the last survey, and the next follows 100 ms after a member completes.
 		membershipCount := 0
 		for _, peer := range c.ListRunning() {
 			for _, listed := range peer.Service.ListHeldBuckets() {

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -22,12 +23,16 @@ const (
 	DefaultRepairBytesPerSecond = 50 << 20
 )
 
+// PeerRegistry is the type of Config.Registry.
+type PeerRegistry = fetch.PeerRegistry
+
 // Config configures a Service. Zero sizes and durations select the defaults.
 type Config struct {
 	Transport rpc.Transport
 	Overlay   *overlay.Node
 	Store     *blockstore.Store // the service installs its observer, and so repairs quarantined blocks by itself
 	Cache     *blockcache.Cache
+	Registry  PeerRegistry // the peers that must answer before a block counts as nonexistent
 
 	// CheckRing fails unless a ring majority is reachable. It tells a holder whose partners have gone from one that is
 	// cut off. Nil means that it always succeeds.

@@ -265,3 +265,12 @@ func TestRecreatedBucketsAreReportedUntilACheckFindsEveryBlock(t *testing.T) {
 		waitUntil(t, time.Hour, "every bucket is continuous", func() bool { time.Sleep(time.Minute); return countUnprovenBuckets(t, c) == 0 })
 	})
 }
+
+func TestFirstMembersStayContinuousIfOneFailsBeforeTheirFirstSurvey(t *testing.T) {
+	runCluster(t, options{PeerCount: 4}, func(t *testing.T, c *cluster) {
+		c.Peers[3].Kill()
+		time.Sleep(10 * time.Second)
+		require.Positive(t, getStatus(t, c).UnderReplicatedBucketCount, "expected the stopped peer to be a member")
+		require.Zero(t, countUnprovenBuckets(t, c))
+	})
+}

@@ -156,6 +156,7 @@ func waitUntilSettled(t *testing.T, c *cluster, timeout time.Duration, hashes []
 
 // setIsolated cuts or restores every link of peer.
 func setIsolated(c *cluster, peer *testPeer, isIsolated bool) {
+	peer.IsRegistryUnreachable.Store(isIsolated)
 	for _, other := range c.Peers {
 		if other != peer {
 			c.Network.SetReachable(peer.Name, other.Name, !isIsolated)

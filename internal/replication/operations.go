@@ -26,8 +26,8 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 }
 
 // Prefetch calls [fetch.Client.Prefetch].
-func (s *Service) Prefetch(requests []blockslice.Request) {
-	s.fetcher.Prefetch(requests)
+func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) {
+	s.fetcher.Prefetch(requests, bytesAhead)
 }
 
 // GetSlices calls [fetch.Client.GetSlices].
@@ -36,8 +36,8 @@ func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request) 
 }
 
 // Warm calls [fetch.Client.Warm].
-func (s *Service) Warm(ctx context.Context, hashes []id.Hash) error {
-	return s.fetcher.Warm(ctx, hashes)
+func (s *Service) Warm(ctx context.Context, requests []blockslice.Request) (fetchedBytes int64, err error) {
+	return s.fetcher.Warm(ctx, requests)
 }
 
 // NewUpload calls [upload.Uploader.NewUpload].
@@ -68,9 +68,12 @@ func (s *Service) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 	return s.reporter.GetClusterStatus(ctx)
 }
 
-// AcceptLoss calls [clusterstatus.Reporter.AcceptLoss].
+// AcceptLoss calls [clusterstatus.Reporter.AcceptLoss] and [fetch.Client.MarkAbsentPeersLost].
 func (s *Service) AcceptLoss(ctx context.Context) error {
-	return s.reporter.AcceptLoss(ctx)
+	if err := s.reporter.AcceptLoss(ctx); err != nil {
+		return err
+	}
+	return s.fetcher.MarkAbsentPeersLost(ctx)
 }
 
 // StartVerification ends the report of buckets that may lack blocks once checkBlocks, which fails unless every
@@ -87,4 +90,14 @@ func (s *Service) ReconfirmUploads(ctx context.Context, epoch id.Epoch) {
 }
 
 // ClearCache empties this peer's read cache.
-func (s *Service) ClearCache(ctx context.Context) error { return s.config.Cache.Clear(ctx) }
+func (s *Service) ClearCache(ctx context.Context) error { return s.fetcher.ClearCache(ctx) }
+
+// FindLost calls [fetch.Client.FindLost].
+func (s *Service) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error) {
+	return s.fetcher.FindLost(ctx, hashes)
+}
+
+// CheckPeersArePresent calls [fetch.Client.CheckPeersArePresent].
+func (s *Service) CheckPeersArePresent(ctx context.Context) error {
+	return s.fetcher.CheckPeersArePresent(ctx)
+}

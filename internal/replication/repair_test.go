@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -256,26 +257,50 @@ func TestFullPeersStopCopying(t *testing.T) {
 	})
 }
 
-func TestSubstitutesGiveTheirBlocksToTheOnlyMember(t *testing.T) {
+// listSharedBuckets returns the buckets whose only reachable members are first and second.
+func listSharedBuckets(first, second *testPeer) (buckets []uint32) {
+	for _, held := range first.Service.ListHeldBuckets() {
+		if held.IsMember && len(held.Partners) == 1 && held.Partners[0] == second.Overlay.Self() {
+			buckets = append(buckets, held.Bucket)
+		}
+	}
+	return buckets
+}
+
+func TestSubstitutesGiveTheirBlocksToTheMembersThatRunAtNight(t *testing.T) {
 	runCluster(t, declareAlwaysOn(12, 5), func(t *testing.T, c *cluster) {
 		installArchive(c).expectsAbsentPeers.Store(true)
 		time.Sleep(5 * time.Minute)
 		switchOff(c, c.Peers[5:])
 		time.Sleep(20 * time.Minute)
-		c.Peers[1].Kill()
-		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
-		c.Peers[1].Start()
-		installArchive(c).expectsAbsentPeers.Store(true)
-		time.Sleep(5 * time.Minute)
-		layout, checkedCount := bucket.NewLayout(c.Peers[1].Service.GetBucketBits()), 0
-		for _, held := range c.Peers[1].Service.ListHeldBuckets() {
-			for _, hash := range hashes {
-				if len(held.Partners) == 0 && uint32(layout.GetBucket(hash)) == held.Bucket {
-					require.True(t, c.Peers[1].Store.Contains(hash))
-					checkedCount++
+		// Some pairs of always-on peers share few buckets or none, so members share the most. c.Peers[0] is the writer.
+		var members []*testPeer
+		var sharedBuckets []uint32
+		for _, first := range c.Peers[1:5] {
+			for _, second := range c.Peers[1:5] {
+				if buckets := listSharedBuckets(first, second); len(buckets) > len(sharedBuckets) {
+					members, sharedBuckets = []*testPeer{first, second}, buckets
 				}
 			}
 		}
-		require.Positive(t, checkedCount)
+		require.NotEmpty(t, members)
+		for _, member := range members {
+			member.Kill()
+		}
+		hashes := uploadBlocks(t, c.Peers[0], 200, 100)
+		for _, member := range members {
+			member.Start()
+		}
+		installArchive(c).expectsAbsentPeers.Store(true)
+		time.Sleep(5 * time.Minute)
+		layout, checkedCount := bucket.NewLayout(members[0].Service.GetBucketBits()), 0
+		sharedBuckets = listSharedBuckets(members[0], members[1])
+		for _, hash := range hashes {
+			if slices.Contains(sharedBuckets, uint32(layout.GetBucket(hash))) {
+				require.True(t, members[0].Store.Contains(hash) && members[1].Store.Contains(hash))
+				checkedCount++
+			}
+		}
+		require.Positive(t, checkedCount, "blocks in the %d shared buckets", len(sharedBuckets))
 	})
 }

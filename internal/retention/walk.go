@@ -40,6 +40,7 @@ type Walker struct {
 
 	VisitRoots func(ctx context.Context, roots []Root) error
 	// VisitBlocks receives each block at least once, unreadable ones included. Neighboring versions share their visits.
+	// If it is nil, the walk reads only root blocks.
 	VisitBlocks func(ctx context.Context, blocks []Block) error
 	// HandleUnreadable receives each missing or malformed root block or tree node. The blocks below it are skipped.
 	HandleUnreadable func(block Block, cause error) error
@@ -100,7 +101,7 @@ func (c *chunkWalk) walkVersions(ctx context.Context, versions []id.Version) err
 	if err != nil {
 		return err
 	}
-	if err := c.VisitRoots(ctx, roots); err != nil {
+	if err := c.VisitRoots(ctx, roots); err != nil || c.VisitBlocks == nil {
 		return err
 	}
 	for _, root := range roots {
@@ -173,7 +174,7 @@ func (c *chunkWalk) addBlock(ctx context.Context, block Block) {
 }
 
 func (c *chunkWalk) flushBatch(ctx context.Context) {
-	if c.visitErr == nil && len(c.batch) > 0 {
+	if c.visitErr == nil && len(c.batch) > 0 && c.VisitBlocks != nil {
 		c.visitErr = c.VisitBlocks(ctx, c.batch)
 	}
 	c.batch = c.batch[:0]

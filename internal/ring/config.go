@@ -39,6 +39,8 @@ type Config struct {
 
 	// AllowsInSyncSets reports whether no release that ignores in-sync sets can run on this member again. Nil means true.
 	AllowsInSyncSets func() bool
+	// AllowsSeals reports the same for seals. Nil means true.
+	AllowsSeals func() bool
 	// LeaseClock times the leases of a standby. Nil means lease.ReadBootTime.
 	LeaseClock lease.Clock
 
@@ -54,6 +56,9 @@ func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.AllowsInSyncSets == nil {
 		c.AllowsInSyncSets = func() bool { return true }
+	}
+	if c.AllowsSeals == nil {
+		c.AllowsSeals = func() bool { return true }
 	}
 	if c.LeaseClock == nil {
 		c.LeaseClock = lease.ReadBootTime

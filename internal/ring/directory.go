@@ -12,14 +12,16 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// The subdirectories of a member's data directory. See docs/formats/ring.md.
+// The entries of a member's data directory. See docs/formats/ring.md.
 const (
 	logDirectory         = "log"
 	stateDirectory       = "state"
 	incomingDirectory    = "incoming"    // a state that is being written
 	receivedDirectory    = "received"    // a complete state that replaces stateDirectory
 	checkpointsDirectory = "checkpoints" // states that are being sent
-	damagedSuffix        = ".damaged"    // the last log or state that was found damaged
+	registersDirectory   = "registers"   // see package seal
+	sealFileName         = "seal"
+	damagedSuffix        = ".damaged" // the last log or state that was found damaged
 )
 
 // dataDirectory is a member's locked data directory.

@@ -18,14 +18,15 @@ func (s *Server) registerHandlers() {
 	s.registerRawHandler(ringpb.MethodCommitAfterReceipts, (*replica).commitAfterReceipts)
 
 	for method, handle := range map[*rpc.Method]queryHandler{
-		ringpb.MethodRead:         (*replica).readCurrent,
-		ringpb.MethodReadStandby:  (*replica).readStandby,
-		ringpb.MethodReadAt:       (*replica).readAt,
-		ringpb.MethodReadHistory:  (*replica).readHistory,
-		ringpb.MethodResolveTime:  (*replica).resolveTime,
-		ringpb.MethodReadRecords:  (*replica).readRecords,
-		ringpb.MethodListRecords:  (*replica).listRecords,
-		ringpb.MethodScanRetained: (*replica).scanRetained,
+		ringpb.MethodRead:           (*replica).readCurrent,
+		ringpb.MethodReadStandby:    (*replica).readStandby,
+		ringpb.MethodReadAt:         (*replica).readAt,
+		ringpb.MethodReadHistory:    (*replica).readHistory,
+		ringpb.MethodResolveTime:    (*replica).resolveTime,
+		ringpb.MethodReadRecords:    (*replica).readRecords,
+		ringpb.MethodListRecords:    (*replica).listRecords,
+		ringpb.MethodScanRetained:   (*replica).scanRetained,
+		ringpb.MethodScanIdentities: (*replica).scanIdentities,
 	} {
 		registerHandler(s, method, handle.answerQuery)
 	}

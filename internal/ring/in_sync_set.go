@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 )
 
 const witnessProbeInterval = time.Second
@@ -43,14 +44,18 @@ func (r *replica) maintainWitnesses() {
 	}
 }
 
-// withdrawWitness answers once a stopping peer is no witness.
+// withdrawWitness answers once a stopping peer is no witness, or only as the last always-on one.
 func (r *replica) withdrawWitness(ctx context.Context, stopping *ringpb.Participant) (*ringpb.Empty, error) {
-	isStopping := func(witness *ringpb.Participant) bool { return witness.Name == stopping.Name }
+	listsPeer := func(witnesses []*ringpb.Participant) bool {
+		return slices.ContainsFunc(witnesses, func(listed *ringpb.Participant) bool {
+			return listed.Name == stopping.Name && (!listed.IsAlwaysOn || witness.CountAlwaysOn(witnesses) > 1)
+		})
+	}
 	for {
 		r.mutex.Lock()
 		isLeader := r.leadership != nil && r.lifetime.Err() == nil
-		isListed := isLeader && slices.ContainsFunc(r.leadership.witnesses, isStopping) || r.tail.GetNewestSet().GetLogIndex() >= r.status.commit ||
-			slices.ContainsFunc(r.tail.ListSets(), func(set *ringpb.InSyncSet) bool { return slices.ContainsFunc(set.Witnesses, isStopping) })
+		isListed := isLeader && listsPeer(r.leadership.witnesses) || r.tail.GetNewestSet().GetLogIndex() >= r.status.commit ||
+			slices.ContainsFunc(r.tail.ListSets(), func(set *ringpb.InSyncSet) bool { return listsPeer(set.Witnesses) })
 		r.mutex.Unlock()
 		if !isLeader {
 			return nil, r.newNotLeaderError()

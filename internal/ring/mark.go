@@ -40,6 +40,20 @@ func (m mark) isAheadOf(stored mark) bool {
 	return stored.Term < m.Term || hasLostVote || stored.FenceTerm < m.FenceTerm || stored.Last.IsBefore(m.Last)
 }
 
+func (m mark) encode() []byte {
+	data, _ := binary.Append(make([]byte, crc32.Size), binary.BigEndian, m) // mark has a fixed size
+	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[crc32.Size:]))
+	return data
+}
+
+// decodeMark returns the zero mark unless data is a valid one.
+func decodeMark(data []byte) (decoded mark) {
+	if len(data) == crc32.Size+binary.Size(decoded) && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+		_, _ = binary.Decode(data[crc32.Size:], binary.BigEndian, &decoded) // the size matches
+	}
+	return decoded
+}
+
 // markFile stores a mark without syncing it. Without a runtime directory it stores nothing.
 type markFile struct {
 	file vfs.File
@@ -59,24 +73,19 @@ func openMarkFile(config Config) (markFile, error) {
 
 // read returns the zero mark if the file holds no valid one.
 func (f markFile) read() mark {
-	var stored mark
-	data := make([]byte, crc32.Size+binary.Size(stored))
 	if f.file == nil {
-		return stored
+		return mark{}
 	}
-	if size, _ := f.file.ReadAt(data, 0); size == len(data) && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
-		_, _ = binary.Decode(data[crc32.Size:], binary.BigEndian, &stored) // the size matches
-	}
-	return stored
+	data := mark{}.encode()
+	size, _ := f.file.ReadAt(data, 0)
+	return decodeMark(data[:size])
 }
 
 func (f markFile) write(value mark) error {
 	if f.file == nil {
 		return nil
 	}
-	data, _ := binary.Append(make([]byte, crc32.Size), binary.BigEndian, value) // mark has a fixed size
-	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[crc32.Size:]))
-	_, err := f.file.WriteAt(data, 0)
+	_, err := f.file.WriteAt(value.encode(), 0)
 	return err
 }
 

@@ -116,6 +116,11 @@ func (r *replica) scanRetained(_ context.Context, query *ringpb.Query, answer *r
 	return err
 }
 
+func (r *replica) scanIdentities(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) (err error) {
+	answer.Identities, answer.NextCursor, err = r.store.ScanIdentities(query.Cursor)
+	return err
+}
+
 // resolveTime answers only after an entry with a later time is applied, so that the answer never changes.
 func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
 	ctx, cancel := context.WithTimeout(ctx, tickWaitTimeout)

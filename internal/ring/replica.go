@@ -59,6 +59,7 @@ type replica struct {
 	isDamaged  bool
 	fence      recovery.Fence
 	problem    string // why the member is not verified
+	seal       sealState
 	appender   appender
 	applier    applier
 	messenger  messenger
@@ -92,7 +93,7 @@ func openReplica(server *Server) (*replica, error) {
 	}
 	for _, task := range []func(){
 		r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.reviseFloor, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases,
-		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries,
+		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries, r.maintainSeal,
 	} {
 		r.tasks.Go(task)
 	}
@@ -105,6 +106,9 @@ func (r *replica) initialize() (err error) {
 		highWater = r.markFile.read()
 	}
 	if r.isVerified, err = r.verifyWithMark(highWater); err != nil {
+		return err
+	}
+	if err := r.openSeal(); err != nil {
 		return err
 	}
 	if r.isVerified {

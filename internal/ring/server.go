@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/receipt"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/seal"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 )
 
@@ -50,6 +51,8 @@ type Server struct {
 	// Owned by the supervisor.
 	lastMark      mark     // of the previous replica, if that was verified
 	seedAddresses []string // of the members that a join asks
+
+	sealKeeper *seal.Keeper // lent to the open replica's maintainSeal
 }
 
 // Start opens the member's directory and serves on config.Transport. With an empty directory it asks
@@ -68,6 +71,7 @@ func Start(config Config) (*Server, error) {
 		s.seedAddresses = append(s.seedAddresses, member.Address)
 	}
 	s.witness, s.selector = witness.NewService(config.Name, config.Transport), witness.NewSelector(config.Transport)
+	seal.ServeRegisters(config.Name, config.Transport, config.FS, directory.getPath(registersDirectory))
 	s.registerHandlers()
 	first, err := s.openReplica()
 	if err != nil && !errors.Is(err, errNoState) {

@@ -25,7 +25,7 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 		return nil, errkind.Invalid.Errorf("the poll is for ring %x, expected %x", request.ClusterId, r.clusterID)
 	}
 	r.mutex.Lock()
-	if request.MinimumTerm > r.status.term {
+	if request.MinimumTerm > r.status.term && (r.isVerified || !r.seal.isPending) { // A term is a promise too.
 		r.raiseTermLocked(request.MinimumTerm)
 		r.election.ScheduleFirstCampaign(r.getElectionViewLocked())
 	}
@@ -58,6 +58,9 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 func (r *replica) verifyByPolling() {
 	membership, verifier := r.store.GetMembership(), recovery.NewVerifier(verificationLimits, time.Now())
 	for !r.role.Load().isVerified && r.lifetime.Err() == nil {
+		r.mutex.Lock()
+		isSealed := r.seal.isPending
+		r.mutex.Unlock()
 		minimumTerm, timeout := verifier.PlanRound(time.Now())
 		round, newest := r.poller.runRound(r.lifetime, membership, minimumTerm, timeout)
 		if newest.Version > membership.Version {
@@ -69,7 +72,9 @@ func (r *replica) verifyByPolling() {
 			r.handleRemoval(membership)
 			return
 		}
-		if outcome := verifier.HandleRound(round, time.Now()); outcome.IsDone {
+		if isSealed {
+			r.waitForSeal(round)
+		} else if outcome := verifier.HandleRound(round, time.Now()); outcome.IsDone {
 			r.finishVerification(outcome.Fence)
 		} else if outcome.RetryDelay > 0 {
 			r.explainIncompletePoll(membership, round)
@@ -81,6 +86,10 @@ func (r *replica) verifyByPolling() {
 func (r *replica) finishVerification(fence recovery.Fence) {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
+	r.finishVerificationLocked(fence)
+}
+
+func (r *replica) finishVerificationLocked(fence recovery.Fence) {
 	if r.lifetime.Err() != nil {
 		return
 	}

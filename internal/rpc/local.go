@@ -104,7 +104,7 @@ func DialLocal(ctx context.Context, socketPath string) (*LocalClient, error) {
 	c := &LocalClient{socketPath: socketPath}
 	c.pool = connectionPool{dial: c.dial, metrics: newMetrics(nil), maxConnections: defaultMaxConnections, isLocal: true}
 	c.pool.initialize()
-	connection, err := c.pool.getConnection(connectionKey{address: socketPath}, nil)
+	connection, err := c.pool.getConnection(connectionKey{address: socketPath}, "local", nil)
 	if err == nil {
 		err = connection.waitForDial(ctx)
 	}

@@ -12,6 +12,7 @@ type metrics struct {
 	sentBytes, receivedBytes            prometheus.Counter
 	refusedConnections, refusedRequests prometheus.Counter
 	connections                         prometheus.Gauge
+	dials                               *prometheus.CounterVec
 	dialSeconds                         prometheus.Histogram
 	callSeconds                         *prometheus.HistogramVec
 	callObservers                       sync.Map // *Method to its prometheus.Observer in callSeconds
@@ -31,6 +32,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusedConnections: newCounter("pumalo_rpc_refused_connections_total", "Connections that failed the handshake or exceeded the limit."),
 		refusedRequests:    newCounter("pumalo_rpc_refused_requests_total", "Requests refused for their method, role or size, or by backpressure."),
 		connections:        factory.NewGauge(prometheus.GaugeOpts{Name: "pumalo_rpc_connections", Help: "Open connections in both directions."}),
+		dials: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "pumalo_rpc_dials_total", Help: "Dials, by the method of the request that needed the connection.",
+		}, []string{"method"}),
 		dialSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "pumalo_rpc_dial_seconds", Help: "Duration of successful dials, handshakes included.", Buckets: latencyBuckets,
 		}),

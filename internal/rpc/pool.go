@@ -56,8 +56,8 @@ func (p *connectionPool) initialize() {
 }
 
 // getConnection returns the connection for key, and dials if there is none or if the current one is closed, which
-// the caller says by passing it as closed.
-func (p *connectionPool) getConnection(key connectionKey, closed *clientConnection) (*clientConnection, error) {
+// the caller says by passing it as closed. methodName labels the dial in the metrics.
+func (p *connectionPool) getConnection(key connectionKey, methodName string, closed *clientConnection) (*clientConnection, error) {
 	p.mutex.RLock()
 	connection := p.connections[key]
 	p.mutex.RUnlock()
@@ -92,6 +92,7 @@ func (p *connectionPool) getConnection(key connectionKey, closed *clientConnecti
 	connection.timer = time.AfterFunc(watchInterval, connection.handleTimer)
 	connection.mutex.Unlock()
 	p.connections[key] = connection
+	p.metrics.dials.WithLabelValues(methodName).Inc()
 	p.readers.Go(connection.dialAndRead)
 	return connection, nil
 }
@@ -129,7 +130,7 @@ func (p *connectionPool) beginRequest(address string, method *Method, results ch
 	connection *clientConnection, callID uint32, isBusy bool, err error) {
 	key := connectionKey{address: address, isBulk: method.Bulk && !p.isLocal}
 	for isOpen := false; !isOpen; callID, isBusy, isOpen = connection.beginRequest(results) {
-		if connection, err = p.getConnection(key, connection); err != nil {
+		if connection, err = p.getConnection(key, method.Name, connection); err != nil {
 			return nil, 0, false, NewCallError(method, address, false, err)
 		}
 	}

@@ -4,7 +4,9 @@ package storage
 
 import (
 	"context"
+	"errors"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/receipt"
@@ -16,9 +18,15 @@ type Blocks interface {
 	NewUpload(epoch id.Epoch) Upload
 	// FindHolders returns, for each hash, the peers that confirm a stored copy.
 	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
-	// Warm brings the blocks into this peer's cache.
-	Warm(ctx context.Context, hashes []id.Hash) error
+	// FindLost reports, for each hash, whether the holders of its bucket confirm that no peer has the block.
+	FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error)
+	// Warm returns once the blocks are on this peer's disk. Each request is for a whole block, and has its size if that is
+	// known. fetchedBytes is the size of those that came from other peers.
+	Warm(ctx context.Context, requests []blockslice.Request) (fetchedBytes int64, err error)
 }
+
+// ErrPreempted is wrapped by the error of a Warm whose deadline passed while this peer was receiving other blocks.
+var ErrPreempted = errors.New("reads with a higher priority have used the link")
 
 // Upload stores the blocks of one save. It is safe for concurrent use.
 type Upload interface {
@@ -44,6 +52,9 @@ type Upload interface {
 	Reconfirm(ctx context.Context, epoch id.Epoch) error
 	// UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
 	UseReserve()
+	// RetryUntilClose keeps a block that too few peers accept readable and in flight until Close, unless they are full. It
+	// is for blocks that the caller cannot make again.
+	RetryUntilClose()
 	// Close abandons the blocks that are not yet durable: they are not retried. Later calls of Put and Wait fail.
 	Close()
 }

@@ -1,39 +1,96 @@
 package taskview
 
 import (
-	"cmp"
-	"encoding/binary"
-	"fmt"
-	"io"
+	"bytes"
+	"context"
+	"net"
 	"os"
-	"syscall"
+	"os/exec"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/taskview/launch"
+	"github.com/pumalo/pumalo/internal/taskview/launcher"
 )
 
-// createLauncher returns a copy of this program with CAP_SYS_ADMIN as a permitted file capability, which only package
-// launch makes effective. The copy is on the file system of directory, and can never get a name.
-func createLauncher(directory string) (*os.File, error) {
-	program, err := os.Open("/proc/self/exe")
+// revocationTimeout bounds how long other users' descriptors delay the peer's start. The search then continues.
+const revocationTimeout = 5 * time.Second
+
+// startLauncher creates the peer's launcher, and revokes those of 0.2.0.
+func (s *Server) startLauncher() {
+	logger := s.Mount.Logger
+	created, err := launcher.New(s.DataDirectory)
 	if err != nil {
-		return nil, err
+		logger.Warn("creating the task launcher failed, so tasks run in user namespaces", "directory", s.DataDirectory, "error", err)
+	} else {
+		s.launcher = created
+		s.background.Go(func() { s.acceptConnections(created.Listener, created.ServeConnection) })
 	}
-	defer program.Close()
-	// A child that inherited the descriptor while it is open for writing would make the exec fail with ETXTBSY.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	copied, err := os.OpenFile(directory, unix.O_TMPFILE|os.O_EXCL|os.O_WRONLY, 0)
-	if err != nil {
-		return nil, err
+	searched := make(chan struct{})
+	go func() {
+		defer close(searched)
+		if revokedCount := launcher.RevokeOldLaunchers(s.DataDirectory); revokedCount > 0 {
+			logger.Info("removed the capability from task launchers of 0.2.0", "count", revokedCount)
+		}
+	}()
+	select {
+	case <-searched:
+	case <-time.After(revocationTimeout):
 	}
-	defer copied.Close()
-	const revision2 = 0x02000000 // VFS_CAP_REVISION_2, followed by the permitted and inheritable sets in two halves
-	attribute, _ := binary.Append(nil, binary.LittleEndian, [5]uint32{revision2, 1 << unix.CAP_SYS_ADMIN})
-	_, err = io.Copy(copied, program)
-	if err := cmp.Or(err, copied.Chmod(0o555), os.NewSyscallError("fsetxattr", unix.Fsetxattr(int(copied.Fd()), "security.capability", attribute, 0))); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(getDescriptorPath(copied), unix.O_PATH, 0)
 }
 
-func getDescriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
+// offerLauncher returns the caller's second reply. The peer attaches mounts or the caller gets them, but never both,
+// because whoever has a detached mount can mount other file systems on it.
+func (s *Server) offerLauncher(connection *net.UnixConn, caller *unix.Ucred, request launch.Request,
+	mounts launch.Reply,
+) (launch.Reply, error) {
+	grant := s.launcher.AddGrant(caller, func(namespace launcher.Namespace) error {
+		ctx, cancel := s.newRequestContext(request)
+		defer cancel()
+		return runAttacher(ctx, []*os.File{namespace.File, mounts.Sentinel, mounts.View}, launch.Attachment{
+			SocketPath: s.Mount.SocketPath, WritePaths: request.WritePaths,
+			UserID: caller.Uid, GroupID: caller.Gid, Groups: namespace.Groups,
+		})
+	})
+	sendReply(connection, launch.Reply{Launcher: s.launcher.File}, nil)
+	waitForCaller(connection)
+	if isUsed, err := s.launcher.EndGrant(grant); isUsed {
+		return launch.Reply{IsAttached: true}, err
+	}
+	return mounts, nil
+}
+
+// runAttacher mounts in a child process, while the caller's next stage starts. A thread of the peer must not call into
+// the peer's own mounts: after a kill it would wait for the reply forever.
+func runAttacher(ctx context.Context, files []*os.File, attachment launch.Attachment) error {
+	command := exec.CommandContext(ctx, "/proc/self/exe")
+	command.Args, command.Env, command.ExtraFiles = []string{launch.AttacherName}, []string{"GOMAXPROCS=1"}, files
+	command.Stdin = bytes.NewReader(attachment.Encode())
+	output, err := readOutput(ctx, command)
+	if err != nil {
+		return errkind.Unavailable.Errorf("mount the view in the task's namespace: %w", err)
+	}
+	return launch.DecodeAttacherResult(output)
+}
+
+// readOutput returns at the end of ctx even if command outlasts its kill. The attacher does while it waits for a user's
+// own FUSE file system, which a write path can lead through.
+func readOutput(ctx context.Context, command *exec.Cmd) ([]byte, error) {
+	var output bytes.Buffer
+	command.Stdout = &output
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	select {
+	case err := <-exited:
+		return output.Bytes(), err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func getDescriptorPath(file *os.File) string { return launch.GetDescriptorPath(int(file.Fd())) }

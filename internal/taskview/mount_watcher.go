@@ -38,10 +38,15 @@ func (w mountWatcher) watchFileSystem(mount *os.File) (mountMark, error) {
 	return mountMark(fmt.Sprintf("fanotify sdev:%x ", status.Dev_major<<minorBitCount|status.Dev_minor)), err
 }
 
-func (w mountWatcher) addMark(mount *os.File, kind uint) (status unix.Statx_t, err error) {
-	err = cmp.Or(os.NewSyscallError("statx", unix.Statx(int(mount.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status)),
-		os.NewSyscallError("fanotify_mark", unix.FanotifyMark(int(w.group.Fd()), unix.FAN_MARK_ADD|kind, unix.FAN_MODIFY, unix.AT_FDCWD, getDescriptorPath(mount))))
-	return status, err
+func (w mountWatcher) addMark(mount *os.File, kind uint) (unix.Statx_t, error) {
+	status, err := readMountStatus(mount)
+	markErr := unix.FanotifyMark(int(w.group.Fd()), unix.FAN_MARK_ADD|kind, unix.FAN_MODIFY, unix.AT_FDCWD, getDescriptorPath(mount))
+	return status, cmp.Or(err, os.NewSyscallError("fanotify_mark", markErr))
+}
+
+func readMountStatus(mount *os.File) (status unix.Statx_t, err error) {
+	err = unix.Statx(int(mount.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status)
+	return status, os.NewSyscallError("statx", err)
 }
 
 // listMarks returns the marks that remain.
@@ -55,10 +60,10 @@ func (w mountWatcher) listMarks() (map[mountMark]bool, error) {
 	return marks, err
 }
 
-// hasExited reports whether the process of a pidfd has exited.
-func hasExited(process *os.File) bool {
+// hasExited reports whether the process of pidfd has exited.
+func hasExited(pidfd *os.File) bool {
 	for {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(process.Fd()), Events: unix.POLLIN}}, 0)
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(pidfd.Fd()), Events: unix.POLLIN}}, 0)
 		if !errors.Is(err, unix.EINTR) {
 			return readyCount > 0
 		}

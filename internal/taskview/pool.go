@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	maxViewsPerUser = 128
+	// maxTasksPerUser also bounds the views in use, since each task may need its own.
 	maxTasksPerUser = 1024
 	// maxIdleViewCount and idleTimeout bound the memory of views that have no task.
 	maxIdleViewCount = 8
@@ -38,14 +38,15 @@ type pool struct {
 	mu    sync.Mutex
 	views []*view
 	// startSlots serialize the starts of each key, so that simultaneous tasks share a view and its ring read.
-	startSlots    map[viewKey]chan struct{}
+	startSlots    map[startKey]chan struct{}
 	isMaintaining bool
 	// isStaging is set if views cannot have several detached mounts.
 	isStaging bool
 }
 
 func newPool(config Config) *pool {
-	p := &pool{template: config.Mount, getWatcher: sync.OnceValues(newMountWatcher), startSlots: make(map[viewKey]chan struct{}), isStaging: os.Geteuid() != 0}
+	p := &pool{template: config.Mount, getWatcher: sync.OnceValues(newMountWatcher), startSlots: make(map[startKey]chan struct{}),
+		isStaging: os.Geteuid() != 0}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	metrics := promauto.With(config.Metrics)
 	p.starts = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -97,6 +98,60 @@ func (p *pool) removeViewLocked(v *view) {
 	go v.Release() // The kernel frees its caches meanwhile.
 }
 
+// moveMark makes the task that has the mount original last as long as the mount replacement.
+func (p *pool) moveMark(original, replacement *os.File) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isStaging {
+		return nil
+	}
+	watcher, err := p.getWatcher()
+	if err != nil {
+		return err
+	}
+	originalMark, err := watcher.watchMount(original)
+	for _, v := range p.views {
+		for _, t := range v.tasks {
+			if err == nil && t.marks[1] == originalMark {
+				t.marks[1], err = watcher.watchMount(replacement)
+			}
+		}
+	}
+	return err
+}
+
+// refreshAfterExit lets the scan for copies of a view overlap the start of the next task's process.
+func (p *pool) refreshAfterExit(pidfd *os.File) {
+	if raw, err := pidfd.SyscallConn(); err == nil && raw.Read(func(uintptr) bool { return hasExited(pidfd) }) == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.refreshLocked()
+	}
+}
+
+// startScanLocked ends the use of views, which have no task, unless something has outlasted the tasks' own mounts: a container
+// that has bound a directory of the view, or a descriptor from one. listDevices reads all of /proc, so it runs without p.mu.
+func (p *pool) startScanLocked(views []*view, listDevices func() map[string]bool) {
+	scanned := make(chan struct{})
+	for _, v := range views {
+		if v.scanned = scanned; !v.hasCopy {
+			v.lastUseTime = time.Now()
+		}
+	}
+	go func() {
+		defer close(scanned)
+		devices := listDevices()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, v := range views {
+			if v.scanned == scanned { // Otherwise a task has started meanwhile.
+				v.hasCopy = devices[v.device] || v.HasOpenDirectory()
+				v.scanned, v.isInUse, v.lastUseTime = nil, v.hasCopy, time.Now()
+			}
+		}
+	}()
+}
+
 // runMaintenance lasts while there are views. A tree that was current a moment ago needs no pin yet, so short tasks
 // cost the ring no commit.
 func (p *pool) runMaintenance() {
@@ -107,7 +162,7 @@ func (p *pool) runMaintenance() {
 			if v.isReserved {
 				continue
 			}
-			if v.updatePin(p.template.Namespace.PinIndex); len(v.tasks) > 0 && !v.isChecking {
+			if v.updatePin(p.template.Namespace.PinIndex); v.isInUse && !v.isChecking {
 				p.startPermissionCheck(v)
 			}
 		}
@@ -130,8 +185,16 @@ func (p *pool) refreshLocked() {
 			return
 		}
 	}
+	var unused []*view
 	for _, v := range p.views {
-		v.removeEndedTasks(marks)
+		if v.removeEndedTasks(marks); v.isStaged {
+			v.isInUse = len(v.tasks) > 0
+		} else if v.isInUse && len(v.tasks) == 0 && v.scanned == nil && !v.HasOpenDirectory() {
+			unused = append(unused, v)
+		}
+	}
+	if len(unused) > 0 {
+		p.startScanLocked(unused, listMountedDevices)
 	}
 	slices.SortStableFunc(p.views, func(a, b *view) int { return b.lastUseTime.Compare(a.lastUseTime) })
 	idleCount := 0

@@ -19,10 +19,11 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/taskview/launch"
+	"github.com/pumalo/pumalo/internal/taskview/launcher"
 )
 
 const (
-	// callerTimeout is how long a caller may take to send its request, and to enter a staged view.
+	// callerTimeout is how long a caller may take to send its request, and to execute the launcher.
 	callerTimeout       = time.Minute
 	acceptRetryInterval = 100 * time.Millisecond
 )
@@ -39,9 +40,10 @@ type Config struct {
 // Server answers on a peer's task socket.
 type Server struct {
 	Config
-	listener    *net.UnixListener
-	pool        *pool
-	getLauncher func() *os.File
+	listener *net.UnixListener
+	pool     *pool
+	// launcher is nil unless the peer is root's.
+	launcher *launcher.Launcher
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -51,8 +53,8 @@ type Server struct {
 // Start replaces the task socket, so the peer must already serve its own socket.
 func Start(config Config) (*Server, error) {
 	s := &Server{Config: config, pool: newPool(config)}
-	s.getLauncher = sync.OnceValue(s.prepareLauncher)
 	removeStagingDirectories(config.Mount.SocketPath)
+	removeStagingDirectories(s.getPrivateStagingPrefix())
 	mode := os.FileMode(0o600)
 	if os.Geteuid() == 0 {
 		mode = 0o666
@@ -71,7 +73,10 @@ func Start(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	s.background.Go(s.acceptConnections)
+	if os.Geteuid() == 0 {
+		s.startLauncher()
+	}
+	s.background.Go(func() { s.acceptConnections(s.listener, s.serveConnection) })
 	return s, nil
 }
 
@@ -79,63 +84,83 @@ func Start(config Config) (*Server, error) {
 func (s *Server) Close() error {
 	s.cancel()
 	err := errors.Join(os.Remove(s.Mount.SocketPath+launch.SocketSuffix), s.listener.Close())
+	if s.launcher != nil {
+		err = errors.Join(err, s.launcher.Close())
+	}
 	s.background.Wait()
 	s.pool.close()
 	return err
 }
 
-func (s *Server) acceptConnections() {
+func (s *Server) acceptConnections(listener *net.UnixListener, serve func(*net.UnixConn, *unix.Ucred)) {
 	for s.lifetime.Err() == nil {
-		if connection, err := s.listener.AcceptUnix(); err == nil {
-			s.background.Go(func() { s.serveConnection(connection) })
-		} else {
+		connection, err := listener.AcceptUnix()
+		if err != nil {
 			goroutine.Sleep(s.lifetime, acceptRetryInterval)
+			continue
 		}
+		s.background.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(s.lifetime, func() { _ = connection.Close() })()
+			if caller, err := readCredentials(connection); err == nil && connection.SetReadDeadline(time.Now().Add(callerTimeout)) == nil {
+				serve(connection, caller)
+			}
+		})
 	}
 }
 
-func (s *Server) serveConnection(connection *net.UnixConn) {
-	defer connection.Close()
-	defer context.AfterFunc(s.lifetime, func() { _ = connection.Close() })()
-	buffer := make([]byte, launch.MaxMessageBytes+1)
-	receiveMessage := func() ([]byte, error) {
-		_ = connection.SetReadDeadline(time.Now().Add(callerTimeout))
-		length, err := connection.Read(buffer)
-		return buffer[:length], err
-	}
-	message, err := receiveMessage()
+func (s *Server) serveConnection(connection *net.UnixConn, caller *unix.Ucred) {
+	message := make([]byte, launch.MaxMessageBytes+1)
+	length, err := connection.Read(message)
 	if err != nil {
 		return
 	}
-	reply, err := s.handleRequest(connection, message)
-	message, control := launch.EncodeReply(reply, err)
-	_, _, _ = connection.WriteMsgUnix(message, control, nil) // If the caller is gone, closing the mounts ends its task.
-	_, _ = reply.Sentinel.Close(), reply.View.Close()        // They may be nil.
-	if reply.StagingDirectory != "" {
-		_, _ = receiveMessage()
-		removeStagingDirectory(reply.StagingDirectory)
+	request, err := launch.DecodeRequest(message[:length])
+	var mounts launch.Reply
+	if err == nil {
+		mounts, err = s.handleRequest(caller, request)
 	}
+	reply := mounts
+	if err == nil && request.AcceptsLauncher && s.launcher != nil {
+		reply, err = s.offerLauncher(connection, caller, request, mounts)
+	}
+	if err == nil && reply.View != nil && int(caller.Uid) != os.Geteuid() {
+		ctx, cancel := s.newRequestContext(request)
+		defer cancel()
+		reply.View, err = s.createLockedCopy(ctx, mounts.View)
+		defer reply.View.Close() // It may be nil.
+	}
+	sendReply(connection, reply, err)
+	_, _ = mounts.Sentinel.Close(), mounts.View.Close() // They may be nil. If the caller is gone, this ends its task.
 }
 
-func (s *Server) handleRequest(connection *net.UnixConn, message []byte) (reply launch.Reply, err error) {
-	request, err := launch.DecodeRequest(message)
-	if err != nil {
-		return reply, err
-	}
-	caller, err := readCredentials(connection)
-	if err != nil {
-		return reply, err
-	}
+func sendReply(connection *net.UnixConn, reply launch.Reply, err error) {
+	message, control := launch.EncodeReply(reply, err)
+	_, _, _ = connection.WriteMsgUnix(message, control, nil) // The caller may be gone.
+}
+
+// waitForCaller returns at the caller's next message, at the end of the connection, or after callerTimeout.
+func waitForCaller(connection *net.UnixConn) {
+	_ = connection.SetReadDeadline(time.Now().Add(callerTimeout))
+	_, _ = connection.Read(make([]byte, 1))
+}
+
+// newRequestContext ends before the caller's timeout, so that the caller learns the cause.
+func (s *Server) newRequestContext(request launch.Request) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(s.lifetime, request.Timeout-min(request.Timeout/5, time.Second))
+}
+
+func (s *Server) handleRequest(caller *unix.Ucred, request launch.Request) (launch.Reply, error) {
 	if os.Geteuid() != 0 && int(caller.Uid) != os.Geteuid() {
-		return reply, errkind.NotPermitted.Errorf("uid %d may not use the mount of uid %d", caller.Uid, os.Geteuid())
+		return launch.Reply{}, errkind.NotPermitted.Errorf("uid %d may not use the mount of uid %d", caller.Uid, os.Geteuid())
 	}
-	// The peer gives up first, so that the caller learns the cause.
-	ctx, cancel := context.WithTimeout(s.lifetime, request.Timeout-min(request.Timeout/5, time.Second))
+	ctx, cancel := s.newRequestContext(request)
 	defer cancel()
-	if reply, err = s.pool.startTask(ctx, caller, request); err == nil && caller.Uid != 0 {
-		reply.Launcher = s.getLauncher()
+	mounts, err := s.pool.startTask(ctx, caller, request)
+	if err == nil && mounts.StagingDirectory != "" {
+		return detachStagedView(ctx, mounts.StagingDirectory)
 	}
-	return reply, err
+	return mounts, err
 }
 
 func readCredentials(connection *net.UnixConn) (credentials *unix.Ucred, err error) {
@@ -147,15 +172,4 @@ func readCredentials(connection *net.UnixConn) (credentials *unix.Ucred, err err
 		credentials, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
 	})
 	return credentials, cmp.Or(controlErr, err)
-}
-
-func (s *Server) prepareLauncher() *os.File {
-	if os.Geteuid() != 0 {
-		return nil
-	}
-	launcher, err := createLauncher(s.DataDirectory)
-	if err != nil {
-		s.Mount.Logger.Warn("creating the task launcher failed, so tasks run in user namespaces", "directory", s.DataDirectory, "error", err)
-	}
-	return launcher
 }

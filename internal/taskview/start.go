@@ -1,7 +1,6 @@
 package taskview
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -21,10 +20,16 @@ import (
 // advanceTimeout bounds the wait for changed directories, which the task may not need. It then gets a new view.
 const advanceTimeout = 250 * time.Millisecond
 
+// startKey names the starts that wait for each other. One with --at needs no ring majority, so it waits for none that does.
+type startKey struct {
+	uid     uint32
+	hasWhen bool
+}
+
 // start is the choice of a view for one task.
 type start struct {
 	*pool
-	key         viewKey
+	key         startKey
 	arrivalTime time.Time
 	// target is the tree for the task. Its index is zero until the ring has named the current one.
 	target       mount.Comparison
@@ -35,8 +40,9 @@ type start struct {
 
 // startTask returns the mounts of a task, which the caller closes.
 func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch.Request) (reply launch.Reply, err error) {
-	s := start{pool: p, key: viewKey{caller.Uid, request.When != ""}, arrivalTime: time.Now()}
-	if s.key.isFixed {
+	s := start{pool: p, key: startKey{caller.Uid, request.When != ""}, arrivalTime: time.Now()}
+	info := describeCaller(caller)
+	if s.key.hasWhen {
 		if err := s.resolveWhen(ctx, request); err != nil {
 			return reply, err
 		}
@@ -54,8 +60,8 @@ func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch
 		return reply, errkind.Unavailable.Errorf("the start of an earlier task is still waiting for the ring: %w", ctx.Err())
 	}
 	v, err := s.reuseView(ctx)
-	if err == nil {
-		err = s.loadRoot(ctx, v)
+	if err == nil { // Marking the task's mount makes the kernel ask for the root, and a thread of the peer must not wait long for the peer.
+		_, err = s.template.Namespace.Tree.At(s.target.Index).Load(ctx, id.RootIdentity)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -65,26 +71,7 @@ func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch
 		}
 		return reply, err
 	}
-	return s.addTaskLocked(v, caller, &task{writePaths: request.WritePaths})
-}
-
-// loadRoot caches the root directory of v, or of the target if v is nil. Marking the task's mount makes the kernel ask
-// for it, and a thread of the peer must not wait long for the peer.
-func (s *start) loadRoot(ctx context.Context, v *view) error {
-	source := s.template.Namespace.Tree
-	if v != nil {
-		s.target.Index = v.GetIndex()
-	} else if s.target.Index == 0 {
-		s.target.CurrentTime = time.Now()
-		pointers, index, err := source.Ring.Read(ctx, []id.Identity{id.RootIdentity})
-		if err != nil {
-			return err
-		}
-		s.target.Index = index
-		source.RememberAt(index, id.RootIdentity, pointers[0])
-	}
-	_, err := source.At(s.target.Index).Load(ctx, id.RootIdentity)
-	return err
+	return s.addTaskLocked(v, caller, &task{writePaths: request.WritePaths, info: info})
 }
 
 // resolveWhen sets the target, and the placeholders for the write paths that it lacks.
@@ -113,89 +100,152 @@ func (s *start) resolveWhen(ctx context.Context, request launch.Request) error {
 	return err
 }
 
-// reuseView returns a reserved view that shows the target, or nil.
+// reuseView completes the target. It returns a reserved view that shows the target, or nil.
 func (s *start) reuseView(ctx context.Context) (*view, error) {
-	v, isIdle, isReady, err := s.reserveView()
-	if v == nil {
+	if err := s.checkLimit(); err != nil {
 		return nil, err
 	}
 	s.outcome = "shared"
-	if isIdle {
-		s.outcome = "advanced"
-	}
-	if isReady && !isIdle {
-		return v, nil
-	}
-	isUsable := isReady
-	if !isReady {
-		if s.target, err = v.Compare(ctx, s.target.Index); err == nil && isIdle {
-			isUsable = advanceView(ctx, v, s.target)
-		} else if err == nil {
-			isUsable = v.Share(ctx, s.target)
+	if !s.key.hasWhen { // A start that arrived later has already asked the ring.
+		if v := s.reserveView(func(v *view) bool { return v.WasCurrentSince(s.arrivalTime) }); v != nil {
+			s.target.Index = v.GetIndex()
+			return v, nil
 		}
 	}
-	if isUsable && s.key.isFixed { // Nobody has checked the permissions of an idle view.
-		isUsable = s.checkPermissions(ctx, v, true) == nil
+	v := s.reserveView(s.showsTarget)
+	if v == nil {
+		var err error
+		if v, err = s.prepareView(ctx); v == nil {
+			return nil, err
+		}
+	}
+	v.SetCurrentTime(s.target.CurrentTime)
+	if err := s.applyPermissions(ctx, v); err != nil { // A new view has cached nothing that it must drop.
+		s.releaseView(v)
+		return nil, nil
+	}
+	return v, nil
+}
+
+// prepareView asks the ring. It prefers a view that then proves to show the target, and else advances an idle one.
+func (s *start) prepareView(ctx context.Context) (_ *view, err error) {
+	idle := s.reserveView(func(v *view) bool {
+		return (!v.isInUse || v.scanned != nil && !v.hasCopy) && v.CanAdvance() && len(s.placeholders) == 0
+	})
+	if idle == nil {
+		if err := s.readCurrentIndex(ctx); err != nil {
+			return nil, err
+		}
+		return s.reserveView(s.showsTarget), nil
+	}
+	if s.target, err = idle.Compare(ctx, s.target.Index); err != nil {
+		s.releaseView(idle)
+		return nil, err
+	}
+	if shared := s.reserveView(s.showsTarget); shared != nil {
+		s.releaseView(idle)
+		return shared, nil
+	}
+	if !s.waitUntilUnused(ctx, idle) {
+		s.releaseView(idle)
+		return s.reserveView(s.showsTarget), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, advanceTimeout)
+	defer cancel()
+	if s.outcome = "advanced"; idle.Advance(ctx, s.target) == nil {
+		return idle, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isUsable {
-		v.key, v.isOutdated, v.fileCheckTime = s.key, false, s.arrivalTime
-		return v, nil
-	}
-	if v.isReserved, v.isOutdated = false, err == nil; isIdle && err == nil {
-		s.removeViewLocked(v)
-	}
-	return nil, err
+	s.removeViewLocked(idle)
+	return nil, nil
 }
 
-// reserveView prefers a view that already shows the target, then an idle one, which can always advance.
-func (s *start) reserveView() (chosen *view, isIdle, isReady bool, err error) {
+// waitUntilUnused waits for the scan of the reserved view v, if one is running, and reports whether v may advance.
+func (s *start) waitUntilUnused(ctx context.Context, v *view) bool {
+	s.mu.Lock()
+	scanned := v.scanned
+	s.mu.Unlock()
+	if scanned != nil {
+		select {
+		case <-scanned:
+		case <-ctx.Done():
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !v.isInUse && v.CanAdvance()
+}
+
+// readCurrentIndex sets the target unless WHEN has.
+func (s *start) readCurrentIndex(ctx context.Context) error {
+	if s.key.hasWhen {
+		return nil
+	}
+	source, currentTime := s.template.Namespace.Tree, time.Now()
+	pointers, index, err := source.Ring.Read(ctx, []id.Identity{id.RootIdentity})
+	if err == nil {
+		s.target = mount.Comparison{Index: index, CurrentTime: currentTime}
+		source.RememberAt(index, id.RootIdentity, pointers[0])
+	}
+	return err
+}
+
+// applyPermissions makes the reserved view v drop what users could no longer read at the task's arrival. A current tree
+// has nothing of that kind.
+func (s *start) applyPermissions(ctx context.Context, v *view) error {
+	s.mu.Lock()
+	needsCheck, checkTime := s.key.hasWhen && v.fileCheckTime.Before(s.arrivalTime), time.Now()
+	s.mu.Unlock()
+	if !needsCheck {
+		checkTime = s.arrivalTime
+	} else if err := s.checkPermissions(ctx, v, true); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.recordFileCheck(checkTime)
+	return nil
+}
+
+func (s *start) checkLimit() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refreshLocked()
-	var ready, idle, busy *view
-	viewCount, taskCount := 0, 0
+	taskCount := 0
 	for _, v := range s.views {
-		if v.key.uid != s.key.uid {
-			continue
-		}
-		if viewCount, taskCount = viewCount+1, taskCount+len(v.tasks); v.isStaged || v.isReserved {
-			continue
-		}
-		canAdvance := v.CanAdvance() && len(s.placeholders) == 0
-		switch {
-		case s.isReady(v):
-			ready = v
-		case idle == nil && v.isIdle() && canAdvance:
-			idle = v
-		case busy == nil && v.key == s.key && !s.key.isFixed && !v.isOutdated && canAdvance:
-			busy = v
+		if v.uid == s.key.uid && v.isInUse {
+			taskCount += max(len(v.tasks), 1)
 		}
 	}
-	if chosen = cmp.Or(ready, idle, busy); taskCount >= maxTasksPerUser || viewCount >= maxViewsPerUser && ready == nil && idle == nil {
-		return nil, false, false, errkind.Overloaded.Errorf("uid %d has %d tasks in %d views, and the limits are %d and %d",
-			s.key.uid, taskCount, viewCount, maxTasksPerUser, maxViewsPerUser)
+	if taskCount >= maxTasksPerUser {
+		return errkind.Overloaded.Errorf("uid %d has %d tasks, and the limit is %d", s.key.uid, taskCount, maxTasksPerUser)
 	}
-	if chosen == nil {
-		return nil, false, false, nil
-	}
-	isIdle, chosen.isReserved = chosen.isIdle(), true
-	return chosen, isIdle, chosen == ready, nil
+	return nil
 }
 
-func advanceView(ctx context.Context, v *view, target mount.Comparison) (isAdvanced bool) {
-	ctx, cancel := context.WithTimeout(ctx, advanceTimeout)
-	defer cancel()
-	return v.Advance(ctx, target) == nil
+// showsTarget is false while the target has no index.
+func (s *start) showsTarget(v *view) bool {
+	return v.GetIndex() == s.target.Index && slices.Equal(v.Placeholders, s.placeholders)
 }
 
-// isReady reports whether v shows the target, and will for as long as the task needs that.
-func (s *start) isReady(v *view) bool {
-	if s.key.isFixed {
-		return (v.key.isFixed || v.isIdle()) && v.GetIndex() == s.target.Index && slices.Equal(v.Placeholders, s.placeholders)
+// reserveView returns the user's most recently used view that matches, or nil.
+func (s *start) reserveView(matches func(*view) bool) *view {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.views {
+		if v.uid == s.key.uid && !v.isStaged && !v.isReserved && matches(v) {
+			v.isReserved = true
+			return v
+		}
 	}
-	return v.key == s.key && v.WasCurrentSince(s.arrivalTime)
+	return nil
+}
+
+func (s *start) releaseView(v *view) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.isReserved = false
 }
 
 // addTaskLocked adds t to the reserved view v, or to a new one if v is nil.
@@ -218,7 +268,8 @@ func (s *start) addTaskLocked(v *view, caller *unix.Ucred, t *task) (reply launc
 	if err != nil {
 		return reply, err
 	}
-	if v.tasks = append(v.tasks, t); s.key.isFixed { // Its tree may be about to expire.
+	v.scanned, v.hasCopy = nil, false
+	if v.tasks, v.isInUse = append(v.tasks, t), true; s.key.hasWhen { // Its tree may be about to expire.
 		v.updatePin(s.template.Namespace.PinIndex)
 	}
 	s.starts.WithLabelValues(s.outcome).Inc()
@@ -240,7 +291,8 @@ func (s *start) createViewLocked() (v *view, stagingDirectory string, err error)
 		_ = os.Remove(config.Directory) // It may be empty.
 		return nil, "", err
 	}
-	v, s.outcome = &view{View: created, key: s.key, isStaged: s.isStaging, creationTime: s.arrivalTime, fileCheckTime: s.arrivalTime}, "new"
+	v = &view{View: created, uid: s.key.uid, isStaged: s.isStaging, creationTime: s.arrivalTime, fileCheckTime: s.arrivalTime}
+	s.outcome = "new"
 	s.addViewLocked(v)
 	return v, config.Directory, nil
 }
@@ -252,7 +304,7 @@ func (s *start) mountTaskLocked(v *view, caller *unix.Ucred, t *task) (reply lau
 	if err != nil {
 		return reply, err
 	}
-	process, err := unix.PidfdOpen(int(caller.Pid), 0)
+	process, err := unix.PidfdOpen(int(caller.Pid), unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return reply, errkind.NotPermitted.Errorf("the caller must be in the peer's PID namespace: pidfd_open: %v", err) // Its EINVAL must not match.
 	}
@@ -266,9 +318,13 @@ func (s *start) mountTaskLocked(v *view, caller *unix.Ucred, t *task) (reply lau
 	if err == nil {
 		t.marks[1], err = watcher.watchMount(reply.View)
 	}
+	if err == nil {
+		v.device, err = getDevice(reply.View)
+	}
 	if err != nil {
 		_, _, _ = t.process.Close(), reply.Sentinel.Close(), reply.View.Close() // The mounts may be nil.
 		return launch.Reply{}, err
 	}
+	go s.refreshAfterExit(t.process)
 	return reply, nil
 }

@@ -13,14 +13,22 @@ import (
 // view is a mount.View with its tasks. Its fields are guarded by pool.mu.
 type view struct {
 	*mount.View
-	key viewKey
+	// uid owns the view. Users share none, because before Linux 6.2 the denial of one user's lookup detaches the other's
+	// mounts below that name.
+	uid uint32
+	// device is the MAJOR:MINOR of the view's file system, or empty if it is staged.
+	device string
 	// isStaged marks a view that has one task, and ends with it.
 	isStaged bool
 	tasks    []*task
 	// isReserved is set while a starting task advances the view or is being added to it.
 	isReserved bool
-	// isOutdated is set once something that the running tasks have seen has changed.
-	isOutdated bool
+	// isInUse is set from a task's start until nothing can reach the view. Its commit index does not change meanwhile.
+	isInUse bool
+	// scanned is nil, or is closed at the end of a running scan for copies of the view's mounts. hasCopy is set if the last scan since
+	// the last task found one.
+	scanned chan struct{}
+	hasCopy bool
 	// lastUseTime is when a task last started or ended.
 	lastUseTime, creationTime time.Time
 
@@ -31,22 +39,15 @@ type view struct {
 	fileCheckTime time.Time
 }
 
-// viewKey names the tasks that may use one view at the same time. Users share none, because before Linux 6.2 the
-// denial of one user's lookup detaches the other's mounts below that name.
-type viewKey struct {
-	uid uint32
-	// isFixed marks tasks that chose their tree.
-	isFixed bool
-}
-
 // task is one command. It lasts while the command runs, or any process can still reach its mounts.
 type task struct {
 	writePaths []string
 	process    *os.File // a pidfd; nil in a staged view
 	marks      [2]mountMark
+	info       TaskInfo
 }
 
-func (v *view) isIdle() bool { return len(v.tasks) == 0 && !v.isReserved }
+func (v *view) isIdle() bool { return !v.isInUse && !v.isReserved }
 
 // removeEndedTasks takes the marks that remain.
 func (v *view) removeEndedTasks(marks map[mountMark]bool) {
@@ -62,15 +63,15 @@ func (v *view) removeEndedTasks(marks map[mountMark]bool) {
 		if marks[t.marks[0]] || marks[t.marks[1]] || !hasExited(t.process) {
 			return false
 		}
-		_, v.lastUseTime = t.process.Close(), time.Now()
+		_ = t.process.Close()
 		return true
 	})
 }
 
-// updatePin retains the view's tree exactly while it has tasks.
+// updatePin retains the view's tree exactly while it is in use.
 func (v *view) updatePin(pinIndex func(id.CommitIndex) func()) {
 	var index id.CommitIndex
-	if len(v.tasks) > 0 {
+	if v.isInUse {
 		index = v.GetIndex()
 	}
 	if index == v.pinnedIndex {
@@ -94,14 +95,21 @@ func (p *pool) startPermissionCheck(v *view) {
 		defer cancel()
 		err := p.checkPermissions(ctx, v, includesFiles)
 		if err != nil && p.lifetime.Err() == nil {
-			p.template.Logger.Warn("checking the permissions of a task's view failed", "uid", v.key.uid, "error", err)
+			p.template.Logger.Warn("checking the permissions of a task's view failed", "uid", v.uid, "error", err)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if v.isChecking = false; includesFiles && err == nil {
-			v.fileCheckTime = start
+			v.recordFileCheck(start)
 		}
 	}()
+}
+
+// recordFileCheck records that the view has cached no entry to which a user had lost access by checkTime.
+func (v *view) recordFileCheck(checkTime time.Time) {
+	if checkTime.After(v.fileCheckTime) {
+		v.fileCheckTime = checkTime
+	}
 }
 
 func (p *pool) checkPermissions(ctx context.Context, v *view, includesFiles bool) error {

@@ -10,11 +10,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // sourceDirectory is the test's package directory, recorded before any test changes the working directory.
@@ -39,15 +43,30 @@ var buildProgram = sync.OnceValues(func() (*os.File, error) {
 	return os.Open(filepath.Join(directory, "pumalo"))
 })
 
+// installedCopies has the programs of the running tests. A hard link to one of them saves writing and caching another copy.
+var installedCopies struct {
+	sync.Mutex
+	paths []string
+}
+
 // Program is the path of the pumalo program.
 type Program string
 
 // InstallProgram builds pumalo, once for each test process, and copies it to a path that is removed when the test ends.
+// It first waits until the test is admitted for a cluster of the default size, which the program may start.
 func InstallProgram(t testing.TB) Program {
 	t.Helper()
+	testenv.Admit(t, defaultRingSize+defaultPeerCount)
 	built, err := buildProgram()
 	require.NoError(t, err)
 	path := filepath.Join(MakeDirectory(t), "pumalo")
+	installedCopies.Lock()
+	defer installedCopies.Unlock()
+	installedCopies.paths = slices.DeleteFunc(installedCopies.paths, func(other string) bool { return unix.Access(other, unix.F_OK) != nil })
+	installedCopies.paths = append(installedCopies.paths, path)
+	if os.Link(installedCopies.paths[0], path) == nil {
+		return Program(path)
+	}
 	// A child that inherited the descriptor while it is open for writing would make running the copy fail with ETXTBSY.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()

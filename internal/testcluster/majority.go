@@ -42,6 +42,17 @@ func (c *Cluster) WaitUntilInSync() (ring health.Ring) {
 // kill, the ring promises nothing, so the victims are restarted for another attempt.
 func (c *Cluster) KillMajority(includesLeader bool) (victims []string) {
 	c.t.Helper()
+	return c.failMajority(includesLeader, c.Kill, c.Restart)
+}
+
+// PauseMajority is KillMajority with paused members.
+func (c *Cluster) PauseMajority(includesLeader bool) (victims []string) {
+	c.t.Helper()
+	return c.failMajority(includesLeader, c.Pause, c.Resume)
+}
+
+func (c *Cluster) failMajority(includesLeader bool, fail, restore func(names ...string)) (victims []string) {
+	c.t.Helper()
 	for deadline := time.Now().Add(Timeout); ; {
 		ring := c.WaitUntilInSync()
 		if victims = nil; includesLeader {
@@ -52,7 +63,7 @@ func (c *Cluster) KillMajority(includesLeader bool) (victims []string) {
 				victims = append(victims, member.Name)
 			}
 		}
-		c.Kill(victims...)
+		fail(victims...)
 		var isReadable bool
 		WaitUntil(c.t, func() error {
 			ring = c.GetRingStatus()
@@ -66,7 +77,7 @@ func (c *Cluster) KillMajority(includesLeader bool) (victims []string) {
 			return victims
 		}
 		require.True(c.t, time.Now().Before(deadline), "a survivor was not in sync in each attempt: %+v", ring)
-		c.Restart(victims...)
+		restore(victims...)
 	}
 }
 

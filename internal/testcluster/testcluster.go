@@ -24,10 +24,13 @@ import (
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // Timeout is long enough for any one step of a test on a loaded machine.
 const Timeout = 2 * time.Minute
+
+const defaultRingSize, defaultPeerCount = 3, 4
 
 // Options describe a test's cluster. The zero value gives 3 ring members, 4 peers and no mount.
 type Options struct {
@@ -52,15 +55,17 @@ type Cluster struct {
 	configure func(name string, config *node.Config)
 }
 
-// Start returns a cluster that accepts writes. It skips the test if mounts are requested and FUSE is unavailable.
-// A node that panics or reports a data race fails the test.
+// Start waits for testenv.Admit, and returns a cluster that accepts writes.
+// It skips the test if mounts are requested and FUSE is unavailable. A node that panics or reports a data race fails the test.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if options.Mounts > 0 {
 		if err := mount.CheckAvailable(); err != nil {
-			t.Skipf("the test needs a mount: %v", err)
+			testenv.SkipMissing(t, "the test needs a mount: %v", err)
 		}
 	}
+	options.Ring, options.Peers = cmp.Or(options.Ring, defaultRingSize), cmp.Or(options.Peers, max(defaultPeerCount, options.Mounts))
+	testenv.Admit(t, options.Ring+options.Peers)
 	program := InstallProgram(t)
 	local := createCluster(t, options)
 	local.Executable, local.Environment, local.StopWithParent = string(cmp.Or(options.PreviousProgram, program)), options.Environment, true
@@ -92,8 +97,8 @@ func (c *Cluster) waitForFormatLevel(name string) {
 
 func createCluster(t testing.TB, options Options) *localcluster.Cluster {
 	t.Helper()
-	directory, layout := MakeDirectory(t), localcluster.Layout{RingSize: cmp.Or(options.Ring, 3),
-		PeerCount: cmp.Or(options.Peers, max(4, options.Mounts)), MountCount: options.Mounts, Retention: options.Retention}
+	directory, layout := MakeDirectory(t), localcluster.Layout{RingSize: options.Ring,
+		PeerCount: options.Peers, MountCount: options.Mounts, Retention: options.Retention}
 	layout.Configure = func(name string, config *node.Config) {
 		// Under emulation on a busy host, creating the default number of buckets takes longer than a cluster may take to start.
 		if bucketBits, err := strconv.Atoi(os.Getenv("PUMALO_TEST_BUCKET_BITS")); err == nil {

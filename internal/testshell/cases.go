@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // Case is a subtest that has a directory of its own on a cluster that it shares with others.
@@ -20,9 +21,10 @@ type Case struct {
 // RunCases runs parallel subtests on one cluster with two mounts.
 func RunCases(t *testing.T, cases map[string]func(*testing.T, Case)) {
 	cluster, shell := StartCluster(t, testcluster.Options{Mounts: 2})
+	subtests := testenv.NewSubtestGroup(t)
+	defer subtests.Wait()
 	for name, run := range cases {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtests.Run(name, func(t *testing.T) {
 			first, err := os.MkdirTemp(cluster.Mounts[0], "case")
 			require.NoError(t, err)
 			require.NoError(t, os.Chmod(first, 0o755))

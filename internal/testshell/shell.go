@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // OrdinaryUID is a user without privileges, which needs no entry in /etc/passwd.
@@ -64,9 +65,7 @@ func (s Shell) WithSocket(socketPath string) Shell {
 
 // WithUser returns a shell of another user, in a directory of theirs. It skips the test unless that runs as root.
 func (s Shell) WithUser(uid uint32, groups ...uint32) Shell {
-	if os.Geteuid() != 0 {
-		s.t.Skip("running commands as another user needs root")
-	}
+	testenv.RequireRoot(s.t)
 	s = s.WithTest(s.t)
 	s.credential = &syscall.Credential{Uid: uid, Gid: uid, Groups: groups}
 	require.NoError(s.t, os.Chown(s.Directory, int(uid), int(uid)))
@@ -141,14 +140,4 @@ func DecodeOutput[Value any](s Shell, script string) (value Value) {
 func (s Shell) WithTest(t *testing.T) Shell {
 	s.t, s.Directory = t, testcluster.MakeDirectory(t)
 	return s.WithVariable("TMPDIR", s.Directory).WithVariable("HOME", s.Directory)
-}
-
-// RequirePrograms skips the test unless each program is on PATH.
-func RequirePrograms(t *testing.T, programs ...string) {
-	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the test needs the program %s", program)
-		}
-	}
 }

@@ -75,7 +75,7 @@ func (c *Change) AssumeVersion(identity id.Identity, next id.Version) {
 
 // Preload loads identities in one batch, so that later calls of Load need no I/O.
 func (c *Change) Preload(ctx context.Context, identities []id.Identity) error {
-	_, err := c.snapshot.LoadMany(ctx, identities)
+	_, err := c.snapshot.LoadSurviving(ctx, identities)
 	return err
 }
 
@@ -103,11 +103,16 @@ func (c *Change) Lookup(ctx context.Context, directory Node, name string) (Node,
 	if err != nil || entry.Identity.IsZero() {
 		return Node{}, err
 	}
-	node, err := c.Load(ctx, entry.Identity)
-	if err == nil && !node.Exists() {
-		err = newDanglingEntryError(entry)
+	if c.drafts[entry.Identity] == nil {
+		return c.snapshot.loadEntry(ctx, directory, entry)
 	}
-	return node, err
+	node, err := c.Load(ctx, entry.Identity)
+	return c.snapshot.tree.completeEntry(node, directory, entry), err
+}
+
+// List is Snapshot.List without this change's drafts. Each child becomes a condition of the transaction.
+func (c *Change) List(ctx context.Context, directory Node, after string, limit int) ([]Child, error) {
+	return c.snapshot.List(ctx, directory, after, limit)
 }
 
 // IsEmptyDirectory reports whether directory has no entries, with this change's drafts applied.
@@ -170,15 +175,6 @@ func (c *Change) SetDelegation(directory Node, delegation *version.Delegation) {
 		root.ChangeTime, root.Author, root.Host = previous.ChangeTime, previous.Author, previous.Host
 	}
 	c.drafts[directory.Identity].root.Delegation = delegation
-}
-
-// SetFileParent drafts directory as the parent of file, which has just received a name there. A file with several names
-// has no parent.
-func (c *Change) SetFileParent(file, directory Node) {
-	root := c.Modify(file)
-	if root.ParentDirectory = (id.Identity{}); root.LinkCount == 1 && c.snapshot.tree.RecordsFileParents() {
-		root.ParentDirectory = directory.Identity
-	}
 }
 
 // Delete drafts the deletion of node. It changes no directory.
@@ -319,7 +315,8 @@ func (c *Change) appendSwapsAndConditions() {
 		}
 	}
 	for position, identity := range c.snapshot.identities {
-		if c.drafts[identity] == nil {
+		// A draft without a swap deletes an identity that had no version, and a concurrent create may give it one.
+		if drafted := c.drafts[identity]; drafted == nil || drafted.base.Pointer.Version == drafted.result.Pointer.Version {
 			condition := pointer.Condition{Identity: identity, Expected: c.snapshot.pointers[position].Version}
 			c.Transaction.Conditions = append(c.Transaction.Conditions, condition)
 		}

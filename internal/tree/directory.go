@@ -15,16 +15,17 @@ type Child struct {
 	Node
 }
 
-// LoadEntry returns the node that a directory entry names. A purged one does not exist.
-func (s *Snapshot) LoadEntry(ctx context.Context, entry version.Entry) (Node, error) {
-	node, err := s.Load(ctx, entry.Identity)
-	if node.IsPurged() {
-		return Node{}, nil
+// loadEntry returns the node that an entry of directory names. A purged one does not exist.
+func (s *Snapshot) loadEntry(ctx context.Context, directory Node, entry version.Entry) (Node, error) {
+	node, isCached := s.getCachedNode(entry.Identity)
+	if !isCached || s.isLagging {
+		nodes, err := s.LoadSurviving(ctx, []id.Identity{entry.Identity})
+		if err != nil {
+			return Node{}, err
+		}
+		node = nodes[0]
 	}
-	if err == nil && !node.Exists() {
-		err = newDanglingEntryError(entry)
-	}
-	return node, err
+	return s.tree.completeEntry(node, directory, entry), nil
 }
 
 // Lookup returns the node that name has in directory. A missing name gives a node that does not exist.
@@ -33,7 +34,7 @@ func (s *Snapshot) Lookup(ctx context.Context, directory Node, name string) (Nod
 	if !isFound {
 		return Node{}, err
 	}
-	return s.LoadEntry(ctx, entry)
+	return s.loadEntry(ctx, directory, entry)
 }
 
 // findEntry never sets isFound together with an error.
@@ -56,16 +57,14 @@ func (s *Snapshot) List(ctx context.Context, directory Node, after string, limit
 		if err != nil {
 			return nil, ClassifyBlockError(err)
 		}
-		nodes, err := s.LoadMany(ctx, getIdentities(entries))
+		nodes, err := s.LoadSurviving(ctx, getIdentities(entries))
 		if err != nil {
 			return nil, err
 		}
 		children = slices.Grow(children, len(entries))
 		for position, entry := range entries {
-			if after = entry.Name; nodes[position].Exists() {
-				children = append(children, Child{Name: entry.Name, Node: nodes[position]})
-			} else if !nodes[position].IsPurged() {
-				return nil, newDanglingEntryError(entry)
+			if after = entry.Name; !nodes[position].IsPurged() {
+				children = append(children, Child{Name: entry.Name, Node: s.tree.completeEntry(nodes[position], directory, entry)})
 			}
 		}
 		if limit <= 0 || len(entries) < pageLimit || len(children) == limit {
@@ -91,9 +90,4 @@ func getIdentities(entries []version.Entry) []id.Identity {
 		identities[position] = entry.Identity
 	}
 	return identities
-}
-
-// newDanglingEntryError is harmless in a run on outdated hints, which is repeated. In a confirmed run it is corruption.
-func newDanglingEntryError(entry version.Entry) error {
-	return errkind.Corrupt.Errorf("directory entry %q names identity %s, which has no version", entry.Name, entry.Identity)
 }

@@ -40,7 +40,8 @@ func TestListingPrefetchesDirectoriesAndThenTheFilesAheadOfTheWalk(t *testing.T)
 			require.False(t, isPrefetched(reader, files[index][0]), index)
 		}
 
-		reader.PrefetchListedFiles([]tree.ListingPosition{{Directory: directories[1].Identity, Name: "b"}, {Directory: id.RootIdentity, Name: "1"}})
+		positions := []tree.ListingPosition{{Directory: directories[1].Identity, Name: "b"}, {Directory: id.RootIdentity, Name: "1"}}
+		reader.PrefetchListedFiles(0, positions)
 		time.Sleep(2 * time.Second)
 		var actual []bool
 		for index := range directories {

@@ -82,6 +82,20 @@ func (s *Snapshot) Load(ctx context.Context, identity id.Identity) (Node, error)
 
 // LoadMany returns the nodes of identities, with one ring request and one batch of block fetches.
 func (s *Snapshot) LoadMany(ctx context.Context, identities []id.Identity) ([]Node, error) {
+	nodes, err := s.LoadSurviving(ctx, identities)
+	for position := 0; err == nil && position < len(nodes); position++ {
+		if node := &nodes[position]; !node.Exists() && !node.Pointer.Version.IsZero() {
+			node.Root, err = s.tree.getPlaceholder(node.Pointer.Version)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nodes, nil
+}
+
+// LoadSurviving is LoadMany, except that a node whose root block is lost has its Pointer and no Root.
+func (s *Snapshot) LoadSurviving(ctx context.Context, identities []id.Identity) ([]Node, error) {
 	nodes := make([]Node, len(identities))
 	var missing []int
 	for position, identity := range identities {
@@ -215,9 +229,9 @@ func (s *Snapshot) fetchRoots(ctx context.Context, nodes []Node, positions []int
 	if len(versions) == 0 {
 		return nil
 	}
-	roots, err := s.tree.Versions.LoadRoots(ctx, versions)
+	roots, err := s.tree.LoadSurvivingRoots(ctx, versions)
 	if err != nil {
-		return ClassifyBlockError(err)
+		return err
 	}
 	for index, position := range versionPositions {
 		nodes[position].Root = roots[index]

@@ -17,6 +17,8 @@ type Supervisor interface {
 	ResolveConflict(ctx context.Context, conflict *pointer.ConflictError) (isResolved bool, err error)
 	// ObserveCommit is called once change has committed.
 	ObserveCommit(change *Change, commit pointer.Commit)
+	// ObserveFailure is called after each attempt that has failed, or whose outcome is unknown.
+	ObserveFailure(err error)
 }
 
 // commitSupervised commits transaction under the supervisor of change, if it has one.
@@ -30,6 +32,8 @@ func (t *Tree) commitSupervised(ctx context.Context, change *Change, transaction
 		}
 		if commit, err = t.Ring.Commit(ctx, &transaction); err == nil {
 			change.Supervisor.ObserveCommit(change, commit)
+		} else {
+			change.Supervisor.ObserveFailure(err)
 		}
 		conflict, isConflict := errors.AsType[*pointer.ConflictError](err)
 		if !isConflict {

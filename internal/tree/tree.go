@@ -41,6 +41,8 @@ type Config struct {
 	NewTicket func() receipt.Ticket
 	// RecordsFileParents reports whether every peer keeps the ParentDirectory of a file up to date. Nil means true.
 	RecordsFileParents func() bool
+	// RecordsLinks reports whether every peer reads and maintains the Links and Origin of a file. Nil means true.
+	RecordsLinks func() bool
 }
 
 // Tree is one peer's access to the shared tree. It is safe for concurrent use.
@@ -51,11 +53,15 @@ type Tree struct {
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	seenIndexes   seenIndexTable
 
-	rootBudget, contentBudget, directoryBudget prefetchBudget
+	fileBudget, lookupDirectoryBudget, listingDirectoryBudget *prefetchBudget
 	// expansionTimes has the time at which the subdirectories of each directory were last prefetched.
 	expansionTimes *otter.Cache[id.Identity, time.Time]
 	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
 	subtreeTimes *otter.Cache[fixedKey, time.Time]
+
+	// lossTimes has the time at which each lost root was last searched for, and placeholders what its entry last led to.
+	lossTimes    *otter.Cache[id.Version, time.Time]
+	placeholders *otter.Cache[id.Version, *version.Root]
 
 	purgeObservers sync.Map // its keys point to the functions of OnPurge
 }
@@ -102,15 +108,22 @@ func New(config Config) *Tree {
 	if config.RecordsFileParents == nil {
 		config.RecordsFileParents = func() bool { return true }
 	}
+	if config.RecordsLinks == nil {
+		config.RecordsLinks = func() bool { return true }
+	}
 	return &Tree{
-		Config:          config,
-		rootBudget:      prefetchBudget{capacity: rootBudgetCapacity},
-		contentBudget:   prefetchBudget{capacity: contentBudgetCapacity},
-		directoryBudget: prefetchBudget{capacity: directoryBudgetCapacity},
-		expansionTimes:  otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
-		subtreeTimes:    otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
-		hints:           otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
-		fixedPointers:   otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		Config: config,
+
+		fileBudget:             newFileBudget(),
+		lookupDirectoryBudget:  newDirectoryBudget(lookupDirectoryCapacity),
+		listingDirectoryBudget: newDirectoryBudget(listingDirectoryCapacity),
+
+		expansionTimes: otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
+		subtreeTimes:   otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
+		lossTimes:      otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
+		placeholders:   otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
+		hints:          otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		fixedPointers:  otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // ErrRetry reports that an attempt ran on outdated state and changed nothing. Another attempt sees newer state.
@@ -25,13 +26,30 @@ var ErrRetry = errors.New("the attempt conflicted with a concurrent change")
 func (t *Tree) Update(ctx context.Context, build func(*Change) error) (*Change, pointer.Commit, error) {
 	for attempt := 0; ; attempt++ {
 		change, commit, err := t.TryUpdate(ctx, build)
-		if !errors.Is(err, ErrRetry) {
+		switch {
+		case err == nil:
+			return change, commit, nil
+		case errors.Is(err, ErrRetry):
+			err = WaitBeforeRetry(ctx, attempt)
+		default:
+			err = t.WaitThroughOutage(ctx, err)
+		}
+		if err != nil {
 			return change, commit, err
 		}
-		if err := WaitBeforeRetry(ctx, attempt); err != nil {
-			return nil, pointer.Commit{}, err
-		}
 	}
+}
+
+// WaitThroughOutage returns nil if the attempt that failed with err is to be repeated, as the pointer.OutagePolicy of ctx
+// says. It waits for a ring majority first, because each attempt stores new blocks.
+func (t *Tree) WaitThroughOutage(ctx context.Context, err error) error {
+	if errors.Is(err, version.ErrLost) {
+		return err
+	}
+	if err := pointer.WaitToRetry(ctx, err); err != nil {
+		return err
+	}
+	return t.Ring.CheckWritable(ctx)
 }
 
 // TryUpdate makes one attempt of Update, and returns ErrRetry where Update would repeat.

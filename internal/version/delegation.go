@@ -7,7 +7,8 @@ import (
 
 const maxAddressLength = 512
 
-// Delegation names the one peer that may reserve unused names of a directory without a commit. It is immutable.
+// Delegation names the one peer that may reserve unused names of a directory without a commit. Only release 0.2.0
+// creates one. It is immutable.
 type Delegation struct {
 	Address string
 	// Token is random for each delegation.

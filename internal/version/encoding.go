@@ -16,6 +16,7 @@ const (
 	formatVersion           = 1
 	patchFormatVersion      = 2 // patch nodes, and the roots of files with patches
 	delegationFormatVersion = 3 // the roots of directories with a delegation
+	placementFormatVersion  = 4 // the roots of files with links or an origin
 )
 
 const (

@@ -125,9 +125,12 @@ func (u *blockUpload) isDone() bool {
 // finishUpload waits for the upload of block. If that failed, block stays dirty.
 func (e *FileEditor) finishUpload(ctx context.Context, block *dirtyBlock) error {
 	upload := block.upload
+	resume := e.admitReaders()
 	select {
 	case <-upload.done:
+		resume()
 	case <-ctx.Done():
+		resume()
 		return ctx.Err()
 	}
 	if upload.err != nil {
@@ -169,6 +172,8 @@ func (e *FileEditor) runUpload(ctx context.Context, block *dirtyBlock) error {
 	if err != nil {
 		return err
 	}
+	resume := e.admitReaders()
 	run(ctx)
+	resume()
 	return e.finishUpload(ctx, block)
 }

@@ -23,10 +23,11 @@ type FileEditor struct {
 	putter  Putter
 	account memoryAccount // guarded by store.writeMemory
 
-	// lock guards the rest against writeMemory's goroutines. It is a channel so that a context can end the wait.
-	lock     chan struct{}
-	isClosed bool
-	size     int64
+	// lock guards the rest against writeMemory's goroutines. Its holder also holds readLock, except while it waits for
+	// a Put, and ReadAt takes only that. They are channels so that a context can end the wait.
+	lock, readLock chan struct{}
+	isClosed       bool
+	size           int64
 
 	// A byte is taken from the first of these that has it. Bytes at or past size are always zero.
 	inline []byte // the whole file, until its first change; shared
@@ -44,7 +45,8 @@ type FileEditor struct {
 
 // NewFileEditor returns an editor that starts from base, the content of a file, and stores new blocks in putter.
 func (s *Store) NewFileEditor(base Content, putter Putter) *FileEditor {
-	e := &FileEditor{store: s, putter: putter, lock: make(chan struct{}, 1), tree: &fileTree{blockShift: defaultBlockShift}}
+	e := &FileEditor{store: s, putter: putter, tree: &fileTree{blockShift: defaultBlockShift}}
+	e.lock, e.readLock = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.resetTo(base)
 	return e
 }
@@ -73,32 +75,44 @@ func (e *FileEditor) Close() {
 // Size returns the length of the edited file.
 func (e *FileEditor) Size() int64 { return e.size }
 
-func (e *FileEditor) acquireLock(ctx context.Context) error {
+func runWithLock(ctx context.Context, lock chan struct{}, run func() error) error {
 	select {
-	case e.lock <- struct{}{}:
-		return nil // even after the end of ctx
+	case lock <- struct{}{}: // even after the end of ctx
 	default:
+		select {
+		case lock <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	select {
-	case e.lock <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	defer func() { <-lock }()
+	return run()
 }
 
-// runLocked calls run with the lock held, and then reports the editor's memory.
+// runLocked calls run with both locks held, and then reports the editor's memory.
 func (e *FileEditor) runLocked(ctx context.Context, run func() error) error {
-	if err := e.acquireLock(ctx); err != nil {
-		return err
-	}
-	defer func() { <-e.lock }()
-	if e.isClosed {
-		return errEditorClosed
-	}
-	err := run()
-	e.store.writeMemory.setUsage(e, e.dirtyBytes+e.storedBytes)
-	return err
+	return runWithLock(ctx, e.lock, func() error {
+		return e.runReadLocked(ctx, func() error {
+			err := run()
+			e.store.writeMemory.setUsage(e, e.dirtyBytes+e.storedBytes)
+			return err
+		})
+	})
+}
+
+func (e *FileEditor) runReadLocked(ctx context.Context, run func() error) error {
+	return runWithLock(ctx, e.readLock, func() error {
+		if e.isClosed {
+			return errEditorClosed
+		}
+		return run()
+	})
+}
+
+// admitReaders releases readLock until end is called. The caller holds both locks, and changes nothing meanwhile.
+func (e *FileEditor) admitReaders() (end func()) {
+	<-e.readLock
+	return func() { e.readLock <- struct{}{} }
 }
 
 // runChange is runLocked for a change that buffers up to about byteCount more bytes. It waits for memory without the
@@ -165,9 +179,9 @@ func (e *FileEditor) writeToBlock(ctx context.Context, data []byte, offset, minC
 	return block, err
 }
 
-// ReadAt is Store.ReadAt for the edited content.
+// ReadAt is Store.ReadAt for the edited content. It may be called during another call, and does not wait for a Put.
 func (e *FileEditor) ReadAt(ctx context.Context, buffer []byte, offset int64) (byteCount int, err error) {
-	err = e.runLocked(ctx, func() error {
+	err = e.runReadLocked(ctx, func() error {
 		byteCount, err = fillBuffer(buffer, offset, func(offset int64, length int) ([][]byte, error) { return e.readSlices(ctx, offset, length) })
 		return err
 	})

@@ -68,6 +68,13 @@ func getGoldenBlocks(t require.TestingT) (pairs [][2][]byte) {
 	require.NoError(t, err)
 	delegated.Delegation = &Delegation{Address: "w:1", Token: 300, IsRevoked: true}
 	addBlock("504d4c52 03"+goldenRootPrefix+"02"+goldenAttributes+"ac02 02"+goldenInnerNode+"03 773a31 ac02 01", delegated.Encode())
+	linked, err := DecodeRoot(pairs[0][1])
+	require.NoError(t, err)
+	goldenLinkedRoot := "504d4c52 04" + goldenRootPrefix + "01" + goldenAttributes + "02 00 6869"
+	linked.Links = []Link{{id.Identity{0xc1}, 1}, {id.Identity{0xc2}, 300}}
+	addBlock(goldenLinkedRoot+"02"+padHex("c1", 16)+"01"+padHex("c2", 16)+"ac02 00", linked.Encode())
+	linked.Links, linked.Origin = nil, Origin{id.Identity{0xc3}, 7}
+	addBlock(goldenLinkedRoot+"00 07"+padHex("c3", 16), linked.Encode())
 	addBlock("504d4c46 01"+goldenFileNode, file.appendTo(appendHeader(nil, fileNodeMagic)))
 	addBlock("504d4c44 01"+goldenLeafNode, leaf.appendTo(appendHeader(nil, directoryNodeMagic)))
 	return pairs
@@ -115,7 +122,7 @@ func TestDecodersRefuseMalformedBlocks(t *testing.T) {
 		block[headerSize-1] ^= formatVersion ^ patchFormatVersion
 		_, err = reencodeBlock(block)
 		require.Error(t, err, "the other known format version")
-		block[headerSize-1] = delegationFormatVersion + 1
+		block[headerSize-1] = placementFormatVersion + 1
 		_, err = reencodeBlock(block)
 		require.ErrorIs(t, err, errkind.Unsupported)
 	}

@@ -23,7 +23,7 @@ type Xattr struct {
 }
 
 // Root is the root block of a version; its hash is the version ID. Roots that a Store returns are shared: to change
-// one, copy the struct, and replace Xattrs instead of modifying it.
+// one, copy the struct, and replace Xattrs and Links instead of modifying them.
 type Root struct {
 	Identity id.Identity
 	Sequence uint64
@@ -41,10 +41,18 @@ type Root struct {
 
 	AccessTime, ModifyTime, ChangeTime time.Time
 
-	ParentDirectory id.Identity // zero for a file whose directory is not recorded
+	ParentDirectory id.Identity // zero for a file with several names, or whose directory is not recorded
 	Xattrs          []Xattr     // sorted by name
 	Author, Host    string
 	Content         Content
+
+	// Links, sorted by directory, has the recorded names of a file with several.
+	Links []Link
+	// Origin lasts as long as the restored content.
+	Origin Origin
+
+	// IsLost marks the result of NewPlaceholder and its copies, which cannot be stored.
+	IsLost bool
 
 	// Delegation is nil except in some directories.
 	Delegation *Delegation
@@ -53,6 +61,9 @@ type Root struct {
 func (r *Root) getFormatVersion() byte {
 	if r.Delegation != nil {
 		return delegationFormatVersion
+	}
+	if r.hasPlacement() {
+		return placementFormatVersion
 	}
 	return r.Content.getFormatVersion()
 }
@@ -71,6 +82,7 @@ func (r *Root) HasSameAttributes(other *Root) bool {
 //	author | host | xattr count | (name | value)...                       (uvarint length, then the bytes)
 //	content                                                                        (see Content.appendTo)
 //	delegation, in format version 3                                             (see Delegation.appendTo)
+//	links and origin, in format version 4                                      (see Root.appendPlacement)
 //
 // It does not validate r; Store.PutRoot does.
 func (r *Root) Encode() []byte {
@@ -89,12 +101,12 @@ func (r *Root) Encode() []byte {
 	for _, xattr := range r.Xattrs {
 		buffer = appendBytes(appendBytes(buffer, xattr.Name), xattr.Value)
 	}
-	return r.Delegation.appendTo(r.Content.appendTo(buffer))
+	return r.appendPlacement(r.Delegation.appendTo(r.Content.appendTo(buffer)))
 }
 
 // DecodeRoot decodes a root block. The result does not alias block.
 func DecodeRoot(block []byte) (*Root, error) {
-	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion, delegationFormatVersion)
+	d := newDecoder(block, rootMagic, "version root", formatVersion, patchFormatVersion, delegationFormatVersion, placementFormatVersion)
 	r := new(Root)
 	d.readInto(r.Identity[:])
 	d.readInto(r.Parent[:])
@@ -113,6 +125,9 @@ func DecodeRoot(block []byte) (*Root, error) {
 	r.Content = d.readContent(r.Kind)
 	if d.err == nil && block[len(rootMagic)] == delegationFormatVersion && r.Kind == KindDirectory {
 		r.Delegation = d.readDelegation()
+	}
+	if d.err == nil && block[len(rootMagic)] == placementFormatVersion && r.Kind != KindDirectory {
+		d.readPlacement(r)
 	}
 	if d.err == nil && block[len(rootMagic)] != r.getFormatVersion() {
 		d.fail("format version is %d, and the content has version %d", block[len(rootMagic)], r.getFormatVersion())

@@ -20,8 +20,8 @@ type Getter interface {
 	GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error)
 	// GetSlices returns for each request a slice that answers it, which may be the whole block.
 	GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error)
-	// Prefetch starts to fetch blocks or slices, and does not wait.
-	Prefetch(requests []blockslice.Request)
+	// Prefetch starts to fetch blocks or slices, and does not wait. A reader needs them after bytesAhead other bytes.
+	Prefetch(requests []blockslice.Request, bytesAhead int64)
 }
 
 // Putter stores blocks, and is safe for concurrent use. Put takes ownership of data, and the Store's Getter must
@@ -148,7 +148,7 @@ func (s *Store) getBlocks(ctx context.Context, hashes []id.Hash) ([][]byte, erro
 // caller mistakes it for "no such file" or for a hole.
 func classifyChildError(err error) error {
 	if errors.Is(err, errkind.NotFound) {
-		return errkind.Unavailable.Errorf("a block of the version is on no reachable peer: %w", err)
+		return errkind.Unavailable.Errorf("%w: %w", ErrLost, err)
 	}
 	return err
 }
@@ -170,6 +170,9 @@ func putBlock[T decodedBlock](ctx context.Context, s *Store, putter Putter, bloc
 
 // PutRoot validates, stores and caches root, and returns its version ID. It does not retain root.
 func (s *Store) PutRoot(ctx context.Context, putter Putter, root *Root) (id.Version, error) {
+	if root.IsLost {
+		return id.Version{}, errkind.Unavailable.Errorf("%w", ErrLost)
+	}
 	hash, err := putBlock(ctx, s, putter, root.Encode(), DecodeRoot)
 	return id.Version(hash), err
 }

@@ -26,6 +26,14 @@ type Visitor struct {
 	VisitBlock func(hash id.Hash, isLeaf bool) (descend bool)
 	// HandleError is called for a tree node that cannot be loaded. If it returns nil, the walk skips that subtree.
 	HandleError func(hash id.Hash, err error) error
+	// FinishNode, which may be nil, is called after the subtree of each tree node for which VisitBlock returned true.
+	FinishNode func(hash id.Hash)
+}
+
+func (v Visitor) finishNode(hash id.Hash) {
+	if v.FinishNode != nil {
+		v.FinishNode(hash)
+	}
 }
 
 // WalkContent is WalkBlocks for the blocks below a root block.
@@ -56,6 +64,7 @@ func (s *Store) walkFileNode(ctx context.Context, n *fileNode, visitor Visitor) 
 		if err != nil {
 			return err
 		}
+		visitor.finishNode(reference.hash)
 	}
 	return nil
 }
@@ -80,6 +89,7 @@ func (s *Store) walkPatchNode(ctx context.Context, n *patchNode, visitor Visitor
 		if err != nil {
 			return err
 		}
+		visitor.finishNode(reference.hash)
 	}
 	return nil
 }
@@ -98,6 +108,7 @@ func (s *Store) walkDirectoryNode(ctx context.Context, n *directoryNode, visitor
 		if err != nil {
 			return err
 		}
+		visitor.finishNode(reference.hash)
 	}
 	return nil
 }

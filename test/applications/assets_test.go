@@ -8,11 +8,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestOpenImageIO(t *testing.T) {
-	testshell.RequirePrograms(t, "oiiotool", "maketx")
+	testenv.RequireOptionalPrograms(t, "oiiotool", "maketx")
 	const createImage = `oiiotool --threads 2 --pattern noise:type=uniform 512x512 3 -d half -o local.exr -o $A/image.exr; `
 	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
 		"maketx": func(t *testing.T, c testshell.Case) {
@@ -31,7 +32,7 @@ func TestOpenImageIO(t *testing.T) {
 func TestUSDSave(t *testing.T) {
 	python := cmp.Or(os.Getenv("PUMALO_USD_PYTHON"), "python3")
 	if err := exec.Command(python, "-c", "import pxr").Run(); err != nil {
-		t.Skipf("the test needs OpenUSD's module pxr in %s: %v", python, err)
+		testenv.SkipOptional(t, "the test needs OpenUSD's module pxr in %s: %v", python, err)
 	}
 	cases := map[string]func(*testing.T, testshell.Case){}
 	for _, extension := range []string{"usdc", "usda"} {

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestBlenderCannotChangeASceneThatAnotherUserHasCheckedOut(t *testing.T) {
-	testshell.RequirePrograms(t, "blender")
+	testenv.RequireOptionalPrograms(t, "blender")
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
 	cluster.WaitForFormatLevel()
 	sh.MustRun(`umask 0; chmod 777 $A; mkdir -p $A/shot scripts/addons

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -18,7 +19,7 @@ func listAddedObjects(c testshell.Case, scenePath string) string {
 }
 
 func TestBlenderStaleSaveIsRefusedAndRecoverable(t *testing.T) {
-	testshell.RequirePrograms(t, "blender")
+	testenv.RequireOptionalPrograms(t, "blender")
 	newCase := func(backupCount string) func(*testing.T, testshell.Case) {
 		return func(t *testing.T, c testshell.Case) {
 			c.MustRun(blender + `--python-expr "import bpy; bpy.ops.wm.save_as_mainfile(filepath='$A/x.blend')"`)
@@ -45,7 +46,7 @@ func TestBlenderStaleSaveIsRefusedAndRecoverable(t *testing.T) {
 
 // Each Blender claims a frame with an empty file, and skips the frames that exist.
 func TestBlenderRendersOneFrameRangeOnEightMounts(t *testing.T) {
-	testshell.RequirePrograms(t, "blender", "oiiotool")
+	testenv.RequireOptionalPrograms(t, "blender", "oiiotool")
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 8})
 	sh.MustRun(blender + `--python-expr "import bpy
 scene = bpy.context.scene

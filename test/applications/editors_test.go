@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -21,7 +22,7 @@ func TestEditors(t *testing.T) {
 			c.AssertOutput(`source $A/f; sed -i s/4/0/ $A/f; echo a=$((a + 1)) >$A/f; cat $B/f`, "a=5")
 		},
 		"vim": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "vim")
+			testenv.RequirePrograms(t, "vim")
 			c.AssertOutput(`echo 0 >$A/f; for method in yes no; do for path in $A/f $B/f; do
 				vim -Nes -u NONE -c "set backupskip= backupcopy=$method" -c 's/$/a/ | w | s/$/b/ | wq' $path; done; done; ls -A $A; cat $A/f`, "f\n0abababab")
 		},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -16,7 +17,7 @@ const createRepository = `git config --global user.name artist; git config --glo
 `
 
 func TestGit(t *testing.T) {
-	testshell.RequirePrograms(t, "git")
+	testenv.RequirePrograms(t, "git")
 	cases := map[string]func(*testing.T, testshell.Case){}
 	for name, script := range map[string]string{
 		"commit": `commit_line f 1; cd $B/repository; echo 2 >>f; git commit -a; git commit --amend; git mv d e; git commit -m move
@@ -54,6 +55,7 @@ func TestGit(t *testing.T) {
 			git -c protocol.file.allow=always submodule add ~/local module; git commit -m module; git submodule deinit module; git rm module; git commit -m removal`,
 	} {
 		cases[name] = func(t *testing.T, c testshell.Case) {
+			c.Timeout = scriptTimeout
 			result := c.RunScript(createRepository + script)
 			assert.Zero(t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 			assert.NotContains(t, result.Stderr, "Stale file handle")

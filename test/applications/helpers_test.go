@@ -12,8 +12,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
+
+// scriptTimeout allows for thousands of sequential commits on a loaded machine.
+const scriptTimeout = 8 * time.Minute
 
 func getScriptPath(t *testing.T, name string) string {
 	t.Helper()
@@ -49,9 +53,10 @@ func runScriptCases(t *testing.T, cases map[string]scriptCase) {
 }
 
 func (s scriptCase) run(t *testing.T, c testshell.Case) {
-	if testshell.RequirePrograms(t, s.programs...); s.needsRoot && os.Geteuid() != 0 {
-		t.Skip("the test needs root")
+	if testenv.RequirePrograms(t, s.programs...); s.needsRoot && os.Geteuid() != 0 {
+		testenv.SkipMissing(t, "the test needs root")
 	}
+	c.Timeout = scriptTimeout
 	c.AssertOutput(shellPrelude+s.script, s.expectedOutput)
 	// The kernel releases a killed process's descriptors, which lists their writes, after that process has ended.
 	conflicts := listConflicts(c)

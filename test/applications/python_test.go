@@ -3,6 +3,8 @@ package applications
 import (
 	"os/exec"
 	"testing"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func newPythonCase(source, expectedOutput string) scriptCase {
@@ -63,7 +65,7 @@ print(zipfile.ZipFile(A / "f.zip").namelist())`, "['0', '1', '2', '3']"),
 
 func TestNumPyMemoryMaps(t *testing.T) {
 	if err := exec.Command("python3", "-c", "import numpy").Run(); err != nil {
-		t.Skipf("the test needs the module numpy in python3: %v", err)
+		testenv.SkipOptional(t, "the test needs the module numpy in python3: %v", err)
 	}
 	const createArray = `
 import numpy

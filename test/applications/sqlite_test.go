@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -11,7 +12,7 @@ const defineRunSQL = `run_sql() { sqlite3 -bail -cmd '.timeout 100000' "$@"; }
 `
 
 func TestSQLite(t *testing.T) {
-	testshell.RequirePrograms(t, "sqlite3")
+	testenv.RequirePrograms(t, "sqlite3")
 	cases := map[string]func(*testing.T, testshell.Case){
 		// The index of the log is in shared memory, which two workstations do not have.
 		"wal mode admits one workstation at a time": func(_ *testing.T, c testshell.Case) {
@@ -32,6 +33,7 @@ func TestSQLite(t *testing.T) {
 		"journal_mode=delete", "journal_mode=truncate", "journal_mode=persist", "journal_mode=wal", "synchronous=off", "mmap_size=100000000",
 	} {
 		cases["concurrent inserts with "+setting] = func(_ *testing.T, c testshell.Case) {
+			c.Timeout = scriptTimeout
 			c.WithVariable("SETTING", setting).AssertOutput(defineRunSQL+`run_sql $A/db "PRAGMA $SETTING; CREATE TABLE t(value)" >/dev/null
 				for path in {$A,$B}/db{,}; do
 					for connection in 1 2 3; do
@@ -97,4 +99,28 @@ print(*database.execute("SELECT count(value) FROM t").fetchone(), *database.exec
 		}
 	}
 	runScriptCases(t, cases)
+}
+
+// The connection has a base for the journal's name from examining a void journal. It reads the next one's first byte
+// at each attempt while a reader's lock delays the rollback, which uses up the opens that can confirm a reload.
+func TestSQLiteRollbackOfAnotherConnectionsJournalIsNoConflict(t *testing.T) {
+	rollback := newPythonCase(`
+import sqlite3, sys
+database = sqlite3.connect(A / "db", isolation_level=None, timeout=60)
+database.executescript("CREATE TABLE t(value); INSERT INTO t VALUES (1)")
+for _ in range(2):
+    subprocess.run(["dd", "if=/dev/zero", f"of={B}/db-journal", "count=1", "status=none"], check=True)
+    database.execute("SELECT * FROM t").fetchall()
+    subprocess.run([sys.executable, "-c", f"""import os, sqlite3
+database = sqlite3.connect('{B}/db', isolation_level=None, timeout=60)
+database.executescript("PRAGMA cache_size=5; BEGIN IMMEDIATE; UPDATE t SET value = 0; INSERT INTO t VALUES (randomblob(1000000))")
+os.kill(os.getpid(), 9)"""])
+    reader = subprocess.Popen([sys.executable, "-c", f"""import fcntl, time
+file = open('{B}/db'); fcntl.lockf(file, fcntl.LOCK_SH, 510, 2**30 + 2); print(flush=True); time.sleep(1)"""], stdout=subprocess.PIPE)
+    reader.stdout.readline()
+    database.execute("INSERT INTO t VALUES (1)")
+    reader.wait()
+print(*database.execute("SELECT sum(value) FROM t").fetchone())`, "3")
+	rollback.ignoredReason = "killed"
+	runScriptCases(t, map[string]scriptCase{"delete": rollback})
 }

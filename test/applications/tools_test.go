@@ -3,6 +3,7 @@ package applications
 import (
 	"testing"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -17,10 +18,10 @@ const createTree = `mkdir -p local/{a/b,empty,read-only}
 `
 
 func TestArchivers(t *testing.T) {
-	testshell.RequirePrograms(t, "setfattr")
+	testenv.RequirePrograms(t, "setfattr")
 	testshell.RunCases(t, map[string]func(*testing.T, testshell.Case){
 		"rsync": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "rsync")
+			testenv.RequirePrograms(t, "rsync")
 			c.AssertOutput(createTree+`rsync() { command rsync --modify-window=-1 "$@"; } # compares nanoseconds
 				rsync -aHXS local/ $A/copy; compare_trees $B/copy
 				for option in --no-whole-file '--no-whole-file --inplace' --append --delay-updates; do
@@ -31,7 +32,7 @@ func TestArchivers(t *testing.T) {
 				rsync -aHX --itemize-changes local/ $A/second`, "")
 		},
 		"tar": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "tar")
+			testenv.RequirePrograms(t, "tar")
 			c.MustRun(createTree + `tar --xattrs --sparse -C local -cf $A/first.tar .; mkdir $A/copy extracted
 				for directory in $A $B; do tar --xattrs -C $directory/copy -xpf $B/first.tar; done; compare_trees $A/copy
 				tar --xattrs --sparse -C $A/copy -cf $A/second.tar .; tar --xattrs -C extracted -xpf $B/second.tar; compare_trees extracted`)

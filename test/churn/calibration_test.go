@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/test/durability"
 )
 
@@ -29,7 +30,7 @@ const calibrationBucketBits = 9
 // buckets lose all their copies. Each peer has as many buckets as in the studio.
 func TestModelPredictsRepair(t *testing.T) {
 	if *departureCount == 0 {
-		t.Skip("the test takes 15 minutes: go test ./test/churn -v -timeout 1h -run ModelPredictsRepair -departures 240 -archive-delay 5s")
+		testenv.SkipOptional(t, "the test takes 15 minutes: go test ./test/churn -v -timeout 1h -run ModelPredictsRepair -departures 240 -archive-delay 5s")
 	}
 	config := durability.Config{
 		PeerCount: 75, BucketCount: 1 << calibrationBucketBits, DataBytes: 512 << 20,
@@ -38,7 +39,7 @@ func TestModelPredictsRepair(t *testing.T) {
 	config.Code = durability.NewProductCode(config, archiveDelay.Seconds())
 	c := testcluster.Start(t, testcluster.Options{Peers: config.PeerCount, Configure: func(_ string, settings *node.Config) {
 		if settings.Cluster.BucketBits = calibrationBucketBits; settings.Peer != nil {
-			settings.Peer.RepairRate, settings.Peer.ArchiveDelay = node.ByteSize(config.RepairRate), node.Duration(*archiveDelay)
+			settings.Peer.RepairRate, settings.Peer.ArchiveDelay = node.ByteRate(config.RepairRate), node.Duration(*archiveDelay)
 			settings.Peer.RepairGracePeriod = node.Duration(config.GracePeriod * float64(time.Second))
 		}
 	}})

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 var (
@@ -85,7 +86,7 @@ func (r *churnRun) getCopiedBytes(names ...string) (total float64) {
 
 func TestEveryPeerIsReplaced(t *testing.T) {
 	if *peerCount == 0 {
-		t.Skip("the test takes an hour: go test ./test/churn -v -timeout 2h -peers 200")
+		testenv.SkipOptional(t, "the test takes an hour: go test ./test/churn -v -timeout 2h -peers 200")
 	}
 	c := testcluster.Start(t, testcluster.Options{Ring: 5, Peers: *peerCount, Configure: func(_ string, config *node.Config) {
 		if config.Peer != nil {

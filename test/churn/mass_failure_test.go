@@ -51,6 +51,7 @@ func TestHalfOfPeersFail(t *testing.T) {
 }
 
 // TestOnlyAlwaysOnPeersRemain switches 60% of the peers off, the writer included, as soon as a save is acknowledged.
+// Then an always-on peer fails.
 func TestOnlyAlwaysOnPeersRemain(t *testing.T) {
 	absentCount := getTrialPeerCount() * 60 / 100
 	configure := func(index int, config *node.PeerConfig) {
@@ -60,9 +61,10 @@ func TestOnlyAlwaysOnPeersRemain(t *testing.T) {
 		}
 	}
 	runTrials(t, configure, func(t *testing.T, r *trial) {
-		r.waitUntil("every bucket has an always-on holder", func() error {
-			if status := r.getStatus("peer1"); status.BucketsWithoutAlwaysOn+status.MovingBuckets > 0 {
-				return fmt.Errorf("%d buckets have none, and %d are moving", status.BucketsWithoutAlwaysOn, status.MovingBuckets)
+		r.waitUntil("every bucket has two always-on holders", func() error {
+			status := r.getStatus("peer1")
+			if lackingCount := status.BucketsWithoutAlwaysOn + status.BucketsWithOneAlwaysOn; lackingCount+status.MovingBuckets > 0 {
+				return fmt.Errorf("%d buckets have fewer, and %d are moving", lackingCount, status.MovingBuckets)
 			}
 			return nil
 		})
@@ -85,7 +87,13 @@ func TestOnlyAlwaysOnPeersRemain(t *testing.T) {
 		}
 		t.Logf("in %s the stores grew by %d bytes, %.1f%% of the %d absent bytes", *absenceDuration, copiedBytes, 100*float64(copiedBytes)/float64(absentBytes), absentBytes)
 		assert.Less(t, copiedBytes, absentBytes/10, "copied bytes")
-		r.requireSavesSucceed(survivors[1], survivors[2])
+		added := r.requireSavesSucceed(survivors[1], survivors[2])
+
+		r.failPeers(survivors[:1])
+		reader = r.Connect(survivors[3])
+		for _, saved := range []*dataset{added, newest, r.dataset} {
+			saved.requireReadable(t, reader)
+		}
 	})
 }
 

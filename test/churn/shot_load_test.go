@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/shotload"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 var loadDuration = flag.Duration("load-duration", 90*time.Second, "duration of the shot load")
@@ -21,7 +22,7 @@ const mountCount = 4
 // TestShotLoadUnderChurn runs the main job, which checks every answer, while peers without a mount lose their disks.
 func TestShotLoadUnderChurn(t *testing.T) {
 	if *peerCount <= mountCount {
-		t.Skip("the test takes minutes: go test ./test/churn -v -run ShotLoad -peers 1000 -failure-interval 3.6s")
+		testenv.SkipOptional(t, "the test takes minutes: go test ./test/churn -v -run ShotLoad -peers 1000 -failure-interval 3.6s")
 	}
 	c := testcluster.Start(t, testcluster.Options{Ring: 5, Peers: *peerCount, Mounts: mountCount})
 	var mounts []bench.FileSystem

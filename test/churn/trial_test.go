@@ -100,12 +100,12 @@ func (r *trial) getStatus(peerName string) *client.Status {
 	return status
 }
 
-// waitUntil polls check until it returns nil, and fails the test with its last error after five minutes and the archive delay.
+// waitUntil polls check until it returns nil, and fails the test with its last error after three minutes and the archive delay.
 func (r *trial) waitUntil(description string, check func() error) {
 	r.t.Helper()
 	startTime := time.Now()
 	for err := check(); err != nil; err = check() {
-		require.Less(r.t, time.Since(startTime), 5*time.Minute+*archiveDelay, "timeout waiting until %s: %v", description, err)
+		require.Less(r.t, time.Since(startTime), 3*time.Minute+*archiveDelay, "timeout waiting until %s: %v", description, err)
 		time.Sleep(time.Second)
 	}
 	r.t.Logf("%s after %s", description, time.Since(startTime).Round(time.Second))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 var previousProgram = flag.String("previous-program", "", "absolute path of an earlier release's pumalo, for TestRollingUpgrade")
@@ -72,7 +73,7 @@ func (l *mountLoad) run(ctx context.Context, mountIndex int) error {
 // earlier release stored must then survive the loss of all its whole copies.
 func TestRollingUpgrade(t *testing.T) {
 	if *previousProgram == "" {
-		t.Skip("the test needs an earlier release: go test ./test/churn -v -run RollingUpgrade -previous-program PATH")
+		testenv.SkipOptional(t, "the test needs an earlier release: go test ./test/churn -v -run RollingUpgrade -previous-program PATH")
 	}
 	c := testcluster.Start(t, testcluster.Options{Ring: 5, Peers: getTrialPeerCount(), Mounts: 3, PreviousProgram: testcluster.Program(*previousProgram)})
 	r := newTrial(t, c, *firstSeed)

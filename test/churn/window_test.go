@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/test/durability"
 )
 
@@ -20,7 +21,7 @@ import (
 // uniform times within maxDelay, and reads the file. The share of failed reads is then E[W²] / maxDelay².
 func TestExposureOfNewBlocks(t *testing.T) {
 	if *departureCount == 0 {
-		t.Skip("the test takes 10 minutes: go test ./test/churn -v -timeout 1h -run Exposure -peers 64 -departures 60")
+		testenv.SkipOptional(t, "the test takes 10 minutes: go test ./test/churn -v -timeout 1h -run Exposure -peers 64 -departures 60")
 	}
 	const maxDelay = 2 * time.Second
 	c := testcluster.Start(t, testcluster.Options{Peers: getTrialPeerCount()})

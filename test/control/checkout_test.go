@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -127,9 +127,7 @@ func findLeader(t *testing.T, cluster *testcluster.Cluster) (name string) {
 func TestRacingCheckoutsHaveOneWinner(t *testing.T) {
 	const pathCount, userCount = 30, 4
 	cluster, sh := startCluster(t, testcluster.Options{Peers: userCount})
-	if os.Geteuid() != 0 {
-		t.Skip("running commands as other users needs root")
-	}
+	testenv.RequireRoot(t)
 	sh = sh.WithVariable("PATH_COUNT", fmt.Sprint(pathCount))
 	sh.MustRun(`umask 0; for index in $(seq $PATH_COUNT); do pumalo mkdir /shot-$index; done`)
 	var sockets []string

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ const purgeCommand = `pumalo purge --yes --accept-data-loss --json `
 type purgeResult struct {
 	Paths        []string
 	KeptPaths    []string `json:"kept_paths"`
+	OutsidePaths []string `json:"outside_paths"`
+	RelatedPaths []string `json:"related_paths"`
 	Snapshots    []string
 	FileCount    int                     `json:"file_count"`
 	Conflicts    int                     `json:"conflict_count"`
@@ -63,6 +66,15 @@ func findMarker(t *testing.T, cluster *testcluster.Cluster, marker string, nodeN
 	}
 	slices.Sort(subdirectories)
 	return slices.Compact(subdirectories)
+}
+
+func waitUntilErased(t *testing.T, cluster *testcluster.Cluster, marker string) {
+	testcluster.WaitUntil(t, func() error {
+		if found := findMarker(t, cluster, marker, listNodeNames(cluster)...); len(found) > 0 {
+			return fmt.Errorf("%q is in %v", marker, found)
+		}
+		return nil
+	})
 }
 
 func listNodeNames(cluster *testcluster.Cluster) (names []string) {
@@ -129,7 +141,8 @@ except OSError: pass'`)
 	cluster.Kill(absentPeer)
 
 	result := testshell.DecodeOutput[purgeResult](sh, purgeCommand+`$A/shot/x.blend --socket `+cluster.GetNode("peer1").Socket)
-	assert.Equal(t, purgeResult{Paths: []string{"/shot/x.blend", "/shot/x.blend1"}, KeptPaths: []string{}, Snapshots: []string{"review"},
+	assert.Equal(t, purgeResult{Paths: []string{"/shot/x.blend", "/shot/x.blend1"}, KeptPaths: []string{},
+		OutsidePaths: []string{}, RelatedPaths: []string{}, Snapshots: []string{"review"},
 		FileCount: 3, Conflicts: 1, SharingFiles: []struct{ Path string }{}}, result)
 	assert.Empty(t, findMarker(t, cluster, "LEAKED", slices.DeleteFunc(listNodeNames(cluster), func(name string) bool { return name == absentPeer })...))
 	sh.AssertOutput(listPast, strings.TrimSpace(strings.Repeat("other\nsmall\nNo such file or directory\n", 3)))
@@ -171,6 +184,7 @@ func TestPurgeScope(t *testing.T) {
 
 	result := testshell.DecodeOutput[purgeResult](sh, `echo yes | pumalo purge /out --accept-data-loss --json`)
 	assert.Equal(t, []string{"/out/linked", "/out/moved"}, result.KeptPaths)
+	assert.Equal(t, []string{"/elsewhere/linked", "/elsewhere/moved"}, result.OutsidePaths)
 	assert.Empty(t, findMarker(t, cluster, "DIRECTORY-", listNodeNames(cluster)...), "the names below a directory are erased too")
 	sh.AssertOutput(`cd $B; ls; cat elsewhere/{moved,linked}; stat -c %h elsewhere/linked`, "elsewhere\nnames\nmoved\nlinked\n1")
 
@@ -179,6 +193,23 @@ func TestPurgeScope(t *testing.T) {
 	assert.Equal(t, []string{"/names/deleted-copy", "/names/large-copy"}, result.listSharingPaths())
 	assert.Equal(t, []string{"/names/small-copy"}, testshell.DecodeOutput[purgeResult](sh, purgeCommand+`/names/small`).listSharingPaths())
 	sh.AssertOutput(contentPrelude+`cd $B/names; write_lines SHARED 100000 | cmp - large-copy; ls; pumalo fsck >/dev/null`, "large-copy\nlarge1\nsmall-copy")
+}
+
+func TestPurgeNamesEditorsFilesAndKeepsWhatWasOutside(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Mounts: 2})
+	sh.MustRun(`cd $A; mkdir drafts final; echo SECRET >drafts/plot.txt
+		for name in .plot.txt.swp '#plot.txt#' plot_bak1.txt .goutputstream-A1B2C3; do echo header SECRET >drafts/$name; rm drafts/$name; done
+		echo other >drafts/subplot.txt; echo other >drafts/plot.md; echo other >drafts/x.tmp; mv drafts/x.tmp drafts/x
+		mv drafts/plot.txt final; echo header SECRET >final/plot.txt.bak`)
+	related := []string{"/drafts/#plot.txt#", "/drafts/.goutputstream-A1B2C3", "/drafts/.plot.txt.swp", "/drafts/plot_bak1.txt", "/final/plot.txt.bak"}
+	sh.AssertOutput(`pumalo purge /final/plot.txt --dry-run | grep -c /drafts/.plot.txt.swp`, "1")
+	assert.Equal(t, related, testshell.DecodeOutput[purgeResult](sh, purgeCommand+`/final/plot.txt`).RelatedPaths)
+
+	sh.MustRun(`cd $A; echo DELIVERED >final/f; pumalo snapshot create delivery; cp -al final scratch; echo new >final/t; mv final/t final/f`)
+	assert.Equal(t, []string{"/final/f", "/final/plot.txt.bak"}, testshell.DecodeOutput[purgeResult](sh, purgeCommand+`/scratch`).OutsidePaths)
+	sh.AssertOutput(`cat $B/.pumalo/at/delivery/final/f; ls $B`, "DELIVERED\ndrafts\nfinal")
+	assert.Empty(t, testshell.DecodeOutput[purgeResult](sh, purgeCommand+`/final`).KeptPaths)
+	assert.Empty(t, findMarker(t, cluster, "DELIVERED", listNodeNames(cluster)...))
 }
 
 // A purged file that is still open neither returns as a conflict, nor stops later collections.
@@ -209,6 +240,55 @@ os.close(same)
 END
 		cmp unsaved $A/same; pumalo conflicts --json; pumalo fsck >/dev/null`, "0 True True [True, True]\n0\n1\n[]")
 	assert.Empty(t, findMarker(t, cluster, "OPEN 1", listNodeNames(cluster)...))
+}
+
+// The closes upload the edited blocks, which have purged bytes, after the purge has returned.
+func TestPurgeReachesSavesThatFailLater(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Mounts: 2})
+	sh.AssertOutput(contentPrelude+`mkdir $A/shot; write_lines LEAKED 200000 >$A/shot/old; python3 - <<'END'
+import os, subprocess
+files = [os.open(os.environ["B"] + "/shot/" + name, os.O_RDWR | os.O_CREAT) for name in ("old", "new")]
+for file in files: os.pwrite(file, b"LEAKED edit", 10)
+subprocess.run("`+purgeCommand+`/shot", shell=True, capture_output=True, check=True)
+for file in files:
+    try: os.close(file)
+    except OSError: print("failed")
+END
+		pumalo conflicts --json`, "failed\nfailed\n[]")
+	waitUntilErased(t, cluster, "LEAKED")
+}
+
+// The saves fail in an outage, and their peer returns with them after the purges.
+func TestPurgeReachesSpooledSaves(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Peers: 4, Mounts: 2, Configure: func(name string, config *node.Config) {
+		if name == "peer1" {
+			config.Peer.Timeout = node.Duration(5 * time.Second)
+		}
+	}})
+	sh.MustRun(`mkdir $A/shot; for name in shot/old leak kept; do echo old >$A/$name; done`)
+	var files []*os.File
+	for name, content := range map[string]string{"shot/old": strings.Repeat("LEAKED", 200_000), "shot/new": "LEAKED", "leak": "LEAKED", "kept": "KEPT"} {
+		file, err := os.Create(filepath.Join(cluster.GetNode("peer1").Mount, name))
+		require.NoError(t, err)
+		_, err = file.WriteString(content)
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	members := cluster.KillMajority(true)
+	var closes sync.WaitGroup
+	for _, file := range files {
+		closes.Go(func() { assert.Error(t, file.Close()) })
+	}
+	closes.Wait()
+	cluster.Kill("peer1")
+	require.Contains(t, findMarker(t, cluster, "LEAKED", "peer1"), "unsaved")
+	cluster.Restart(members...)
+	sh = sh.WithVariable("PUMALO_SOCKET", cluster.GetNode("peer2").Socket)
+	sh.MustRun(purgeCommand + `/shot; ` + purgeCommand + `/leak`)
+
+	cluster.Restart("peer1")
+	waitForOutput(t, sh, `ls `+cluster.GetNode("peer1").DataDirectory+`/unsaved; pumalo conflicts --json | grep -o '"/[^"]*"'`, `"/kept"`)
+	waitUntilErased(t, cluster, "LEAKED")
 }
 
 // Every copy that is acknowledged while its source is being purged is whole, and other saves do not fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
@@ -64,7 +65,14 @@ func TestRunawayLoopStopsAtItsQuotaUntilPurge(t *testing.T) {
 	sh.AssertFailure(`echo x | pumalo put - /show/new`, 1, `"/show" uses`)
 	_, err := cluster.Connect("peer3").Put(t.Context(), "/show/large", bytes.NewReader(bytes.Repeat([]byte("x"), 8*mebibyte)), client.PutOptions{})
 	assert.ErrorIs(t, err, client.ErrQuotaExceeded)
-	sh.AssertOutput(`cd $A/show; cat kept; chmod 600 kept; mv kept out/renamed; rm out/renamed; echo free >../other/free; pumalo conflicts --json`, "kept\n[]")
+	sh.AssertOutput(`cd $A/show; cat kept; chmod 600 kept; mv kept out/renamed; rm out/renamed; echo free >../other/free`, "kept")
+	conflicts, err := cluster.Connect("peer3").ListConflicts(t.Context())
+	require.NoError(t, err)
+	require.Len(t, conflicts, 2)
+	for index, path := range []string{"/show/kept", "/show/out/cache"} {
+		conflict := conflicts[index]
+		assert.Equal(t, []any{"quota", path, client.VersionID{}}, []any{conflict.Reason, conflict.Path, conflict.VersionID})
+	}
 	sh.AssertOutput(`curl -s http://`+cluster.GetNode("peer3").MetricsAddress+`/metrics/cluster | grep '^pumalo_cluster_quota_limit'`,
 		`pumalo_cluster_quota_limit_bytes{directory="/show"} 1.048576e+07`)
 	assert.Positive(t, cluster.GetMetrics("peer2")["pumalo_policy_refusals_total"])

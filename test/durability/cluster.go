@@ -195,18 +195,24 @@ func (c *cluster) completeHolderSet(set *holderSet) {
 
 // recruitHolder adds the least loaded of a sample and of the peers with less than half of their share.
 func (c *cluster) recruitHolder(set *holderSet, slot int) (chosen *peer) {
+	pool, poolCopyCount := c.peers, copyCount
+	if c.AlwaysOnCount > 0 && slot < alwaysOnCopyCount {
+		pool, poolCopyCount = c.peers[:c.AlwaysOnCount], alwaysOnCopyCount
+	} else if c.AlwaysOnCount > 0 {
+		pool, poolCopyCount = c.peers[c.AlwaysOnCount:], copyCount-alwaysOnCopyCount
+	}
 	consider := func(candidate *peer) {
 		if !slices.Contains(set.members[:], candidate) && (chosen == nil || candidate.bucketCount < chosen.bucketCount) {
 			chosen = candidate
 		}
 	}
-	for _, candidate := range c.peers {
-		if 2*candidate.bucketCount*c.PeerCount < copyCount*c.BucketCount {
+	for _, candidate := range pool {
+		if 2*candidate.bucketCount*len(pool) < poolCopyCount*c.BucketCount {
 			consider(candidate)
 		}
 	}
 	for count := 0; count < candidateSampleSize || chosen == nil; count++ {
-		consider(c.peers[c.random.IntN(len(c.peers))])
+		consider(pool[c.random.IntN(len(pool))])
 	}
 	set.members[slot], chosen.holderSets, chosen.bucketCount = chosen, append(chosen.holderSets, set), chosen.bucketCount+len(set.buckets)
 	return chosen

@@ -11,7 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/placement"
 )
 
-const copyCount = 3
+const copyCount, alwaysOnCopyCount = 3, 2
 
 // MaxRebalancingFactor bounds what real peers copy, relative to ClusterResult.CopyRepairBytes: the model does not rebalance.
 const MaxRebalancingFactor = 1.5
@@ -19,6 +19,7 @@ const MaxRebalancingFactor = 1.5
 // Config describes a cluster in which peers leave independently and without notice. An empty peer replaces each at once.
 type Config struct {
 	PeerCount      int
+	AlwaysOnCount  int // of those; they hold two copies of each bucket, and leave as often as the others
 	HolderSetCount int // distinct sets of three holders
 	BucketCount    int
 	DataBytes      float64

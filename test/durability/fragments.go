@@ -3,6 +3,8 @@ package durability
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/pumalo/pumalo/internal/archive/placement"
 )
 
 // fragmentGroup is the buckets whose fragments have the same holders.
@@ -67,6 +69,9 @@ func (c *cluster) repairFragments(b *bucket) {
 	}
 	if len(recipients) == 0 {
 		return
+	}
+	if c.AlwaysOnCount > 0 && placement.ShouldAlwaysOnEncodeLast(c.AlwaysOnCount, c.PeerCount) && b.copyMask>>alwaysOnCopyCount != 0 {
+		b.encoder = b.holderSet.members[alwaysOnCopyCount]
 	}
 	for b.encoder == nil {
 		if slot := c.random.IntN(copyCount); b.copyMask&(1<<slot) != 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/archive/fragmentstore"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 const (
@@ -83,7 +84,17 @@ func formatLossRate(rate Estimate) string {
 
 // TestStudioMeetsTargets models the product's defaults.
 func TestStudioMeetsTargets(t *testing.T) {
-	config := studio
+	for _, alwaysOnCount := range []int{0, 60, 240} {
+		t.Run(fmt.Sprint(alwaysOnCount, " always-on peers"), func(t *testing.T) {
+			t.Parallel()
+			config := studio
+			config.AlwaysOnCount = alwaysOnCount
+			requireStudioTargets(t, config)
+		})
+	}
+}
+
+func requireStudioTargets(t *testing.T, config Config) {
 	config.Code = NewProductCode(config, archive.DefaultDelay.Seconds())
 	result := SimulateCluster(config, *simulatedDays*day, *seed)
 	archived := EstimateArchivedLossRate(config, result, *trajectoryCount, *seed)
@@ -109,7 +120,7 @@ func TestStudioMeetsTargets(t *testing.T) {
 
 func TestCompareLayouts(t *testing.T) {
 	if !*comparesLayouts {
-		t.Skip("it only prints: go test ./test/durability -v -run CompareLayouts -layouts -days 100 -trajectories 100000")
+		testenv.SkipOptional(t, "it only prints: go test ./test/durability -v -run CompareLayouts -layouts -days 100 -trajectories 100000")
 	}
 	decoding := stripeWithinBlock(16, 32, 4)
 	decoding.RepairReadShare = 1

@@ -179,7 +179,7 @@ func TestWarmedTreeNeedsNoOtherPeer(t *testing.T) {
 	sh.MustRun(`pumalo mkdir -p /shot/textures; head -c 40000000 /dev/urandom >large; pumalo put large /shot/textures/
 		for index in {1..20}; do echo $index | pumalo put - /shot/$index; done`)
 	sh = sh.WithSocket(cluster.GetNode("peer6").Socket)
-	assert.Equal(t, map[string]int{"file_count": 21, "byte_count": 40000051, "skipped_count": 0}, testshell.DecodeOutput[map[string]int](sh, `pumalo warm /shot --json`))
+	assert.Subset(t, testshell.DecodeOutput[map[string]int](sh, `pumalo warm /shot --json`), map[string]int{"file_count": 21, "byte_count": 40000051, "skipped_count": 0})
 	cluster.Kill("peer1", "peer2", "peer3", "peer4", "peer5")
 	sh.MustRun(`pumalo get /shot/textures/large | cmp large; for index in {1..20}; do [[ $(pumalo get /shot/$index) == $index ]]; done`)
 }

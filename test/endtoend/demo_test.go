@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -41,6 +42,8 @@ func checkDemo(t *testing.T, sh testshell.Shell, script string) (output string) 
 
 // The variants run in turn, because each offers a fixed load that a small machine can carry only once.
 func TestDemo(t *testing.T) {
+	const nodeCount, loadFactor = 13, 4
+	testenv.Admit(t, loadFactor*nodeCount)
 	program := testcluster.InstallProgram(t)
 	t.Run("default", func(t *testing.T) { checkDemo(t, testshell.New(t, program), `pumalo demo`) })
 	t.Run("ordinary user", func(t *testing.T) {
@@ -49,7 +52,7 @@ func TestDemo(t *testing.T) {
 	t.Run("mounting denied", func(t *testing.T) {
 		sh := testshell.New(t, program)
 		if result := sh.RunScript(`setpriv --bounding-set -sys_admin true`); result.ExitCode != 0 {
-			t.Skipf("cannot drop CAP_SYS_ADMIN: %s", result.Stderr)
+			testenv.SkipMissing(t, "cannot drop CAP_SYS_ADMIN: %s", result.Stderr)
 		}
 		assert.Regexp(t, `cannot mount: .+\nusing the Go client`, checkDemo(t, sh, `setpriv --bounding-set -sys_admin pumalo demo`))
 	})

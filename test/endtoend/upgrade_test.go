@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -15,7 +16,7 @@ var previousProgram = flag.String("previous-program", "", "path of an earlier re
 // TestWitnessesAreSelectedAfterARollingUpgrade upgrades a member last, because as a leader it would ignore an in-sync set.
 func TestWitnessesAreSelectedAfterARollingUpgrade(t *testing.T) {
 	if *previousProgram == "" {
-		t.Skip("the test needs an earlier release: go test ./test/endtoend -run RollingUpgrade -previous-program PATH")
+		testenv.SkipOptional(t, "the test needs an earlier release: go test ./test/endtoend -run RollingUpgrade -previous-program PATH")
 	}
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Ring: 5, Peers: 4, Mounts: 2, PreviousProgram: testcluster.Program(*previousProgram)})
 	for _, name := range []string{"ring1", "peer1", "ring2", "peer2", "peer3", "ring3", "ring4", "peer4", "ring5"} {

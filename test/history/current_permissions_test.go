@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -16,6 +17,8 @@ const createShow = `mkdir -p "$A/$CASE/show/shot"; cd "$A/$CASE"; echo secret >s
 
 func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 	_, shell := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	subtests := testenv.NewSubtestGroup(t)
+	defer subtests.Wait()
 	for name, example := range map[string]struct {
 		change string
 		// isPathOnly states that only another file at the path is protected. A version ID does not name that path.
@@ -34,8 +37,7 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 		"file-renamed":           {change: `mv show/shot/script moved; chmod 600 moved`},
 		"protected-file-deleted": {change: `chmod 600 show/shot/script; rm show/shot/script`},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtests.Run(name, func(t *testing.T) {
 			root := shell.WithTest(t).WithVariable("CASE", name)
 			root = root.WithVariable("VERSION", root.MustRun(createShow)).WithVariable("SCRIPT", "/"+name+"/show/shot/script").WithVariable("PINS", root.Directory)
 			root = root.WithVariable("WHEN", root.MustRun(`pumalo mount --at $CASE --json warm | sed -n 's/.*"commit_index": *\([0-9]*\).*/@\1/p'`))

@@ -12,14 +12,13 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 const userID = 4321
 
 func TestPermissionsApplyToHistoryAndTransfers(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("running a command as another user needs root")
-	}
+	testenv.RequireRoot(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	runAsUser := func(arguments ...string) testcluster.Result {

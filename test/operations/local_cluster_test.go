@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // manifestNode has the fields of cluster.json that scripts rely on.
@@ -35,7 +36,7 @@ func readManifest(t *testing.T, directory string) map[string]manifestNode {
 func TestLocalClusterLifecycle(t *testing.T) {
 	t.Parallel()
 	if err := mount.CheckAvailable(); err != nil {
-		t.Skipf("the test needs a mount: %v", err)
+		testenv.SkipMissing(t, "the test needs a mount: %v", err)
 	}
 	program := testcluster.InstallProgram(t)
 	directory := filepath.Join(t.TempDir(), "a path, with spaces", strings.Repeat("long", 30))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -16,12 +17,12 @@ const nobodyUID = 65534 // fusermount3 needs an entry in /etc/passwd.
 func startShellCluster(t *testing.T, uid uint32) testshell.Shell {
 	t.Parallel()
 	if err := mount.CheckAvailable(); err != nil {
-		t.Skipf("the test needs a mount: %v", err)
+		testenv.SkipMissing(t, "the test needs a mount: %v", err)
 	}
 	program := testcluster.InstallProgram(t)
 	sh := testshell.New(t, program).WithUser(uid)
 	if uid != 0 && sh.RunScript(`command -v fusermount3; : <>/dev/fuse`).ExitCode != 0 {
-		t.Skip("the test needs fusermount3, and /dev/fuse to be open to all users")
+		testenv.SkipOptional(t, "the test needs fusermount3, and /dev/fuse to be open to all users")
 	}
 	sh = sh.WithVariable("A", sh.Directory+"/c/mnt/peer1").WithSocket(sh.Directory + "/c/peer1/peer.sock")
 	t.Cleanup(func() { testcluster.CheckClusterLogs(t, sh.Directory+"/c") })
@@ -52,7 +53,7 @@ while not select.select([0], [], [], 0)[0]:
 `
 
 func TestMountPointIsNeverAnEmptyDirectory(t *testing.T) {
-	testshell.RequirePrograms(t, "python3")
+	testenv.RequirePrograms(t, "python3")
 	for _, uid := range []uint32{0, nobodyUID} {
 		t.Run(fmt.Sprint("uid ", uid), func(t *testing.T) {
 			sh := startShellCluster(t, uid).WithVariable("WATCH", watchMountPoints)
@@ -85,7 +86,7 @@ func TestMountPointIsNeverAnEmptyDirectory(t *testing.T) {
 }
 
 func TestStopPublishesNoOpenFile(t *testing.T) {
-	testshell.RequirePrograms(t, "python3")
+	testenv.RequirePrograms(t, "python3")
 	sh := startShellCluster(t, 0).WithVariable("SIGNAL", "TERM")
 	sh.AssertOutput(`mkfifo written stopped
 		python3 -c 'import os; os.write(os.open(os.environ["A"] + "/f", os.O_WRONLY | os.O_TRUNC), b"half"); open("written", "w").close(); open("stopped").read()' &
@@ -99,7 +100,7 @@ func TestOrdinaryUsersPeerServesNoOtherUser(t *testing.T) {
 }
 
 func TestPeerRefusesToMountWhereItCannotIdentifyCallers(t *testing.T) {
-	testshell.RequirePrograms(t, "unshare", "setpriv", "nsenter")
+	testenv.RequirePrograms(t, "unshare", "setpriv", "nsenter")
 	sh := startShellCluster(t, 0)
 	sh.MustRun(`pumalo cluster down --dir c`)
 	const runPeer = ` pumalo peer run --config c/peer1/node.toml`
@@ -119,7 +120,7 @@ func TestPeerRefusesToMountWhereItCannotIdentifyCallers(t *testing.T) {
 }
 
 func TestOrdinaryUsersPeerRefusesHidepid(t *testing.T) {
-	testshell.RequirePrograms(t, "unshare", "setpriv")
+	testenv.RequirePrograms(t, "unshare", "setpriv")
 	user := startShellCluster(t, nobodyUID)
 	user.MustRun(`pumalo cluster down --dir c`)
 	user.WithUser(uint32(os.Geteuid())).WithVariable("CONFIG", user.Directory+"/c/peer1/node.toml").AssertFailure(`unshare --mount sh -c '

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
@@ -31,9 +32,7 @@ func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
 }
 
 func TestPeerThatIsKilledWhileALockDropsPagesRestarts(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("aborting a FUSE connection needs root")
-	}
+	testenv.RequireRoot(t)
 	cluster, c := startCluster(t, testcluster.Options{Peers: 6})
 	writeFile(t, c.B+"/f", generateContent(32*blockSize))
 	file := openFile(t, c.A+"/f", os.O_RDONLY)
@@ -99,4 +98,28 @@ func TestFailuresAreLoggedAtALimitedRate(t *testing.T) {
 		return nil
 	})
 	assert.Less(t, strings.Count(readFile(t, cluster.GetNode("peer1").LogPath), "a call on the mount failed"), 50)
+}
+
+// The log's unsynced frames go with its failed save, while the index of the remaining connections still names them.
+func TestSQLiteInWALModeStaysConsistentAfterAFailedSave(t *testing.T) {
+	runWithSteps(t, testcluster.Options{}, `
+connect = "c = sqlite3.connect(A + '/d/db', isolation_level=None, timeout=0); c.execute('PRAGMA synchronous=NORMAL')"
+check = """rows = c.execute('PRAGMA integrity_check').fetchall() + c.execute('SELECT count(*), count(DISTINCT n) FROM t').fetchall()
+assert rows == [('ok',), (20, 1)], rows"""
+update, checkpoint = "c.execute('UPDATE t SET n = n + 1, b = randomblob(3000)')", "c.execute('PRAGMA wal_checkpoint')"
+io_error, busy = "OperationalError('disk I/O error')", "OperationalError('database is locked')"
+os.mkdir(A + "/d")
+first = Process().run(connect).run("c.executescript('PRAGMA journal_mode=WAL; CREATE TABLE t(n, b)')")
+first.run("c.executemany('INSERT INTO t VALUES (0, 0)', [()] * 20)").run(update).run(checkpoint)
+second = Process().run(connect).run(check)
+first.run(update)
+subprocess.check_output(["pumalo", "quota", "set", A + "/d", "1K"])
+first.run(checkpoint, io_error)
+subprocess.check_output(["pumalo", "quota", "remove", A + "/d"])
+
+third = Process().run(connect, busy)
+second.run(check).run(update, io_error)
+for process in first, second, third: process.run("c.close()")
+third.run(connect).run(check).run(update).run("c.close()")
+Process().run(connect.replace("A + ", "B + ")).run(check)`, nil)
 }

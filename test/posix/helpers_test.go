@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -48,7 +49,7 @@ func configurePeers(configure func(*node.PeerConfig)) testcluster.Options {
 
 func runPython(t *testing.T, c testshell.Case, script string) {
 	t.Helper()
-	testshell.RequirePrograms(t, "python3")
+	testenv.RequirePrograms(t, "python3")
 	c.WithVariable("SCRIPT", pythonPrelude+script).MustRun(`printf %s "$SCRIPT" >script.py; python3 script.py`)
 }
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -37,7 +38,7 @@ func TestHistoryThroughTheMount(t *testing.T) {
 				cp -a $PAST/shot $B; diff -r local $A/shot`)
 		},
 		"pinned mount runs programs and takes locks": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "flock")
+			testenv.RequirePrograms(t, "flock")
 			c.AssertOutput(`cp /bin/echo $A; pumalo mount --at now pinned >/dev/null; trap 'pumalo unmount pinned' EXIT
 				rm $A/echo; program=pinned/${A##*/}/echo; flock --shared $program $program text`, "text")
 		},

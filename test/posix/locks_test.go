@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -37,12 +38,12 @@ func TestLocks(t *testing.T) {
 			}
 		},
 		"flock protects a counter": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "flock")
+			testenv.RequirePrograms(t, "flock")
 			c.AssertOutput(`echo 0 >$A/f; for path in {$A,$B}/f{,}; do
 				for round in {1..20}; do flock $path sh -c 'read count <$0; echo $((count + 1)) >$0' $path; done & done; wait; cat $B/f`, "80")
 		},
 		"lock file that is opened with truncation": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "flock")
+			testenv.RequirePrograms(t, "flock")
 			for _, command := range []string{`:`, `echo $BASHPID >&9`} {
 				c.AssertOutput(`echo 0 >$A/count; for directory in {$A,$B}{,}; do for round in {1..10}; do
 					(flock 9; `+command+`; read count <$directory/count; echo $((count + 1)) >$directory/count) 9>$directory/lock
@@ -100,7 +101,7 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4
 assert read_file(B + "/log") == b"line\n" * 400`)
 		},
 		"reader without a lock keeps its version": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "flock")
+			testenv.RequirePrograms(t, "flock")
 			writeFile(t, c.A+"/f", "old")
 			reader := openFile(t, c.B+"/f", os.O_RDONLY)
 			c.AssertFailure(`exec 3<$B/f; /bin/echo new >$A/f; flock --shared 3 || exit 1`, 1, "Stale file handle")
@@ -149,7 +150,7 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4
 assert read_file(B + "/f") == b"100"`)
 		},
 		"signal ends a waiting lock": func(t *testing.T, c testshell.Case) {
-			testshell.RequirePrograms(t, "flock")
+			testenv.RequirePrograms(t, "flock")
 			c.AssertFailure(`flock $A/f timeout -s INT 0.5 flock $B/f true`, 124, "")
 			c.AssertFailure(`flock $A/f flock --timeout 0.5 --conflict-exit-code 7 $B/f true`, 7, "")
 			c.MustRun(`flock $A/f true`)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -115,12 +116,12 @@ for lookup_count in 1, 2, 1, 2:
 
 func TestOrdinaryUserMounts(t *testing.T) {
 	t.Parallel()
-	testshell.RequirePrograms(t, "fusermount3")
+	testenv.RequirePrograms(t, "fusermount3")
 	root := testshell.New(t, testcluster.InstallProgram(t))
 	const nobodyUID = 65534 // fusermount3 needs an entry in /etc/passwd.
 	user := root.WithUser(nobodyUID)
 	if user.RunScript(`: <>/dev/fuse`).ExitCode != 0 {
-		t.Skip("the test needs /dev/fuse to be open to all users")
+		testenv.SkipOptional(t, "the test needs /dev/fuse to be open to all users")
 	}
 	user.AssertOutput(`trap 'pumalo cluster down --dir c >/dev/null' EXIT; pumalo cluster up --dir c --ring 1 --peers 3 >/dev/null
 		echo text >c/mnt/peer1/f; cat c/mnt/peer2/f`, "text")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -85,7 +86,7 @@ func runProcessScripts(t *testing.T, scripts map[string]string) {
 
 // runWithSteps runs script on a cluster of its own, and calls the step that each run_step names.
 func runWithSteps(t *testing.T, options testcluster.Options, script string, steps map[string]func(*testcluster.Cluster)) {
-	testshell.RequirePrograms(t, "python3")
+	testenv.RequirePrograms(t, "python3")
 	cluster, c := startCluster(t, options)
 	processID, err := cluster.GetNode("peer1").FindPID()
 	require.NoError(t, err)

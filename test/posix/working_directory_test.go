@@ -1,7 +1,6 @@
 package posix
 
 import (
-	"os"
 	"strconv"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -77,9 +77,7 @@ assert os.getcwd() == A + "/other/moved"`)
 }
 
 func TestFailedLookupKeepsWorkingDirectoriesAndMounts(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the test needs root, to mount and to act as another user")
-	}
+	testenv.RequireRoot(t)
 	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.Timeout = node.Duration(3 * time.Second) }))
 	c.MustRun(`until mkdir -p $A/private/work/scratch; do sleep 0.1; done; chmod 700 $A/private`)
 	c.Shell = c.WithVariable("CLUSTER", cluster.Directory)

@@ -33,6 +33,8 @@ func TestMain(m *testing.M) {
 	} else if output, err := exec.Command("nft", "list", "ruleset").CombinedOutput(); err != nil {
 		firewallErr = fmt.Errorf("nft list ruleset: %w: %s", err, output)
 	}
+	// The nodes' program is built once for each process, by whichever test starts a cluster first.
+	os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags="+buildTag)
 	m.Run()
 }
 

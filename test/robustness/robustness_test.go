@@ -19,10 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/faulthook"
 	"github.com/pumalo/pumalo/internal/localcluster"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 	"github.com/pumalo/pumalo/test/robustness/faults"
 	"github.com/pumalo/pumalo/test/robustness/history"
@@ -33,6 +35,8 @@ const (
 	buildTag       = "faultinjection"
 	commandPackage = "github.com/pumalo/pumalo/test/robustness/cmd/robustness"
 
+	// processCount is the number of nodes and clients.
+	processCount = 32
 	// retention is short so that garbage collection runs throughout.
 	retention = 40 * time.Second
 	// shortTimeout makes calls end with an unknown outcome during a fault, rather than wait for its end.
@@ -76,12 +80,20 @@ func TestRandomFaults(t *testing.T) {
 	operations, err := history.Load(r.evidenceDirectory)
 	require.NoError(t, err)
 	report := verdict.Check(operations, r.evidenceDirectory)
-	t.Logf("\n%s%v", report, injector.CountEvents())
+	eventCounts := injector.CountEvents()
+	t.Logf("\n%s%v", report, eventCounts)
+	assert.Positive(t, eventCounts[faulthook.AnswerFromReader], "blocks that neighbors served")
 	assert.Zero(t, len(report.Violations), "violation count")
 }
 
 func startRun(t *testing.T) *run {
-	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags="+buildTag)
+	if firewallErr != nil {
+		testenv.ReportMissing(t, "leaving out partitions: %v", firewallErr)
+	}
+	if os.Geteuid() != 0 {
+		testenv.ReportMissing(t, "without root, all clients have one user and none runs tasks")
+	}
+	testenv.Admit(t, processCount)
 	r := &run{t: t, program: filepath.Join(testcluster.MakeDirectory(t), "robustness")}
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", r.program, commandPackage).CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -95,7 +107,7 @@ func startRun(t *testing.T) *run {
 	})
 	options := testcluster.Options{Ring: 5, Peers: 6, Mounts: 3, Retention: retention}
 	if err := mount.CheckAvailable(); err != nil {
-		t.Logf("using only the Go client: %v", err)
+		testenv.ReportMissing(t, "using only the Go client: %v", err)
 		options.Mounts = 0
 	}
 	options.Configure = func(name string, config *node.Config) {
@@ -121,9 +133,6 @@ func configureNode(config *node.Config) {
 func selectFaults(t *testing.T, random *rand.Rand) []faults.Fault {
 	pattern, err := regexp.Compile(*faultsFlag)
 	require.NoError(t, err)
-	if firewallErr != nil {
-		t.Logf("leaving out partitions: %v", firewallErr)
-	}
 	selected := slices.DeleteFunc(faults.List(random), func(fault faults.Fault) bool {
 		return !pattern.MatchString(fault.Name) || fault.NeedsFirewall() && firewallErr != nil
 	})

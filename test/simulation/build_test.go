@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 var simulatorPath = flag.String("simulator", "", "keep the simulator's binary at this absolute path")
@@ -23,7 +25,7 @@ type patch struct {
 	path, original, replacement string
 }
 
-// reducedLimits let the little data of one run reach log truncation, state downloads and hot-block relaying, and its few
+// reducedLimits let the little data of one run reach log truncation, state downloads and the swarm, and its few
 // minutes the replacement of a fragment holder.
 var reducedLimits = []patch{
 	{"internal/ring/raftlog/log.go", "\tmaxSegmentSize ", "maxSegmentSize = 16 << 10; _"},
@@ -32,8 +34,8 @@ var reducedLimits = []patch{
 	{"internal/ring/maintenance.go", "\tmaxUnflushedLogSize ", "maxUnflushedLogSize = 32 << 10; _"},
 	{"internal/ring/state/generations.go", "\tmaxGenerationRows ", "maxGenerationRows = 64; _"},
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
-	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
-	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
+	{"internal/replication/swarm/popularity.go", "\tseedBytes ", "seedBytes = 1; _"},
+	{"internal/replication/swarm/scheduler.go", "\tminSwarmBatchCount ", "minSwarmBatchCount = 1; _"},
 	{"internal/archive/placement/planner.go", "\tAbsenceGraceFactor ", "AbsenceGraceFactor = 1; _"},
 	{"internal/archive/placement/presence.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
 	{"internal/archive/placement/presence.go", "\ttransitionGraceFactor ", "transitionGraceFactor = 1; _"},
@@ -68,10 +70,10 @@ func buildSimulator(t *testing.T, productPatches []patch) string {
 	var environment struct{ GOROOT, GOVERSION, GOMOD, GOMODCACHE string }
 	require.NoError(t, json.Unmarshal(output, &environment))
 	if version.Lang(environment.GOVERSION) != patchedGoVersion {
-		t.Skipf("the runtime patches are written for %s, and the toolchain is %s", patchedGoVersion, environment.GOVERSION)
+		testenv.SkipMissing(t, "the runtime patches are written for %s, and the toolchain is %s", patchedGoVersion, environment.GOVERSION)
 	}
 	if strings.HasPrefix(environment.GOROOT, environment.GOMODCACHE) {
-		t.Skipf("go build -overlay cannot patch a toolchain in the module cache (%s); install Go directly", environment.GOROOT)
+		testenv.SkipMissing(t, "go build -overlay cannot patch a toolchain in the module cache (%s); install Go directly", environment.GOROOT)
 	}
 
 	// go test reuses a cached result unless a directory that this process has listed changes.

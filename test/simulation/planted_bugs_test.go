@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 var bugSeedCount = flag.Int("bug-seeds", 0, "the number of seeds that TestPlantedBugs runs for each bug")
@@ -61,6 +63,22 @@ var corruptionBugs = []plantedBug{
 	}},
 }
 
+var shutdownBugs = []plantedBug{
+	{"accepting a seal that was spent", []patch{
+		{"internal/ring/seal/keeper.go", "return hasAnswered && !k.registrars[r.Name].hasMismatched", "return hasAnswered"},
+	}},
+}
+
+var crowdBugs = []plantedBug{
+	{"never asking another source after a neighbor has failed", []patch{
+		{"internal/replication/fetch/swarm.go", "func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {",
+			"$0\ndefer func() { for _, l := range transfer.Items { if transfer.Source != nil { d.client.finishLoad(l, l.result, peers.ErrClosed) } } }()"},
+	}},
+	{"caching past the purge fence", []patch{
+		{"internal/replication/fetch/request.go", "if !write.Admits(token, hash, 0) {", "if false {"},
+	}},
+}
+
 // archiveBugs are listed by the scenario that their runs use.
 var archiveBugs = map[string][]plantedBug{
 	"destroyed-copies": {
@@ -77,7 +95,7 @@ var archiveBugs = map[string][]plantedBug{
 	},
 	"early-departure": {
 		{"waiting for the archive delay after a holder has left", []patch{
-			{"internal/archive/partners.go", "isSilent[partner.ID] = true", ""},
+			{"internal/archive/watch.go", "isSilent[partner] = true", "_ = partner"},
 		}},
 		{"taking a block that is newer than the mark for garbage", []patch{
 			{"internal/archive/encoder.go", "predicate := e.garbagePredicate.Load()", "$0; entry.Epoch = 0"},
@@ -90,30 +108,32 @@ var archiveBugs = map[string][]plantedBug{
 	},
 }
 
-// TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive, on some seed. Crashes and other
+// TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive or of purges, on some seed. Crashes and other
 // failures to converge do not count.
 // Without -bug-seeds it checks only that the patches still apply.
 func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
 	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
+	runPlantedBugs(t, shutdownBugs, "shutdown")
+	runPlantedBugs(t, crowdBugs, "crowd")
 	for scenarioName, bugs := range archiveBugs {
 		runPlantedBugs(t, bugs, scenarioName)
 	}
 }
 
 func runPlantedBugs(t *testing.T, bugs []plantedBug, scenarioName string) {
-	brokenPromise := regexp.MustCompile(`violation: (P\d|archive).*`)
+	brokenPromise := regexp.MustCompile(`violation: (P\d|archive|purge).*`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			applyPatches(t, map[string]string{}, "../..", bug.patches)
 			if *bugSeedCount == 0 {
-				t.Skip("set -bug-seeds to build and run the planted bugs")
+				testenv.SkipOptional(t, "set -bug-seeds to build and run the planted bugs")
 			}
 			binaryPath, detectionCount := buildSimulator(t, bug.patches), 0
 			for seed := *firstSeed; seed < *firstSeed+*bugSeedCount; seed++ {
-				output, err := newRun(t, binaryPath, seed, "-scenario", scenarioName).CombinedOutput()
-				if violation := brokenPromise.Find(output); violation != nil {
+				output, err := runSimulator(newRun(t, binaryPath, seed, "-scenario", scenarioName))
+				if violation := brokenPromise.FindString(output); violation != "" {
 					detectionCount++
 					t.Logf("seed %d: %s", seed, violation)
 				} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 type checkJSON struct {
@@ -75,9 +76,7 @@ func TestGCCommandReportsItsCycle(t *testing.T) {
 	require.Equal(t, expected, decodeJSON[collectionJSON](t, cluster.Run("peer3", "gc", "--last", "--json"), 0))
 
 	t.Run("other users are refused", func(t *testing.T) {
-		if os.Geteuid() != 0 {
-			t.Skip("running a command as another user needs root")
-		}
+		testenv.RequireRoot(t)
 		for _, arguments := range [][]string{{"gc"}, {"gc", "--last"}, {"fsck"}} {
 			command := exec.CommandContext(t.Context(), string(cluster.Program), append(arguments, "--socket", cluster.GetNode("peer1").Socket)...)
 			command.Dir, command.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 12345, Gid: 12345}}

@@ -53,11 +53,13 @@ func TestPatchedFileSurvivesCollectionAndEqualsWholeFile(t *testing.T) {
 	}
 	require.Less(t, sumPeerMetric(cluster, "pumalo_blockstore_live_bytes"), 3*2.0*size)
 
-	peer, uncollectedBytes := cluster.Connect("peer1"), sumPeerMetric(cluster, "pumalo_blockstore_live_bytes")
+	// The background collection runs during the saves, so what it has deleted counts too.
+	peer := cluster.Connect("peer1")
 	testcluster.WaitUntil(t, func() error {
 		_, err := peer.CollectGarbage(t.Context(), client.CollectOptions{})
-		if liveBytes := sumPeerMetric(cluster, "pumalo_blockstore_live_bytes"); err == nil && liveBytes > uncollectedBytes-1<<20 {
-			err = fmt.Errorf("the stores have %.0f of %.0f bytes", liveBytes, uncollectedBytes)
+		liveBytes, deletedBytes := sumPeerMetric(cluster, "pumalo_blockstore_live_bytes"), sumPeerMetric(cluster, "pumalo_gc_deleted_bytes_total")
+		if err == nil && (deletedBytes < 1<<20 || liveBytes > 3*1.1*size) {
+			err = fmt.Errorf("the stores have %.0f bytes, and %.0f were deleted", liveBytes, deletedBytes)
 		}
 		return err
 	})

@@ -26,6 +26,12 @@ func TestFullDisksRefuseWritesAndAllowReadsAndRemoval(t *testing.T) {
 	require.NoError(t, os.Mkdir(writer+"/filler", 0o755))
 	require.NoError(t, os.WriteFile(writer+"/scene", newContent(-1, largeSize), 0o644))
 
+	// A save by rename that is stale is kept on a full cluster too, because its content needs no space.
+	require.NoError(t, os.WriteFile(reader+"/stale.blend", []byte("first"), 0o644))
+	require.NoError(t, os.WriteFile(writer+"/stale.blend@", newContent(-4, smallSize), 0o644))
+	require.NoError(t, checkFile(writer+"/stale.blend", []byte("first")))
+	require.NoError(t, os.WriteFile(reader+"/stale.blend", []byte("second"), 0o644))
+
 	var savedSizes []int
 	for _, size := range []int{largeSize, smallSize} {
 		for {
@@ -40,6 +46,13 @@ func TestFullDisksRefuseWritesAndAllowReadsAndRemoval(t *testing.T) {
 	}
 	require.Greater(t, len(savedSizes), 10)
 	require.ErrorIs(t, os.WriteFile(writer+"/scene", newContent(-2, 8*largeSize), 0o644), syscall.ENOSPC)
+	conflicts, err := cluster.Connect("peer2").ListConflicts(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []any{"no_space", "/scene", true}, []any{conflicts[0].Reason, conflicts[0].Path, conflicts[0].VersionID.IsZero()})
+	require.ErrorIs(t, os.Rename(writer+"/stale.blend@", writer+"/stale.blend"), syscall.ESTALE)
+	conflicts, err = cluster.Connect("peer2").ListConflicts(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []any{"stale", "/stale.blend", false}, []any{conflicts[0].Reason, conflicts[0].Path, conflicts[0].VersionID.IsZero()})
 
 	require.NoError(t, checkFile(writer+"/scene", newContent(-1, largeSize)))
 	require.NoError(t, checkFile(reader+"/scene", newContent(-1, largeSize)))

@@ -1,6 +1,7 @@
 package tasks
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -24,6 +26,7 @@ func checkCommand(t *testing.T, sh testshell.Shell) {
 	sh.MustRun(`cd $A/$D/shot; export LD_LIBRARY_PATH=/missing EMPTY= IGNORED=^Groups; ulimit -Ss 16384; ulimit -Sn 512; umask 027; trap '' HUP
 		(echo $BASHPID; exec ` + describe + `) 7<<<input | sed -z 's/^\([0-9]*\)\n\1 //' >~/expected
 		(echo $BASHPID; exec pumalo run -- ` + describe + `) 7<<<input | sed -z 's/^\([0-9]*\)\n\1 //' | diff ~/expected -`)
+	checkSignalState(sh)
 	sh.AssertFailure(`pumalo run -- sh -c 'exit 42'`, 42, "")
 	sh.AssertFailure(`pumalo run no-such-program --help`, 127, "no-such-program")
 	sh.AssertFailure(`pumalo run -- $A/$D/shot/scene`, 126, "permission denied")
@@ -37,6 +40,7 @@ func checkCommand(t *testing.T, sh testshell.Shell) {
 	task := startTask(t, sh, `--write $A/$D/out-link --write $A/$D/out/sub`)
 	sh.MustRun(`echo new >$B/$D/shot/scene; echo new >$B/$D/shot/added; echo live >$B/$D/out/input`)
 	task.assertOutput(`cd $A/$D; cat link shot/scene out/../shot/scene out/input; ls shot; [ $(readlink link) = $A/$D/shot/scene ]`, "old\nold\nold\nlive\nscene")
+	task.assertOutput(`pumalo run -- cat shot/scene $A/.pumalo/at/now/$D/shot/scene`, "old\nnew")
 	require.Contains(t, task.runLine(`touch shot/scene`), "Read-only file system")
 	task.assertOutput(`echo frame >out/frame@; mv out/frame@ out/sub/frame`, "")
 	sh.AssertOutput(`cat $B/$D/out/sub/frame; pumalo run -- cat $A/$D/link $A/$D/shot/added`, "frame\nnew\nnew")
@@ -52,6 +56,17 @@ func checkCommand(t *testing.T, sh testshell.Shell) {
 	sh.AssertFailure(`cd $A/$D/job; pumalo run --at $D -- true`, 5, "working directory")
 }
 
+// checkSignalState compares a command's ignored and blocked signals with those that it has outside of a task.
+func checkSignalState(sh testshell.Shell) {
+	sh.MustRun(`show() { env $flags "$@" cat /proc/self/status | grep "^Sig[IB]"; }
+		for flags in "--default-signal" "--ignore-signal --block-signal" \
+			"--ignore-signal=TERM,CHLD,SEGV,RTMAX --block-signal=INT,URG,USR1"; do
+			for form in "--" "--timeout 1m --" "-- pumalo run --" "-- pumalo run --at 0s --"; do
+				diff <(show) <(show pumalo run $form)
+			done
+		done`)
+}
+
 func TestCommandWithRootsPeer(t *testing.T) {
 	_, sh := startCluster(t)
 	sh.WithUser(testshell.OrdinaryUID).AssertOutput(`mkdir $A/out; echo old >$A/scene; pumalo snapshot create old >/dev/null; echo new >$A/scene
@@ -63,20 +78,20 @@ func TestCommandWithRootsPeer(t *testing.T) {
 func TestCommandWithAnOrdinaryUsersPeer(t *testing.T) {
 	t.Parallel()
 	if err := mount.CheckAvailable(); err != nil {
-		t.Skipf("the test needs a mount: %v", err)
+		testenv.SkipMissing(t, "the test needs a mount: %v", err)
 	}
 	sh := testshell.New(t, testcluster.InstallProgram(t))
 	if os.Geteuid() == 0 {
 		sh = sh.WithUser(65534) // fusermount3 needs an entry in /etc/passwd.
 	}
 	if sh.RunScript(`command -v fusermount3; : <>/dev/fuse; unshare --user true`).ExitCode != 0 {
-		t.Skip("the test needs fusermount3, user namespaces, and /dev/fuse to be open to all users")
+		testenv.SkipOptional(t, "the test needs fusermount3, user namespaces, and /dev/fuse to be open to all users")
 	}
 	t.Cleanup(func() { testcluster.CheckClusterLogs(t, sh.Directory+"/c") })
 	sh.Cleanup(`pumalo cluster down --dir c`)
 	sh.MustRun(`pumalo cluster up --dir c --ring 1 --peers 3 --mounts 2`)
 	sh = sh.WithVariable("A", sh.Directory+"/c/mnt/peer1").WithVariable("B", sh.Directory+"/c/mnt/peer2").WithSocket(sh.Directory + "/c/peer1/peer.sock")
-	sh.AssertFailure(`unshare --map-current-user --mount pumalo run -- ls $A`, 1, "peer's mount namespace")
+	sh.AssertOutput(`echo old >$A/scene; unshare --map-current-user --mount pumalo run -- sh -c 'echo new >$B/scene; cat $A/scene'`, "old")
 	checkCommand(t, sh)
 }
 
@@ -111,6 +126,37 @@ func TestBindMountsOfTheTreeArePinnedToo(t *testing.T) {
 	sh.AssertOutput(`mkdir -p alias $A/show/out; echo old >$A/show/scene
 		unshare --mount sh -c 'mount --bind $A/show alias; cd alias
 			pumalo run --write out -- sh -c "echo new >$B/show/scene; cat scene ~/alias/scene; echo frame >out/frame"'; cat $B/show/out/frame`, "old\nold\nframe")
+}
+
+func TestMountsInsideTheTreeStayVisible(t *testing.T) {
+	_, root := startCluster(t)
+	root.Cleanup(`umount -l $A/{library,out/cache,private/cache,alias,later}`)
+	root.MustRun(`mkdir -p $A/{library,out/cache,private/cache,alias,show}; chmod 777 $A/out; chmod 700 $A/private; echo old >$A/show/scene
+		pumalo snapshot create old; echo new >$A/show/scene; mkdir $A/later; mount --bind $A/show $A/alias
+		for name in library out/cache private/cache later; do mount -t tmpfs other $A/$name; echo $name >$A/$name/file; done`)
+	const read = `pumalo run --at old --write $A/out -- cat $A/library/file $A/out/cache/file $A/alias/scene`
+	for _, sh := range []testshell.Shell{root, root.WithUser(testshell.OrdinaryUID)} {
+		for _, prefix := range []string{"", "pumalo run --write $A/out -- "} {
+			sh.AssertOutput(prefix+read, "library\nout/cache\nold")
+		}
+	}
+}
+
+func TestSignalEndsATaskThatWaitsForItsPeer(t *testing.T) {
+	cluster, sh := startCluster(t)
+	cluster.Pause("peer1")
+	defer cluster.Resume("peer1")
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGALRM} {
+		for _, flags := range []string{"", "--timeout 20s"} {
+			command := sh.NewCommand(`exec pumalo run ` + flags + ` -- true`)
+			require.NoError(t, command.Start())
+			testcluster.WaitUntil(t, func() error {
+				return sh.NewCommand(fmt.Sprintf(`ls -l /proc/%d/fd | grep -q socket:`, command.Process.Pid)).Run()
+			})
+			require.NoError(t, command.Process.Signal(signal))
+			require.EqualError(t, command.Wait(), "signal: "+signal.String())
+		}
+	}
 }
 
 func TestPinEndsWithTheLastProcess(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -13,14 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 // startCluster returns a cluster of root's, whose views outlast their tasks.
 func startCluster(t *testing.T) (*testcluster.Cluster, testshell.Shell) {
-	if os.Geteuid() != 0 {
-		t.Skip("the test needs peers that run as root")
-	}
+	testenv.RequireRoot(t)
 	return testshell.StartCluster(t, testcluster.Options{Ring: 1, Peers: 3, Mounts: 2})
 }
 

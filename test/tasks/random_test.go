@@ -118,7 +118,7 @@ func (r *randomRun) readCurrentIndex() (index uint64) {
 }
 
 // runTask starts a task that only waits, and looks at its view from outside: first at a few paths, and after other
-// tasks may have joined it, usually at all.
+// tasks have started, usually at all.
 func (r *randomRun) runTask(random *rand.Rand, sh testshell.Shell) (record taskRecord) {
 	record.firstIndex = r.readCurrentIndex()
 	flags := ""
@@ -131,6 +131,9 @@ func (r *randomRun) runTask(random *rand.Rand, sh testshell.Shell) (record taskR
 	output, _ := task.command.StdoutPipe()
 	assert.NoError(r.t, task.command.Start())
 	_, _ = output.Read(make([]byte, 1)) // Wait reports a failure.
+	if flags == "" {
+		record.lastIndex = r.readCurrentIndex()
+	}
 	paths := append(append([]string{""}, directoryPaths...), filePaths...)
 	for _, pathCount := range []int{random.IntN(4), random.IntN(3 * len(paths))} {
 		for _, index := range random.Perm(len(paths))[:min(pathCount, len(paths))] {
@@ -141,9 +144,7 @@ func (r *randomRun) runTask(random *rand.Rand, sh testshell.Shell) (record taskR
 	}
 	assert.NoError(r.t, input.Close())
 	message, _ := io.ReadAll(output)
-	if assert.NoError(r.t, task.command.Wait(), string(message)); flags == "" {
-		record.lastIndex = r.readCurrentIndex()
-	}
+	assert.NoError(r.t, task.command.Wait(), string(message))
 	return record
 }
 
@@ -193,7 +194,7 @@ func TestTasksSeeOneRecentTree(t *testing.T) {
 	for _, record := range slices.Concat(records...) {
 		mismatches := ""
 		for index := record.firstIndex; ; index++ {
-			require.LessOrEqual(t, index, record.lastIndex, "a task saw no tree of its time:\n%s", mismatches)
+			require.LessOrEqual(t, index, record.lastIndex, "a task saw no tree of its start:\n%s", mismatches)
 			mismatch := r.findMismatch(record, index)
 			if mismatches += mismatch; mismatch == "" {
 				break

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -32,64 +33,100 @@ func TestListingChangesAlthoughTheModificationTimeIsRestored(t *testing.T) {
 		touch $B/shot/added; touch -d 2020-01-01 $B/shot; pumalo run -- ls $A/shot`, "added")
 }
 
-func TestBusyViewIsSharedOnlyWhileItsTasksCannotTell(t *testing.T) {
-	cluster, sh := startCluster(t)
-	sh.MustRun(`mkdir $A/shot $A/other; echo old >$A/shot/scene; echo old >$A/other/scene`)
-	first := startTask(t, sh, ``)
-	first.assertOutput(`cat $A/shot/scene`, "old")
-	sh.AssertOutput(`echo new >$B/other/scene; pumalo run -- cat $A/other/scene`, "new")
-	waitForMetric(t, cluster, "pumalo_task_views", 1)
+func TestTaskKeepsTheTreeOfItsStart(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo old | tee $A/shot/{saved,removed,renamed}`)
+	for _, flags := range []string{``, `--at now`} {
+		first, second := startTask(t, sh, flags), startTask(t, sh, flags)
+		sh.MustRun(`cd $B/shot; echo new >saved; rm removed; mv renamed added`)
+		sh.AssertOutput(`pumalo run -- true; pumalo run --at now -- true
+			pumalo run -- sh -c 'ls $A/shot; cat $A/shot/saved'`, "added\nsaved\nnew")
+		first.assertOutput(`cat $A/shot/saved`, "old")
+		first.finish()
+		sh.MustRun(`pumalo run -- true`)
+		second.assertOutput(`ls $A/shot; cat $A/shot/{removed,renamed}`, "removed\nrenamed\nsaved\nold\nold")
+		second.finish()
+		sh.MustRun(`cd $B/shot; rm added; echo old | tee saved removed renamed`)
+	}
+}
 
-	t.Log("a file that the kernel has evicted still counts")
-	evictEntries(t, first.getViewPath(cluster.Mounts[0]))
-	sh.AssertOutput(`echo new >$B/shot/scene; pumalo run -- cat $A/shot/scene`, "new")
-	first.assertOutput(`cat $A/shot/scene`, "old")
+func TestTasksShareAViewOnlyAtOneCommitIndex(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`echo old >$A/scene; pumalo snapshot create job; echo other >$A/other`)
+	const getDevice = `stat -c %d $A`
+	first, second, current := startTask(t, sh, `--at job`), startTask(t, sh, `--at job`), startTask(t, sh, ``)
+	require.Equal(t, first.runLine(getDevice), second.runLine(getDevice))
+	require.NotEqual(t, first.runLine(getDevice), current.runLine(getDevice))
 	waitForMetric(t, cluster, "pumalo_task_views", 2)
-	first.finish()
-
-	t.Log("a task that chose its tree keeps it")
-	fixed := startTask(t, sh, `--at now`)
-	sh.AssertOutput(`echo newer >$B/other/scene; pumalo run --at now -- cat $A/other/scene; pumalo run -- cat $A/other/scene`, "newer\nnewer")
-	fixed.assertOutput(`cat $A/other/scene`, "new")
 }
 
-// evictEntries drops the unused entries of one file system, as a reconfiguration does.
-func evictEntries(t *testing.T, mountPoint string) {
-	configuration, err := unix.Fspick(unix.AT_FDCWD, mountPoint, unix.FSPICK_CLOEXEC)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(unix.FsconfigSetFlag(configuration, "ro"), unix.FsconfigReconfigure(configuration), unix.Close(configuration)))
-}
-
+// Each case keeps a directory of an ended task, and returns a path to it. Nothing in that directory has been read before.
 func TestViewStaysWhileAnythingCanReachIt(t *testing.T) {
-	cluster, sh := startCluster(t)
-	sh.MustRun(`mkdir $A/shot; echo old >$A/shot/scene; mkfifo proceed result`)
-	requireNewTaskSeesSave := func() { sh.AssertOutput(`echo new >$B/shot/scene; pumalo run -- cat $A/shot/scene`, "new") }
-
-	t.Log("a descriptor in another process")
-	task := startTask(t, sh, ``)
-	task.assertOutput(`cat $A/shot/scene`, "old")
-	directory, err := os.OpenFile(task.getViewPath(cluster.Mounts[0]+"/shot"), unix.O_PATH, 0)
-	require.NoError(t, err)
-	task.finish()
-	requireNewTaskSeesSave()
-	content, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/scene", directory.Fd()))
-	require.NoError(t, errors.Join(err, directory.Close()))
-	require.Equal(t, "old\n", string(content))
-
-	t.Log("a background process in a copy of the namespace")
-	sh.MustRun(`echo old >$B/shot/scene
-		pumalo run -- unshare --mount sh -c 'cat $A/shot/scene; (read line <proceed; cat $A/shot/scene >result) >/dev/null 2>&1 &'`)
-	requireNewTaskSeesSave()
-	sh.AssertOutput(`echo >proceed; cat result`, "old")
+	const startDaemon = `sh -c 'setsid sh -c "read line <~/proceed" </dev/null >/dev/null 2>&1 & echo $!'`
+	const bindShot = `unshare --mount sh -c 'mount --bind $A/shot ~/bound; while umount -l $A 2>/dev/null; do :; done; exec "$@"' - `
+	openPath := func(t *testing.T, path string, flags int) string {
+		directory, err := os.OpenFile(path, flags, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, directory.Close()) })
+		return fmt.Sprint("/proc/self/fd/", directory.Fd())
+	}
+	keepInDaemon := func(task *runningTask, prefix, path string) string {
+		return "/proc/" + task.runLine(prefix+startDaemon) + "/root" + path
+	}
+	for name, keepDirectory := range map[string]func(t *testing.T, task *runningTask, shot, bound string) string{
+		"descriptor": func(t *testing.T, task *runningTask, shot, _ string) string {
+			return openPath(t, task.getViewPath(shot), unix.O_PATH)
+		},
+		"daemon": func(_ *testing.T, task *runningTask, shot, _ string) string { return keepInDaemon(task, ``, shot) },
+		"daemon in a copy of the namespace": func(_ *testing.T, task *runningTask, shot, _ string) string {
+			return keepInDaemon(task, `unshare --mount `, shot)
+		},
+		"daemon in a container": func(_ *testing.T, task *runningTask, _, bound string) string {
+			return keepInDaemon(task, bindShot, bound)
+		},
+		"descriptor from a bind mount": func(t *testing.T, task *runningTask, _, bound string) string {
+			task.assertOutput(`mount --bind $A/shot ~/bound`, "")
+			return openPath(t, task.getViewPath(bound), unix.O_RDONLY)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, sh := startCluster(t)
+			sh.MustRun(`mkdir $A/shot bound; echo old >$A/shot/scene; mkfifo proceed`)
+			sh.Cleanup(`echo 1<>proceed`)
+			task := startTask(t, sh, ``)
+			directory := keepDirectory(t, task, cluster.Mounts[0]+"/shot", sh.Directory+"/bound")
+			task.finish()
+			sh.AssertOutput(`echo new >$B/shot/scene; pumalo run -- cat $A/shot/scene`, "new")
+			content, err := os.ReadFile(directory + "/scene")
+			require.NoError(t, err)
+			require.Equal(t, "old\n", string(content))
+		})
+	}
 }
 
-func TestIdleViewsAreBounded(t *testing.T) {
+func TestMappingKeepsItsViewAndPin(t *testing.T) {
+	cluster, sh := startCluster(t)
+	sh.MustRun(`echo old >$A/scene`)
+	task := startTask(t, sh, ``)
+	file, err := os.Open(task.getViewPath(cluster.Mounts[0] + "/scene"))
+	require.NoError(t, err)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	task.finish()
+	sh.AssertOutput(`echo new >$B/scene; pumalo run -- cat $A/scene`, "new")
+	waitForMetric(t, cluster, "pumalo_task_views", 2)
+	waitForMetric(t, cluster, "pumalo_task_pins", 1)
+	require.Equal(t, "old", string(mapping))
+	require.NoError(t, unix.Munmap(mapping))
+	waitForMetric(t, cluster, "pumalo_task_pins", 0)
+}
+
+func TestManyTreesWorkAndIdleViewsAreBounded(t *testing.T) {
 	cluster, sh := startCluster(t)
 	var tasks []*runningTask
-	for generation := range 10 {
-		sh.MustRun(fmt.Sprint(`echo `, generation, ` >$B/scene`))
+	for generation := range 140 {
+		require.NoError(t, os.WriteFile(cluster.Mounts[1]+"/scene", fmt.Append(nil, generation), 0o644))
 		tasks = append(tasks, startTask(t, sh, ``))
-		tasks[generation].assertOutput(`cat $A/scene`, fmt.Sprint(generation))
 	}
 	for generation, task := range tasks {
 		task.assertOutput(`cat $A/scene`, fmt.Sprint(generation))
@@ -121,10 +158,30 @@ func TestTodaysPermissionsApply(t *testing.T) {
 	task.assertOutput(readScenes, "scene\nscene")
 }
 
-func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the test needs peers that run as root")
+func TestPurgeReachesARunningTask(t *testing.T) {
+	_, sh := startCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo secret | tee $A/shot/{read,unread}; echo kept >$A/shot/kept; pumalo snapshot create job`)
+	tasks := []*runningTask{startTask(t, sh, ``), startTask(t, sh, `--at job`)}
+	for _, task := range tasks {
+		task.assertOutput(`cat $A/shot/read $A/.pumalo/at/job/shot/read; ls $A/shot`, "secret\nsecret\nkept\nread\nunread")
 	}
+	sh.MustRun(`for name in read unread; do pumalo purge --yes --accept-data-loss /shot/$name; done`)
+	for _, task := range tasks {
+		task.assertOutput(`cat $A/{.,.pumalo/at/job}/shot/{read,unread,kept} 2>/dev/null; ls $A/shot`, "kept\nkept\nkept")
+	}
+}
+
+func TestFilePermissionsApplyToATaskThatSharesAView(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(`echo scene >$A/scene; pumalo snapshot create job`)
+	user := root.WithUser(testshell.OrdinaryUID)
+	startTask(t, user, `--at job`).assertOutput(`cat $A/scene`, "scene")
+	root.MustRun(`chmod 600 $B/scene`)
+	user.AssertFailure(`pumalo run --at job -- cat $A/scene`, 1, "Permission denied")
+}
+
+func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
+	testenv.RequireRoot(t)
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 3, Mounts: 1})
 	sh.MustRun(`echo scene >$A/scene; pumalo snapshot create saved; pumalo run -- cat $A/scene`)
 	task := startTask(t, sh, ``)
@@ -134,6 +191,16 @@ func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
 	sh.AssertFailure(`pumalo run --timeout 3s -- echo started`, 4, "")
 	cluster.Restart("ring1", "ring2")
 	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")
+}
+
+func TestTaskAtACommitIndexStartsWithoutARingMajority(t *testing.T) {
+	testenv.RequireRoot(t)
+	cluster, root := testshell.StartCluster(t, testcluster.Options{Peers: 3, Mounts: 1})
+	when := root.MustRun(`echo old >$A/scene; readlink $A/.pumalo/at/now; echo new >$A/scene`)
+	cluster.Kill("ring1", "ring2")
+	for _, sh := range []testshell.Shell{root, root.WithUser(testshell.OrdinaryUID)} {
+		sh.AssertOutput(`pumalo run --at `+when+` -- cat $A/scene $A/.pumalo/at/last-known/scene`, "old\nnew")
+	}
 }
 
 // isCached reports whether the kernel can walk path without a request.

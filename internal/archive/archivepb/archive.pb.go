@@ -125,6 +125,7 @@ type Plan struct {
 	ShortageStartUnix  int64                  `protobuf:"varint,6,opt,name=shortage_start_unix,json=shortageStartUnix,proto3" json:"shortage_start_unix,omitempty"`    // since when many of the usual peers are absent, or zero
 	RecentPeerCount    uint32                 `protobuf:"varint,7,opt,name=recent_peer_count,json=recentPeerCount,proto3" json:"recent_peer_count,omitempty"`          // the number of present peers after its last large change
 	TransitionTimeUnix int64                  `protobuf:"varint,8,opt,name=transition_time_unix,json=transitionTimeUnix,proto3" json:"transition_time_unix,omitempty"` // when that change was, or zero if it is old or left almost all of the usual peers present
+	Mirrors            []uint32               `protobuf:"varint,9,rep,packed,name=mirrors,proto3" json:"mirrors,omitempty"`                                            // empty, or like slots: the always-on peer that stores the slot's fragments too
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -213,6 +214,13 @@ func (x *Plan) GetTransitionTimeUnix() int64 {
 		return x.TransitionTimeUnix
 	}
 	return 0
+}
+
+func (x *Plan) GetMirrors() []uint32 {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
 }
 
 type PlanID struct {
@@ -397,15 +405,16 @@ func (x *Announcement) GetFindings() *Findings {
 }
 
 type Findings struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	State           State                  `protobuf:"varint,1,opt,name=state,proto3,enum=pumalo.archive.State" json:"state,omitempty"`
-	GroupTokens     []uint64               `protobuf:"fixed64,2,rep,packed,name=group_tokens,json=groupTokens,proto3" json:"group_tokens,omitempty"` // a token changes whenever a holder of its group changes, leaves or loses fragments
-	Absences        []*Absence             `protobuf:"bytes,3,rep,name=absences,proto3" json:"absences,omitempty"`
-	ArchivedBuckets []byte                 `protobuf:"bytes,4,opt,name=archived_buckets,json=archivedBuckets,proto3" json:"archived_buckets,omitempty"` // a bit for each bucket of which some peer has a fragment
-	MovingGroups    uint32                 `protobuf:"fixed32,5,opt,name=moving_groups,json=movingGroups,proto3" json:"moving_groups,omitempty"`        // some peer has fragments of a slot that is not its own
-	DrainingGroups  uint32                 `protobuf:"fixed32,6,opt,name=draining_groups,json=drainingGroups,proto3" json:"draining_groups,omitempty"`  // such a peer is draining
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	State               State                  `protobuf:"varint,1,opt,name=state,proto3,enum=pumalo.archive.State" json:"state,omitempty"`
+	GroupTokens         []uint64               `protobuf:"fixed64,2,rep,packed,name=group_tokens,json=groupTokens,proto3" json:"group_tokens,omitempty"` // a token changes whenever a holder of its group changes, leaves or loses fragments
+	Absences            []*Absence             `protobuf:"bytes,3,rep,name=absences,proto3" json:"absences,omitempty"`
+	ArchivedBuckets     []byte                 `protobuf:"bytes,4,opt,name=archived_buckets,json=archivedBuckets,proto3" json:"archived_buckets,omitempty"`                  // a bit for each bucket of which some peer has a fragment
+	MovingGroups        uint32                 `protobuf:"fixed32,5,opt,name=moving_groups,json=movingGroups,proto3" json:"moving_groups,omitempty"`                         // some peer has fragments of a slot that is not its own
+	DrainingGroups      uint32                 `protobuf:"fixed32,6,opt,name=draining_groups,json=drainingGroups,proto3" json:"draining_groups,omitempty"`                   // such a peer is draining
+	AlwaysOnEncodesLast bool                   `protobuf:"varint,7,opt,name=always_on_encodes_last,json=alwaysOnEncodesLast,proto3" json:"always_on_encodes_last,omitempty"` // a member that is not always on encodes its bucket, if there is one
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Findings) Reset() {
@@ -480,6 +489,13 @@ func (x *Findings) GetDrainingGroups() uint32 {
 	return 0
 }
 
+func (x *Findings) GetAlwaysOnEncodesLast() bool {
+	if x != nil {
+		return x.AlwaysOnEncodesLast
+	}
+	return false
+}
+
 type Absence struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Member               uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"` // a position in Plan.members
@@ -544,6 +560,7 @@ type CensusReply struct {
 	IsAlwaysOn      bool                   `protobuf:"varint,8,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	ArchivedBuckets []byte                 `protobuf:"bytes,9,opt,name=archived_buckets,json=archivedBuckets,proto3" json:"archived_buckets,omitempty"`
 	MovingGroups    uint32                 `protobuf:"fixed32,10,opt,name=moving_groups,json=movingGroups,proto3" json:"moving_groups,omitempty"`
+	MirrorCount     *uint32                `protobuf:"varint,11,opt,name=mirror_count,json=mirrorCount,proto3,oneof" json:"mirror_count,omitempty"` // in the sender's plan; absent from a release without mirrors
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -644,6 +661,13 @@ func (x *CensusReply) GetArchivedBuckets() []byte {
 func (x *CensusReply) GetMovingGroups() uint32 {
 	if x != nil {
 		return x.MovingGroups
+	}
+	return 0
+}
+
+func (x *CensusReply) GetMirrorCount() uint32 {
+	if x != nil && x.MirrorCount != nil {
+		return *x.MirrorCount
 	}
 	return 0
 }
@@ -989,6 +1013,7 @@ func (x *ListResponse) GetDigest() uint64 {
 type AddRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Additions     []*Addition            `protobuf:"bytes,1,rep,name=additions,proto3" json:"additions,omitempty"`
+	PurgeToken    *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"` // see package purgefence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1053,13 @@ func (x *AddRequest) GetAdditions() []*Addition {
 		return x.Additions
 	}
 	return nil
+}
+
+func (x *AddRequest) GetPurgeToken() uint32 {
+	if x != nil && x.PurgeToken != nil {
+		return *x.PurgeToken
+	}
+	return 0
 }
 
 // Addition has fragments of one set, and applies only if that set has the expected digest.
@@ -1234,6 +1266,7 @@ func (x *FetchRequest) GetHashes() [][]byte {
 type FetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fragments     [][]byte               `protobuf:"bytes,1,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	PurgeToken    *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,10 +1308,18 @@ func (x *FetchResponse) GetFragments() [][]byte {
 	return nil
 }
 
+func (x *FetchResponse) GetPurgeToken() uint32 {
+	if x != nil && x.PurgeToken != nil {
+		return *x.PurgeToken
+	}
+	return 0
+}
+
 type StatusReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FragmentBytes *int64                 `protobuf:"varint,1,opt,name=fragment_bytes,json=fragmentBytes,proto3,oneof" json:"fragment_bytes,omitempty"` // always present, because a multicast drops an empty reply
 	Buckets       []*BucketStatus        `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	IsAlwaysOn    bool                   `protobuf:"varint,3,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,14 +1368,22 @@ func (x *StatusReply) GetBuckets() []*BucketStatus {
 	return nil
 }
 
+func (x *StatusReply) GetIsAlwaysOn() bool {
+	if x != nil {
+		return x.IsAlwaysOn
+	}
+	return false
+}
+
 // BucketStatus describes a bucket that the sender holds.
 type BucketStatus struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Bucket          uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	StoredBytes     int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	UnarchivedBytes *int64                 `protobuf:"varint,3,opt,name=unarchived_bytes,json=unarchivedBytes,proto3,oneof" json:"unarchived_bytes,omitempty"` // absent unless the sender encodes the bucket
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket                 uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	StoredBytes            int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	UnarchivedBytes        *int64                 `protobuf:"varint,3,opt,name=unarchived_bytes,json=unarchivedBytes,proto3,oneof" json:"unarchived_bytes,omitempty"`                    // absent unless the sender encodes the bucket
+	LacksAlwaysOnFragments bool                   `protobuf:"varint,4,opt,name=lacks_always_on_fragments,json=lacksAlwaysOnFragments,proto3" json:"lacks_always_on_fragments,omitempty"` // the always-on peers, less any two, cannot restore some archived block
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BucketStatus) Reset() {
@@ -1388,12 +1437,19 @@ func (x *BucketStatus) GetUnarchivedBytes() int64 {
 	return 0
 }
 
+func (x *BucketStatus) GetLacksAlwaysOnFragments() bool {
+	if x != nil {
+		return x.LacksAlwaysOnFragments
+	}
+	return false
+}
+
 var File_internal_archive_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
 	"(internal/archive/archivepb/archive.proto\x12\x0epumalo.archive\"\a\n" +
-	"\x05Empty\"\xc4\x02\n" +
+	"\x05Empty\"\xde\x02\n" +
 	"\x04Plan\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.pumalo.archive.PlanIDR\x02id\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x120\n" +
@@ -1402,7 +1458,8 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x10usual_peer_count\x18\x05 \x01(\rR\x0eusualPeerCount\x12.\n" +
 	"\x13shortage_start_unix\x18\x06 \x01(\x03R\x11shortageStartUnix\x12*\n" +
 	"\x11recent_peer_count\x18\a \x01(\rR\x0frecentPeerCount\x120\n" +
-	"\x14transition_time_unix\x18\b \x01(\x03R\x12transitionTimeUnix\"8\n" +
+	"\x14transition_time_unix\x18\b \x01(\x03R\x12transitionTimeUnix\x12\x18\n" +
+	"\amirrors\x18\t \x03(\rR\amirrors\"8\n" +
 	"\x06PlanID\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +
@@ -1415,17 +1472,18 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\vcoordinator\x18\x01 \x01(\fR\vcoordinator\x12/\n" +
 	"\aplan_id\x18\x02 \x01(\v2\x16.pumalo.archive.PlanIDR\x06planId\x12(\n" +
 	"\x04plan\x18\x03 \x01(\v2\x14.pumalo.archive.PlanR\x04plan\x124\n" +
-	"\bfindings\x18\x04 \x01(\v2\x18.pumalo.archive.FindingsR\bfindings\"\x88\x02\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.pumalo.archive.FindingsR\bfindings\"\xbd\x02\n" +
 	"\bFindings\x12+\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x15.pumalo.archive.StateR\x05state\x12!\n" +
 	"\fgroup_tokens\x18\x02 \x03(\x06R\vgroupTokens\x123\n" +
 	"\babsences\x18\x03 \x03(\v2\x17.pumalo.archive.AbsenceR\babsences\x12)\n" +
 	"\x10archived_buckets\x18\x04 \x01(\fR\x0farchivedBuckets\x12#\n" +
 	"\rmoving_groups\x18\x05 \x01(\aR\fmovingGroups\x12'\n" +
-	"\x0fdraining_groups\x18\x06 \x01(\aR\x0edrainingGroups\"V\n" +
+	"\x0fdraining_groups\x18\x06 \x01(\aR\x0edrainingGroups\x123\n" +
+	"\x16always_on_encodes_last\x18\a \x01(\bR\x13alwaysOnEncodesLast\"V\n" +
 	"\aAbsence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x123\n" +
-	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"\xf9\x02\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"\xb2\x03\n" +
 	"\vCensusReply\x12/\n" +
 	"\aplan_id\x18\x01 \x01(\v2\x16.pumalo.archive.PlanIDR\x06planId\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1d\n" +
@@ -1441,7 +1499,9 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"isAlwaysOn\x12)\n" +
 	"\x10archived_buckets\x18\t \x01(\fR\x0farchivedBuckets\x12#\n" +
 	"\rmoving_groups\x18\n" +
-	" \x01(\aR\fmovingGroups\"A\n" +
+	" \x01(\aR\fmovingGroups\x12&\n" +
+	"\fmirror_count\x18\v \x01(\rH\x00R\vmirrorCount\x88\x01\x01B\x0f\n" +
+	"\r_mirror_count\"A\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\"\xa4\x01\n" +
@@ -1464,10 +1524,13 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\fR\x06hashes\"@\n" +
 	"\fListResponse\x12\x18\n" +
 	"\aheaders\x18\x01 \x01(\fR\aheaders\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"D\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"z\n" +
 	"\n" +
 	"AddRequest\x126\n" +
-	"\tadditions\x18\x01 \x03(\v2\x18.pumalo.archive.AdditionR\tadditions\"Q\n" +
+	"\tadditions\x18\x01 \x03(\v2\x18.pumalo.archive.AdditionR\tadditions\x12$\n" +
+	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
+	"purgeToken\x88\x01\x01B\x0e\n" +
+	"\f_purge_token\"Q\n" +
 	"\bAddition\x12'\n" +
 	"\x0fexpected_digest\x18\x01 \x01(\x06R\x0eexpectedDigest\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\fR\tfragments\"'\n" +
@@ -1478,17 +1541,23 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\rmoved_headers\x18\x02 \x01(\fR\fmovedHeaders\x12#\n" +
 	"\rwrong_headers\x18\x03 \x01(\fR\fwrongHeaders\"&\n" +
 	"\fFetchRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"-\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"c\n" +
 	"\rFetchResponse\x12\x1c\n" +
-	"\tfragments\x18\x01 \x03(\fR\tfragments\"\x84\x01\n" +
+	"\tfragments\x18\x01 \x03(\fR\tfragments\x12$\n" +
+	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
+	"purgeToken\x88\x01\x01B\x0e\n" +
+	"\f_purge_token\"\xa6\x01\n" +
 	"\vStatusReply\x12*\n" +
 	"\x0efragment_bytes\x18\x01 \x01(\x03H\x00R\rfragmentBytes\x88\x01\x01\x126\n" +
-	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.archive.BucketStatusR\abucketsB\x11\n" +
-	"\x0f_fragment_bytes\"\x8e\x01\n" +
+	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.archive.BucketStatusR\abuckets\x12 \n" +
+	"\fis_always_on\x18\x03 \x01(\bR\n" +
+	"isAlwaysOnB\x11\n" +
+	"\x0f_fragment_bytes\"\xc9\x01\n" +
 	"\fBucketStatus\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12.\n" +
-	"\x10unarchived_bytes\x18\x03 \x01(\x03H\x00R\x0funarchivedBytes\x88\x01\x01B\x13\n" +
+	"\x10unarchived_bytes\x18\x03 \x01(\x03H\x00R\x0funarchivedBytes\x88\x01\x01\x129\n" +
+	"\x19lacks_always_on_fragments\x18\x04 \x01(\bR\x16lacksAlwaysOnFragmentsB\x13\n" +
 	"\x11_unarchived_bytes*n\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x00\x12\x10\n" +
@@ -1562,6 +1631,9 @@ func file_internal_archive_archivepb_archive_proto_init() {
 	if File_internal_archive_archivepb_archive_proto != nil {
 		return
 	}
+	file_internal_archive_archivepb_archive_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_archive_archivepb_archive_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_archive_archivepb_archive_proto_msgTypes[19].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

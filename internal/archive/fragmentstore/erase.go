@@ -48,15 +48,16 @@ func (s *Store) VisitHeaders(visit func(fragment.Header)) error {
 	})
 }
 
-// Erase deletes the fragments that isGarbage accepts, and returns once no file has the bytes of a deleted fragment. It
-// has every segment rewritten, or with isRepeated only those that were written since the last call returned.
-func (s *Store) Erase(ctx context.Context, isGarbage func(fragment.Header) bool, isRepeated bool) error {
-	err := s.visitSegments(exclusive, func(locations []location) error {
+// DeleteMatching deletes the fragments that isGarbage accepts. A power loss may restore them until EraseDeleted has returned.
+func (s *Store) DeleteMatching(isGarbage func(fragment.Header) bool) error {
+	return s.visitSegments(exclusive, func(locations []location) error {
 		return s.deleteLocations(slices.DeleteFunc(locations, func(l location) bool { return !isGarbage(l.Header) }))
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// EraseDeleted returns once no file has the bytes of a fragment that was deleted before the call. It has every segment
+// rewritten, or with isRepeated only those that were written since the last call returned.
+func (s *Store) EraseDeleted(ctx context.Context, isRepeated bool) error {
 	for isFirst, isDone := true, false; ; isFirst = false {
 		err := s.runLocked(exclusive, func() error {
 			isDone = true

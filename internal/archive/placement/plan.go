@@ -51,6 +51,8 @@ type Plan struct {
 	ID     PlanID
 	Code   fragment.Code
 	Groups [][]Member
+	// Mirrors is nil, or has the shape of Groups. A mirror is an always-on peer that stores the fragments of a slot too.
+	Mirrors [][]Member
 
 	Presence
 }
@@ -69,10 +71,10 @@ func (p *Plan) IsAssigned(peer overlay.ID, group int, width, index uint8) bool {
 	return len(slots) == int(width) && index < width && slots[index].ID == peer
 }
 
-// ListMembers returns the distinct members, in the order of their first slots.
+// ListMembers returns the distinct members, in the order of their first slots, and then the other mirrors.
 func (p *Plan) ListMembers() (members []Member) {
 	isListed := map[overlay.ID]bool{{}: true}
-	for _, member := range slices.Concat(p.Groups...) {
+	for _, member := range slices.Concat(slices.Concat(p.Groups, p.Mirrors)...) {
 		if !isListed[member.ID] {
 			isListed[member.ID], members = true, append(members, member)
 		}
@@ -94,6 +96,9 @@ func (p *Plan) Encode() *archivepb.Plan {
 	for _, member := range slices.Concat(p.Groups...) {
 		message.Slots = append(message.Slots, numbers[member.ID])
 	}
+	for _, member := range slices.Concat(p.Mirrors...) {
+		message.Mirrors = append(message.Mirrors, numbers[member.ID])
+	}
 	return message
 }
 
@@ -106,8 +111,11 @@ func DecodePlan(message *archivepb.Plan, groupCount int) (*Plan, error) {
 	if plan.Code.Width == 0 || plan.Code.Width != int(message.Width) || len(message.Slots) != groupCount*plan.Code.Width {
 		return nil, errkind.Invalid.Errorf("archive plan has %d slots of width %d, expected %d groups of a known width", len(message.Slots), message.Width, groupCount)
 	}
-	slots := make([]Member, len(message.Slots))
-	for position, number := range message.Slots {
+	if len(message.Mirrors) != 0 && len(message.Mirrors) != len(message.Slots) {
+		return nil, errkind.Invalid.Errorf("archive plan has %d mirrors, expected 0 or %d", len(message.Mirrors), len(message.Slots))
+	}
+	slots := make([]Member, len(message.Slots)+len(message.Mirrors))
+	for position, number := range slices.Concat(message.Slots, message.Mirrors) {
 		if number == 0 {
 			continue
 		}
@@ -117,6 +125,7 @@ func DecodePlan(message *archivepb.Plan, groupCount int) (*Plan, error) {
 		member := message.Members[number-1]
 		slots[position] = Member{overlay.ID(member.Id), member.Address, member.IsAlwaysOn}
 	}
-	plan.Groups = slices.Collect(slices.Chunk(slots, plan.Code.Width))
+	plan.Groups = slices.Collect(slices.Chunk(slots[:len(message.Slots)], plan.Code.Width))
+	plan.Mirrors = slices.Collect(slices.Chunk(slots[len(message.Slots):], plan.Code.Width))
 	return plan, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -24,6 +25,8 @@ type Peer struct {
 	// SpareBytes is how many more bytes of fragments the peer accepts.
 	CapacityBytes, SpareBytes, FragmentBytes int64
 	IsDraining                               bool
+	// SupportsMirrors is false for release 1b1435e, which also drops them from a plan that it stores or announces.
+	SupportsMirrors bool
 }
 
 // Census is the input of Revise.
@@ -36,6 +39,8 @@ type Census struct {
 	MayGrow bool
 	// AcceptsLoss declares that the absent peers will not return.
 	AcceptsLoss bool
+	// HasDivergentPlan is set if a peer has the current plan's ID with other mirrors, so that the plan needs a new ID.
+	HasDivergentPlan bool
 }
 
 // Policy has the cluster's settings.
@@ -65,7 +70,8 @@ func UpdateAbsences(plan *Plan, peers []Peer, last map[overlay.ID]time.Duration,
 // candidate is a present peer with its load.
 type candidate struct {
 	Peer
-	slotCount int
+	slotCount, mirrorCount int
+	fragmentLimitBytes     int64 // FragmentBytes plus SpareBytes, as of the census
 }
 
 func (c *candidate) getLoad(addedCount int) float64 {
@@ -87,7 +93,8 @@ type revision struct {
 func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCount int) {
 	r := newRevision(p, current, census)
 	r.plan.applyCensus(census, p.RepairGracePeriod)
-	machineCount = r.countMachines()
+	machineCount = r.countMachines(func(Member) bool { return true })
+	r.assignNightSlots() // first, so that the lost slots move only once
 	code := fragment.ChooseCode(machineCount)
 	switch {
 	case code.Width > current.Code.Width && census.MayGrow && code == fragment.ChooseCode(countMachines(r.candidates)):
@@ -97,7 +104,10 @@ func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCoun
 	case code.Width > 0 && code.Width < current.Code.Width && !r.plan.IsShortage():
 		r.assignAllSlots(code)
 	}
-	if r.plan.Code.Width == 0 || r.plan.Presence == current.Presence && slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) {
+	r.assignMirrors()
+	isUnchanged := r.plan.Presence == current.Presence && slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) &&
+		slices.EqualFunc(r.plan.Mirrors, current.Mirrors, slices.Equal)
+	if r.plan.Code.Width == 0 || isUnchanged && !census.HasDivergentPlan {
 		return current, machineCount
 	}
 	r.plan.ID = PlanID{current.ID.Version + 1, rand.Uint64()}
@@ -109,6 +119,7 @@ func newRevision(policy Policy, current *Plan, census Census) *revision {
 	var fragmentBytes, slotCount int64
 	for _, position := range rand.Perm(len(census.Peers)) {
 		c := &candidate{Peer: census.Peers[position]}
+		c.fragmentLimitBytes = c.FragmentBytes + c.SpareBytes
 		if r.present[c.ID] = c; !c.IsDraining {
 			r.candidates = append(r.candidates, c)
 		}
@@ -123,6 +134,12 @@ func newRevision(policy Policy, current *Plan, census Census) *revision {
 				c.slotCount++
 				slotCount++
 			}
+		}
+	}
+	for _, member := range slices.Concat(current.Mirrors...) {
+		if c := r.present[member.ID]; c != nil {
+			c.mirrorCount++
+			slotCount++
 		}
 	}
 	r.slotBytes = fragmentBytes / max(slotCount, 1)
@@ -148,10 +165,11 @@ func countMachines(candidates []*candidate) int {
 	return len(machines)
 }
 
-func (r *revision) countMachines() int {
-	count := countMachines(r.candidates)
+// countMachines counts those of the selected peers that are present or expected back.
+func (r *revision) countMachines(isSelected func(Member) bool) int {
+	count := countMachines(sliceutil.Filter(r.candidates, func(c *candidate) bool { return isSelected(c.Member) }))
 	for _, member := range r.plan.ListMembers() {
-		if r.present[member.ID] == nil && !r.isLost(member) {
+		if r.present[member.ID] == nil && !r.isLost(member) && isSelected(member) {
 			count++
 		}
 	}
@@ -161,9 +179,9 @@ func (r *revision) countMachines() int {
 // assignAllSlots starts again with another code. A full peer gets a slot if no other is left.
 func (r *revision) assignAllSlots(code fragment.Code) {
 	for _, c := range r.candidates {
-		c.slotCount = 0
+		c.slotCount, c.mirrorCount = 0, 0
 	}
-	r.plan.Code, r.plan.Groups = code, make([][]Member, r.GroupCount)
+	r.plan.Code, r.plan.Groups, r.plan.Mirrors = code, make([][]Member, r.GroupCount), nil
 	for group := range r.plan.Groups {
 		slots := make([]Member, code.Width)
 		r.plan.Groups[group] = slots
@@ -174,6 +192,7 @@ func (r *revision) assignAllSlots(code fragment.Code) {
 		}
 		rand.Shuffle(len(r.candidates), func(i, j int) { r.candidates[i], r.candidates[j] = r.candidates[j], r.candidates[i] })
 	}
+	r.assignNightSlots()
 }
 
 func (r *revision) hasSpace(c *candidate) bool { return c.SpareBytes > r.slotBytes }
@@ -192,16 +211,19 @@ func (r *revision) fillSlot(slots []Member, index int, isEligible func(*candidat
 			chosen = c
 		}
 	}
-	if chosen == nil {
-		return false
+	if chosen != nil {
+		r.assignSlot(slots, index, chosen)
 	}
+	return chosen != nil
+}
+
+func (r *revision) assignSlot(slots []Member, index int, chosen *candidate) {
 	if former := r.present[slots[index].ID]; former != nil {
 		former.slotCount--
 	}
 	slots[index] = chosen.Member
 	chosen.slotCount++
 	chosen.SpareBytes -= r.slotBytes
-	return true
 }
 
 // replaceFailedMembers replaces the lost and the full members of each group that has enough of them, and every draining
@@ -237,12 +259,25 @@ func (r *revision) replaceFailedMembers() bool {
 // rebalance moves slots from the peers above their share to those below it, once some peer is far above it. Moving a
 // single slot reads its whole group, and repair fills new peers anyway.
 func (r *revision) rebalance() {
-	var capacityBytes float64
+	keepsNightSlots := r.hasEnoughAlwaysOnMachines()
+	var alwaysOnBytes, otherBytes float64
 	for _, c := range r.candidates {
-		capacityBytes += float64(c.CapacityBytes)
+		if c.IsAlwaysOn {
+			alwaysOnBytes += float64(c.CapacityBytes)
+		} else {
+			otherBytes += float64(c.CapacityBytes)
+		}
+	}
+	slotCount := float64(r.GroupCount * r.plan.Code.Width)
+	alwaysOnSlotCount := slotCount * alwaysOnBytes / (alwaysOnBytes + otherBytes)
+	if keepsNightSlots {
+		alwaysOnSlotCount = max(alwaysOnSlotCount, float64(r.countReservedNightSlots()))
 	}
 	getShare := func(c *candidate) float64 {
-		return float64(r.GroupCount*r.plan.Code.Width) * float64(c.CapacityBytes) / capacityBytes
+		if c.IsAlwaysOn {
+			return alwaysOnSlotCount * float64(c.CapacityBytes) / alwaysOnBytes
+		}
+		return (slotCount - alwaysOnSlotCount) * float64(c.CapacityBytes) / otherBytes
 	}
 	isOverloaded := func(c *candidate) bool { return float64(c.slotCount) > overloadFactor*getShare(c)+1 }
 	if r.plan.IsShortage() || !r.MayGrow || !slices.ContainsFunc(r.candidates, isOverloaded) {
@@ -251,8 +286,9 @@ func (r *revision) rebalance() {
 	for _, position := range rand.Perm(len(r.plan.Groups) * r.plan.Code.Width) {
 		slots, index := r.plan.Groups[position/r.plan.Code.Width], position%r.plan.Code.Width
 		if donor := r.present[slots[index].ID]; donor != nil && float64(donor.slotCount) > getShare(donor)+1 {
+			needsAlwaysOn := keepsNightSlots && donor.IsAlwaysOn && r.countNightSlots(slots) <= r.getNightSlotTarget()
 			r.fillSlot(slots, index, func(c *candidate) bool {
-				return r.hasSpace(c) && float64(c.slotCount) < getShare(c) && c.getLoad(1) < donor.getLoad(0)
+				return r.hasSpace(c) && float64(c.slotCount) < getShare(c) && c.getLoad(1) < donor.getLoad(0) && (c.IsAlwaysOn || !needsAlwaysOn)
 			})
 		}
 	}

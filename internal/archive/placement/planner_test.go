@@ -41,6 +41,7 @@ func (m *model) addPeers(count int) {
 		name := fmt.Sprint("peer-", m.createdCount)
 		m.peers = append(m.peers, placement.Peer{
 			Member: placement.Member{ID: overlay.HashID([]byte(name)), Address: name}, Machine: name, CapacityBytes: 1 << 40, SpareBytes: 1 << 39,
+			SupportsMirrors: true,
 		})
 	}
 }
@@ -60,6 +61,11 @@ func (m *model) advance(duration time.Duration) {
 			require.False(m.t, isTaken[machines[member.ID]], "two slots of one group are on one machine")
 			isTaken[machines[member.ID]] = machines[member.ID] != ""
 			if !m.plan.IsAssigned(member.ID, group, uint8(len(slots)), uint8(index)) {
+				m.movedCount++
+			}
+		}
+		for index, mirror := range revised.GetMirrors(group) {
+			if !mirror.IsVacant() && !m.plan.IsMirror(mirror.ID, group, uint8(len(slots)), uint8(index)) {
 				m.movedCount++
 			}
 		}
@@ -180,14 +186,16 @@ func TestAbsentPeersAreExpectedWhileTheirCountChanges(t *testing.T) {
 
 func TestAlwaysOnPeersAreReplacedDuringTheNight(t *testing.T) {
 	m := newModel(t, 600)
-	for index := range 240 {
-		m.peers[index].IsAlwaysOn = true
+	m.markAlwaysOn(240)
+	lostCount := 0
+	for _, count := range m.countSlots()[120:240] {
+		lostCount += count
 	}
-	m.advance(time.Minute)
-	m.peers = m.peers[:120]
+	m.peers, m.movedCount = m.peers[:120], 0
 	m.advance(time.Minute)
 	m.advance(2 * time.Hour)
-	require.InDelta(t, groupCount*60/5, m.movedCount, 60)
+	require.InDelta(t, lostCount, m.movedCount, 60)
+	m.requireNightSlots()
 }
 
 func TestChurnIsRepairedLazilyAndOnce(t *testing.T) {
@@ -212,6 +220,9 @@ func TestChurnIsRepairedLazilyAndOnce(t *testing.T) {
 func FuzzDecodePlan(f *testing.F) {
 	plan, _ := placement.Policy{GroupCount: 2}.Revise(&placement.Plan{}, placement.Census{Peers: newModel(&testing.T{}, 7).peers, MayGrow: true})
 	encoded, _ := plan.Encode().MarshalVT()
+	f.Add(encoded)
+	plan.Mirrors = plan.Groups
+	encoded, _ = plan.Encode().MarshalVT()
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var message archivepb.Plan

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // Disk is ext4 on a loop device, whose sparse image is in a small tmpfs.
@@ -22,14 +24,14 @@ type Disk struct {
 func Mount(t *testing.T) *Disk {
 	backing, directory := t.TempDir(), t.TempDir()
 	if err := unix.Mount("tmpfs", backing, "tmpfs", 0, "size=32m"); err != nil {
-		t.Skipf("the test needs to mount a tmpfs: %v", err)
+		testenv.SkipMissing(t, "the test needs to mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(backing, unix.MNT_DETACH)) })
 	// Without a journal, a failed write leaves the file system writable. Without extents and delayed allocation, the
 	// unwritten blocks stay readable.
 	const script = `truncate -s 256M "$1"; mkfs.ext4 -q -b 4096 -O ^has_journal,^extent,^64bit -E nodiscard "$1"; mount -o loop,errors=continue,nodelalloc "$1" "$2"`
 	if output, err := exec.Command("sh", "-ec", script, "sh", backing+"/image", directory).CombinedOutput(); err != nil {
-		t.Skipf("the test needs ext4 on a loop device: %v: %s", err, output)
+		testenv.SkipMissing(t, "the test needs ext4 on a loop device: %v: %s", err, output)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	return &Disk{Directory: directory, t: t, fillerPath: backing + "/filler"}

@@ -9,13 +9,14 @@ import (
 
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/workload"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestWorkloadsGetNoWrongAnswerOnTwoMounts(t *testing.T) {
 	directories := []string{t.TempDir(), t.TempDir()}
 	unmount, err := Mount(directories)
 	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		testenv.SkipMissing(t, "FUSE is unavailable: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unmount()) })
 	mounts := []bench.Mount{bench.Mount(directories[0]), bench.Mount(directories[1])}

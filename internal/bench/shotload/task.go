@@ -29,13 +29,15 @@ type taskInput struct {
 	Directory, ShotPath string
 	Files               []taskFile
 	ThreadCount         int
+	SharesQueue         bool
 	Deadline            time.Time
 }
 
 type taskFile struct {
 	bench.File
-	Spans                         [][2]int64
-	IsMapped, IsEdited, IsInPlace bool
+	Content                                   content
+	Spans                                     [][2]int64
+	IsMapped, IsStreamed, IsEdited, IsInPlace bool
 }
 
 type taskOutput struct {
@@ -46,9 +48,10 @@ type taskOutput struct {
 }
 
 func newTaskInput(task *Task, s *shot, references []reference, threadCount int, deadline time.Time) *taskInput {
-	input := &taskInput{Directory: task.Directory, ShotPath: s.path, Files: make([]taskFile, len(references)), ThreadCount: threadCount, Deadline: deadline}
+	input := &taskInput{Directory: task.Directory, ShotPath: s.path, Files: make([]taskFile, len(references)), ThreadCount: threadCount, SharesQueue: s.sharesQueue, Deadline: deadline}
 	for index, r := range references {
-		input.Files[index] = taskFile{File: r.File, IsMapped: r.isMapped, IsEdited: r.editor != nil, IsInPlace: r.editor != nil && r.editor.isInPlace}
+		input.Files[index] = taskFile{File: r.File, IsMapped: r.isMapped, IsStreamed: r.isStreamed, IsEdited: r.editor != nil, IsInPlace: r.editor != nil && r.editor.isInPlace}
+		input.Files[index].Content = r.content
 		for _, s := range r.spans {
 			input.Files[index].Spans = append(input.Files[index].Spans, [2]int64{s.offset, s.length})
 		}
@@ -64,7 +67,7 @@ func RunTask(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	}
 	s := &shot{path: input.ShotPath}
 	for _, described := range input.Files {
-		f := &file{File: described.File, isMapped: described.IsMapped}
+		f := &file{File: described.File, content: described.Content, isMapped: described.IsMapped, isStreamed: described.IsStreamed}
 		if described.IsEdited {
 			f.editor = &editor{isInPlace: described.IsInPlace}
 		}
@@ -74,7 +77,7 @@ func RunTask(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 		s.addReference(f)
 	}
 	var run bench.Run
-	err := loadOnThreads(ctx, &run, view{FileSystem: bench.Mount(input.Directory)}, s.references, input.ThreadCount, input.Deadline)
+	err := loadOnThreads(ctx, &run, view{FileSystem: bench.Mount(input.Directory)}, s.references, input.ThreadCount, input.SharesQueue, input.Deadline)
 	output := taskOutput{Recorder: &run.Recorder, Observations: run.History.Observations, IsMissing: errors.Is(err, fs.ErrNotExist)}
 	if err != nil {
 		output.Error = err.Error()

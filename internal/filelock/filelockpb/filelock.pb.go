@@ -85,6 +85,7 @@ type Lock struct {
 	Pid             uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
 	CacheId         uint64                 `protobuf:"varint,8,opt,name=cache_id,json=cacheId,proto3" json:"cache_id,omitempty"`
 	NotifiesWaiters bool                   `protobuf:"varint,9,opt,name=notifies_waiters,json=notifiesWaiters,proto3" json:"notifies_waiters,omitempty"` // unset by releases that have no queue
+	Uid             *uint32                `protobuf:"varint,10,opt,name=uid,proto3,oneof" json:"uid,omitempty"`                                         // for the limits; unset by 0.2.0
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -180,6 +181,13 @@ func (x *Lock) GetNotifiesWaiters() bool {
 		return x.NotifiesWaiters
 	}
 	return false
+}
+
+func (x *Lock) GetUid() uint32 {
+	if x != nil && x.Uid != nil {
+		return *x.Uid
+	}
+	return 0
 }
 
 // Queue is the value of the ring record that holds one session's waiters on one identity.
@@ -408,7 +416,7 @@ const file_internal_filelock_filelockpb_filelock_proto_rawDesc = "" +
 	"+internal/filelock/filelockpb/filelock.proto\x12\x0fpumalo.filelock\"_\n" +
 	"\tLockTable\x12+\n" +
 	"\x05locks\x18\x01 \x03(\v2\x15.pumalo.filelock.LockR\x05locks\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xf4\x01\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x93\x02\n" +
 	"\x04Lock\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x19\n" +
@@ -418,7 +426,10 @@ const file_internal_filelock_filelockpb_filelock_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x10\n" +
 	"\x03pid\x18\a \x01(\rR\x03pid\x12\x19\n" +
 	"\bcache_id\x18\b \x01(\x04R\acacheId\x12)\n" +
-	"\x10notifies_waiters\x18\t \x01(\bR\x0fnotifiesWaiters\"{\n" +
+	"\x10notifies_waiters\x18\t \x01(\bR\x0fnotifiesWaiters\x12\x15\n" +
+	"\x03uid\x18\n" +
+	" \x01(\rH\x00R\x03uid\x88\x01\x01B\x06\n" +
+	"\x04_uid\"{\n" +
 	"\x05Queue\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x121\n" +
@@ -471,6 +482,7 @@ func file_internal_filelock_filelockpb_filelock_proto_init() {
 	if File_internal_filelock_filelockpb_filelock_proto != nil {
 		return
 	}
+	file_internal_filelock_filelockpb_filelock_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

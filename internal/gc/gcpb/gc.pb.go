@@ -62,7 +62,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 // BeginRequest is multicast at the start of a cycle. Each peer replies with a BeginResponse.
 type BeginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`                             // the commit index of the retention hold
+	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`                             // random
 	EpochLimit    uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"` // only blocks with an older stamp can be swept
 	IsErasing     bool                   `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`    // the peer first stamps its uploads with the next epoch, and subscribes for its fragments too
 	unknownFields protoimpl.UnknownFields
@@ -504,6 +504,7 @@ type SweepRequest struct {
 	EpochLimit      uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	ErasureRevision uint64                 `protobuf:"varint,3,opt,name=erasure_revision,json=erasureRevision,proto3" json:"erasure_revision,omitempty"` // of the ErasureDemand that the cycle fulfills; zero in an ordinary cycle
 	Watched         []uint64               `protobuf:"fixed64,4,rep,packed,name=watched,proto3" json:"watched,omitempty"`
+	PurgeToken      uint32                 `protobuf:"varint,5,opt,name=purge_token,json=purgeToken,proto3" json:"purge_token,omitempty"` // of that demand; see package purgefence
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -566,11 +567,19 @@ func (x *SweepRequest) GetWatched() []uint64 {
 	return nil
 }
 
+func (x *SweepRequest) GetPurgeToken() uint32 {
+	if x != nil {
+		return x.PurgeToken
+	}
+	return 0
+}
+
 type SweepResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	CopyCount        int64                  `protobuf:"varint,1,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	ByteCount        int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	UnsavedCopyCount int64                  `protobuf:"varint,3,opt,name=unsaved_copy_count,json=unsavedCopyCount,proto3" json:"unsaved_copy_count,omitempty"` // of the watched blocks that are unmarked, but stamped too recently
+	NeedsNextCycle   bool                   `protobuf:"varint,4,opt,name=needs_next_cycle,json=needsNextCycle,proto3" json:"needs_next_cycle,omitempty"`       // during the mark, the peer received old blocks or fragments of a bucket that it had not subscribed to
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -624,6 +633,13 @@ func (x *SweepResponse) GetUnsavedCopyCount() int64 {
 		return x.UnsavedCopyCount
 	}
 	return 0
+}
+
+func (x *SweepResponse) GetNeedsNextCycle() bool {
+	if x != nil {
+		return x.NeedsNextCycle
+	}
+	return false
 }
 
 type EraseRequest struct {
@@ -1001,19 +1017,22 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\fR\aversion\"O\n" +
 	"\x0fAddMarksRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\"\n" +
-	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\"\x8e\x01\n" +
+	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\"\xaf\x01\n" +
 	"\fSweepRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1f\n" +
 	"\vepoch_limit\x18\x02 \x01(\rR\n" +
 	"epochLimit\x12)\n" +
 	"\x10erasure_revision\x18\x03 \x01(\x04R\x0ferasureRevision\x12\x18\n" +
-	"\awatched\x18\x04 \x03(\x06R\awatched\"{\n" +
+	"\awatched\x18\x04 \x03(\x06R\awatched\x12\x1f\n" +
+	"\vpurge_token\x18\x05 \x01(\rR\n" +
+	"purgeToken\"\xa5\x01\n" +
 	"\rSweepResponse\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x01 \x01(\x03R\tcopyCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12,\n" +
-	"\x12unsaved_copy_count\x18\x03 \x01(\x03R\x10unsavedCopyCount\">\n" +
+	"\x12unsaved_copy_count\x18\x03 \x01(\x03R\x10unsavedCopyCount\x12(\n" +
+	"\x10needs_next_cycle\x18\x04 \x01(\bR\x0eneedsNextCycle\">\n" +
 	"\fEraseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05waits\x18\x02 \x01(\bR\x05waits\"%\n" +

@@ -493,6 +493,11 @@ func (m *SweepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeToken))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Watched) > 0 {
 		for iNdEx := len(m.Watched) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -550,6 +555,16 @@ func (m *SweepResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsNextCycle {
+		i--
+		if m.NeedsNextCycle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UnsavedCopyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsavedCopyCount))
@@ -1040,6 +1055,9 @@ func (m *SweepRequest) SizeVT() (n int) {
 	if len(m.Watched) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Watched)*8)) + len(m.Watched)*8
 	}
+	if m.PurgeToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeToken))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1058,6 +1076,9 @@ func (m *SweepResponse) SizeVT() (n int) {
 	}
 	if m.UnsavedCopyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsavedCopyCount))
+	}
+	if m.NeedsNextCycle {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2460,6 +2481,25 @@ func (m *SweepRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeToken", wireType)
+			}
+			m.PurgeToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeToken |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2576,6 +2616,26 @@ func (m *SweepResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNextCycle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNextCycle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4668,6 +4728,25 @@ func (m *SweepRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeToken", wireType)
+			}
+			m.PurgeToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeToken |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4784,6 +4863,26 @@ func (m *SweepResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNextCycle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNextCycle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

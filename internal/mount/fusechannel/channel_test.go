@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 const (
@@ -75,7 +77,7 @@ func mountTestFileSystem(t *testing.T, onLookup func(*Channel, string, <-chan st
 	rand.Read(f.content)
 	f.channel = New(f, fuse.MountOptions{Name: "test", FsName: "a,b", MaxBackground: 16, ExplicitDataCacheControl: true})
 	if err := f.channel.Mount(f.directory); err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		testenv.SkipMissing(t, "FUSE is unavailable: %v", err)
 	}
 	t.Cleanup(func() {
 		require.NoError(t, Detach(f.directory))
@@ -176,7 +178,7 @@ func TestSignalInterruptsABlockedHandler(t *testing.T) {
 
 func TestMountHelperReturnsTheConnection(t *testing.T) {
 	if _, err := exec.LookPath(MountHelper); err != nil || unix.Access("/dev/fuse", unix.W_OK) != nil {
-		t.Skipf("%s or /dev/fuse is unavailable", MountHelper)
+		testenv.SkipMissing(t, "%s or /dev/fuse is unavailable", MountHelper)
 	}
 	mountTestFileSystem(t, nil) // Skips where mounting is not permitted.
 	directory := t.TempDir()

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestOnlyALoneCallerWithSmallRequestsIsFollowed(t *testing.T) {
@@ -62,7 +64,7 @@ func countChangedThreads(expected unix.CPUSet) (count int) {
 
 func skipUnlessReaderCanFollow(t *testing.T) {
 	if !canUseIdlePolicy() || runtime.NumCPU() < 2 {
-		t.Skip("following needs two cores and CAP_SYS_NICE")
+		testenv.SkipMissing(t, "following needs two cores and CAP_SYS_NICE")
 	}
 }
 

@@ -86,8 +86,8 @@ func (c *Channel) runReader() {
 	goroutine.GrowStack()
 	r := idleReaders.Get().(*reader)
 	r.Channel, r.backlogCount = c, 0
-	for r.serveRequest() {
-		c.availableCount.Add(1)
+	for isServing := true; isServing; {
+		isServing = r.serveRequest()
 	}
 	r.pin.release()
 	r.Channel = nil
@@ -115,15 +115,25 @@ func (r *reader) serveRequest() bool {
 	if len(request) == 0 {
 		return false
 	}
+	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	if header.Opcode == opcodeInit {
+		// go-fuse stores the negotiated settings without a lock, so this reader stays available and no other starts meanwhile.
+		r.runHandler(header, request, r.reply[:])
+		return true
+	}
 	r.availableCount.Add(-1)
+	defer r.availableCount.Add(1)
 	r.lastRequestTime = time.Now()
 	if r.follower.idleThreadID.Load() == 0 { // Another reader may be starving.
 		r.watchdog.postpone(r.lastRequestTime)
 	}
 
-	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
 		r.EnsureReader()
+	}
+	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
+		r.largeReadCount.Add(1)
+		defer r.largeReadCount.Add(-1)
 	}
 	r.followCaller(header)
 	switch header.Opcode {
@@ -159,25 +169,20 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		if header.Opcode == opcodeInit {
 			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
 		}
-		var err error
-		if header.Opcode == opcodeRelease { // It can free all pages of a file, for which a garbage collection must not wait.
-			_, err = unix.Write(r.device, reply[:length])
-		} else {
-			err = r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length]))
-		}
-		r.logReplyError(header.Opcode, err)
+		r.logReplyError(header.Opcode, r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
 	}
 }
 
 // receiveRequest returns the length of the next request, or zero if the reader must end.
 func (r *reader) receiveRequest(buffer []byte) int {
 	for {
-		length, err := readDevice(r.device, buffer)
+		length, err := unix.Read(r.device, buffer)
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
 			switch {
 			case r.pin.isPinned: // The caller needs this core.
 				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
+			case r.largeReadCount.Load() > 0: // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
 				length, err = r.spinner.read(r.device, buffer)
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ const versionCacheBytes = 16 << 20
 type Options struct {
 	PeerCount int
 	Retention time.Duration // zero: the ring's default
+	// FormatLevel, if not nil, limits what files record about their directories.
+	FormatLevel *atomic.Int32
 	// Configure is as in replicationtest.Options.
 	Configure func(index int, config *replicationtest.PeerConfig)
 }
@@ -48,13 +51,18 @@ func Start(t testing.TB, options Options) *Cluster {
 	for _, peer := range cluster.Peers {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
-			Tree:      tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service)}),
+			Tree: tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service),
+				RecordsFileParents: newLevelCheck(options.FormatLevel, 2), RecordsLinks: newLevelCheck(options.FormatLevel, 3)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(started.Close)
 		cluster.Namespaces = append(cluster.Namespaces, started)
 	}
 	return cluster
+}
+
+func newLevelCheck(level *atomic.Int32, minLevel int32) func() bool {
+	return func() bool { return level == nil || level.Load() >= minLevel }
 }
 
 // Isolate cuts a peer off from every other node, until Network.Heal.

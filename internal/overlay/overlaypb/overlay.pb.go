@@ -1128,6 +1128,135 @@ func (*LeaveResponse) Descriptor() ([]byte, []int) {
 	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{17}
 }
 
+// RelayRequest carries a call of another method toward the node with the ID destination.
+type RelayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TargetSession uint64                 `protobuf:"fixed64,1,opt,name=target_session,json=targetSession,proto3" json:"target_session,omitempty"`
+	Destination   []byte                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	MethodId      uint32                 `protobuf:"varint,3,opt,name=method_id,json=methodId,proto3" json:"method_id,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RelayRequest) GetTargetSession() uint64 {
+	if x != nil {
+		return x.TargetSession
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetDestination() []byte {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetMethodId() uint32 {
+	if x != nil {
+		return x.MethodId
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+type RelayResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payload       []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"` // the destination's response, or the text of the error
+	ErrorKind     uint32                 `protobuf:"varint,2,opt,name=error_kind,json=errorKind,proto3" json:"error_kind,omitempty"`
+	HasNoRoute    bool                   `protobuf:"varint,3,opt,name=has_no_route,json=hasNoRoute,proto3" json:"has_no_route,omitempty"` // the route ends at another node, or a hop lacks this method
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayResponse) Reset() {
+	*x = RelayResponse{}
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayResponse) ProtoMessage() {}
+
+func (x *RelayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_overlay_overlaypb_overlay_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
+func (*RelayResponse) Descriptor() ([]byte, []int) {
+	return file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RelayResponse) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *RelayResponse) GetErrorKind() uint32 {
+	if x != nil {
+		return x.ErrorKind
+	}
+	return 0
+}
+
+func (x *RelayResponse) GetHasNoRoute() bool {
+	if x != nil {
+		return x.HasNoRoute
+	}
+	return false
+}
+
 var File_internal_overlay_overlaypb_overlay_proto protoreflect.FileDescriptor
 
 const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
@@ -1217,7 +1346,18 @@ const file_internal_overlay_overlaypb_overlay_proto_rawDesc = "" +
 	"\fLeaveRequest\x12.\n" +
 	"\x06sender\x18\x01 \x01(\v2\x16.pumalo.overlay.MemberR\x06sender\x12:\n" +
 	"\freplacements\x18\x02 \x03(\v2\x16.pumalo.overlay.MemberR\freplacements\"\x0f\n" +
-	"\rLeaveResponseB5Z3github.com/pumalo/pumalo/internal/overlay/overlaypbb\x06proto3"
+	"\rLeaveResponse\"\x8e\x01\n" +
+	"\fRelayRequest\x12%\n" +
+	"\x0etarget_session\x18\x01 \x01(\x06R\rtargetSession\x12 \n" +
+	"\vdestination\x18\x02 \x01(\fR\vdestination\x12\x1b\n" +
+	"\tmethod_id\x18\x03 \x01(\rR\bmethodId\x12\x18\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"j\n" +
+	"\rRelayResponse\x12\x18\n" +
+	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1d\n" +
+	"\n" +
+	"error_kind\x18\x02 \x01(\rR\terrorKind\x12 \n" +
+	"\fhas_no_route\x18\x03 \x01(\bR\n" +
+	"hasNoRouteB5Z3github.com/pumalo/pumalo/internal/overlay/overlaypbb\x06proto3"
 
 var (
 	file_internal_overlay_overlaypb_overlay_proto_rawDescOnce sync.Once
@@ -1231,7 +1371,7 @@ func file_internal_overlay_overlaypb_overlay_proto_rawDescGZIP() []byte {
 	return file_internal_overlay_overlaypb_overlay_proto_rawDescData
 }
 
-var file_internal_overlay_overlaypb_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_overlay_overlaypb_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_overlay_overlaypb_overlay_proto_goTypes = []any{
 	(*Member)(nil),            // 0: pumalo.overlay.Member
 	(*MemberList)(nil),        // 1: pumalo.overlay.MemberList
@@ -1251,6 +1391,8 @@ var file_internal_overlay_overlaypb_overlay_proto_goTypes = []any{
 	(*MulticastResponse)(nil), // 15: pumalo.overlay.MulticastResponse
 	(*LeaveRequest)(nil),      // 16: pumalo.overlay.LeaveRequest
 	(*LeaveResponse)(nil),     // 17: pumalo.overlay.LeaveResponse
+	(*RelayRequest)(nil),      // 18: pumalo.overlay.RelayRequest
+	(*RelayResponse)(nil),     // 19: pumalo.overlay.RelayResponse
 }
 var file_internal_overlay_overlaypb_overlay_proto_depIdxs = []int32{
 	0,  // 0: pumalo.overlay.MemberList.members:type_name -> pumalo.overlay.Member
@@ -1287,7 +1429,7 @@ func file_internal_overlay_overlaypb_overlay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_overlay_overlaypb_overlay_proto_rawDesc), len(file_internal_overlay_overlaypb_overlay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

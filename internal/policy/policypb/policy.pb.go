@@ -101,8 +101,9 @@ type Checkout struct {
 	Host     string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	UnixNano int64                  `protobuf:"varint,5,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
 	Message  string                 `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
-	// The files at or below the path whose versions record no parent directory, as packed identities.
-	ParentlessFiles []byte `protobuf:"bytes,7,opt,name=parentless_files,json=parentlessFiles,proto3" json:"parentless_files,omitempty"`
+	// The files at or below the path whose versions do not record all of their directories, as packed identities. Some may have left.
+	UnrecordedFiles []byte `protobuf:"bytes,7,opt,name=unrecorded_files,json=unrecordedFiles,proto3" json:"unrecorded_files,omitempty"`
+	IsListComplete  bool   `protobuf:"varint,8,opt,name=is_list_complete,json=isListComplete,proto3" json:"is_list_complete,omitempty"` // unrecorded_files was made at format level 3
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -179,11 +180,18 @@ func (x *Checkout) GetMessage() string {
 	return ""
 }
 
-func (x *Checkout) GetParentlessFiles() []byte {
+func (x *Checkout) GetUnrecordedFiles() []byte {
 	if x != nil {
-		return x.ParentlessFiles
+		return x.UnrecordedFiles
 	}
 	return nil
+}
+
+func (x *Checkout) GetIsListComplete() bool {
+	if x != nil {
+		return x.IsListComplete
+	}
+	return false
 }
 
 type Quota struct {
@@ -192,6 +200,7 @@ type Quota struct {
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`           // when the quota was set
 	LimitBytes    int64                  `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	UsedBytes     int64                  `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"` // differs from the accountant's figure by at most a quarter of what remains
+	Charges       []*Charge              `protobuf:"bytes,5,rep,name=charges,proto3" json:"charges,omitempty"`                       // those that used_bytes includes and the accountant may lack, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +263,66 @@ func (x *Quota) GetUsedBytes() int64 {
 	return 0
 }
 
+func (x *Quota) GetCharges() []*Charge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+// Charge is growth that a peer has added to used_bytes in the transaction that caused it.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"` // zero stands for the revision of the record
+	ByteCount     int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_internal_policy_policypb_policy_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_policy_policypb_policy_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_internal_policy_policypb_policy_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Charge) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Charge) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 var File_internal_policy_policypb_policy_proto protoreflect.FileDescriptor
 
 const file_internal_policy_policypb_policy_proto_rawDesc = "" +
@@ -264,7 +333,7 @@ const file_internal_policy_policypb_policy_proto_rawDesc = "" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vrecent_keys\x18\x03 \x03(\fR\n" +
 	"recentKeys\x12#\n" +
-	"\ris_accounting\x18\x04 \x01(\bR\fisAccounting\"\xba\x01\n" +
+	"\ris_accounting\x18\x04 \x01(\bR\fisAccounting\"\xe4\x01\n" +
 	"\bCheckout\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
@@ -272,14 +341,20 @@ const file_internal_policy_policypb_policy_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1b\n" +
 	"\tunix_nano\x18\x05 \x01(\x03R\bunixNano\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12)\n" +
-	"\x10parentless_files\x18\a \x01(\fR\x0fparentlessFiles\"y\n" +
+	"\x10unrecorded_files\x18\a \x01(\fR\x0funrecordedFiles\x12(\n" +
+	"\x10is_list_complete\x18\b \x01(\bR\x0eisListComplete\"\xaa\x01\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x03R\n" +
 	"limitBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x04 \x01(\x03R\tusedBytesB3Z1github.com/pumalo/pumalo/internal/policy/policypbb\x06proto3"
+	"used_bytes\x18\x04 \x01(\x03R\tusedBytes\x12/\n" +
+	"\acharges\x18\x05 \x03(\v2\x15.pumalo.policy.ChargeR\acharges\"J\n" +
+	"\x06Charge\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCountB3Z1github.com/pumalo/pumalo/internal/policy/policypbb\x06proto3"
 
 var (
 	file_internal_policy_policypb_policy_proto_rawDescOnce sync.Once
@@ -293,18 +368,20 @@ func file_internal_policy_policypb_policy_proto_rawDescGZIP() []byte {
 	return file_internal_policy_policypb_policy_proto_rawDescData
 }
 
-var file_internal_policy_policypb_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_policy_policypb_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_policy_policypb_policy_proto_goTypes = []any{
 	(*Head)(nil),     // 0: pumalo.policy.Head
 	(*Checkout)(nil), // 1: pumalo.policy.Checkout
 	(*Quota)(nil),    // 2: pumalo.policy.Quota
+	(*Charge)(nil),   // 3: pumalo.policy.Charge
 }
 var file_internal_policy_policypb_policy_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: pumalo.policy.Quota.charges:type_name -> pumalo.policy.Charge
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_policy_policypb_policy_proto_init() }
@@ -318,7 +395,7 @@ func file_internal_policy_policypb_policy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_policy_policypb_policy_proto_rawDesc), len(file_internal_policy_policypb_policy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,15 +114,19 @@ func (x *Accountant) GetAddress() string {
 
 // Delta is a policy.Delta with the index of its commit.
 type Delta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	Directory     []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	Parent        []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
-	User          []byte                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	CurrentBytes  int64                  `protobuf:"zigzag64,5,opt,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
-	HistoryBytes  int64                  `protobuf:"zigzag64,6,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex      uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Directory        []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Parent           []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	User             []byte                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	CurrentBytes     int64                  `protobuf:"zigzag64,5,opt,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
+	HistoryBytes     int64                  `protobuf:"zigzag64,6,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	OtherDirectories []byte                 `protobuf:"bytes,7,opt,name=other_directories,json=otherDirectories,proto3" json:"other_directories,omitempty"` // packed identities
+	Origin           *Origin                `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	NeedsCount       bool                   `protobuf:"varint,9,opt,name=needs_count,json=needsCount,proto3" json:"needs_count,omitempty"`
+	CompletesCharge  bool                   `protobuf:"varint,10,opt,name=completes_charge,json=completesCharge,proto3" json:"completes_charge,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -197,6 +201,86 @@ func (x *Delta) GetHistoryBytes() int64 {
 	return 0
 }
 
+func (x *Delta) GetOtherDirectories() []byte {
+	if x != nil {
+		return x.OtherDirectories
+	}
+	return nil
+}
+
+func (x *Delta) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Delta) GetNeedsCount() bool {
+	if x != nil {
+		return x.NeedsCount
+	}
+	return false
+}
+
+func (x *Delta) GetCompletesCharge() bool {
+	if x != nil {
+		return x.CompletesCharge
+	}
+	return false
+}
+
+type Origin struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Identity        []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	ContentSequence uint64                 `protobuf:"varint,2,opt,name=content_sequence,json=contentSequence,proto3" json:"content_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Origin) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Origin) GetContentSequence() uint64 {
+	if x != nil {
+		return x.ContentSequence
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Deltas        []*Delta               `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
@@ -206,7 +290,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[3]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +302,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[3]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +315,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{3}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetDeltas() []*Delta {
@@ -245,15 +329,21 @@ type Query struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Directories [][]byte               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`
 	// The answer waits for a count of the tree at this commit index or a later one. With zero it waits for none.
-	MinCountIndex uint64 `protobuf:"varint,2,opt,name=min_count_index,json=minCountIndex,proto3" json:"min_count_index,omitempty"`
-	ListsUsers    bool   `protobuf:"varint,3,opt,name=lists_users,json=listsUsers,proto3" json:"lists_users,omitempty"` // of the first directory
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinCountIndex uint64  `protobuf:"varint,2,opt,name=min_count_index,json=minCountIndex,proto3" json:"min_count_index,omitempty"`
+	ListsUsers    bool    `protobuf:"varint,3,opt,name=lists_users,json=listsUsers,proto3" json:"lists_users,omitempty"` // of the first directory
+	Reader        *Reader `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`                            // if set, only what it may list in the directory top counts
+	// These are as in policy.UsageQuery.
+	Origin              *Origin  `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	ExcludedDirectories []byte   `protobuf:"bytes,6,opt,name=excluded_directories,json=excludedDirectories,proto3" json:"excluded_directories,omitempty"` // packed identities
+	UpdatesRecords      bool     `protobuf:"varint,7,opt,name=updates_records,json=updatesRecords,proto3" json:"updates_records,omitempty"`
+	ChargeIndexes       []uint64 `protobuf:"varint,8,rep,packed,name=charge_indexes,json=chargeIndexes,proto3" json:"charge_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[4]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +355,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[4]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +368,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{4}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Query) GetDirectories() [][]byte {
@@ -302,6 +392,109 @@ func (x *Query) GetListsUsers() bool {
 	return false
 }
 
+func (x *Query) GetReader() *Reader {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
+}
+
+func (x *Query) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Query) GetExcludedDirectories() []byte {
+	if x != nil {
+		return x.ExcludedDirectories
+	}
+	return nil
+}
+
+func (x *Query) GetUpdatesRecords() bool {
+	if x != nil {
+		return x.UpdatesRecords
+	}
+	return false
+}
+
+func (x *Query) GetChargeIndexes() []uint64 {
+	if x != nil {
+		return x.ChargeIndexes
+	}
+	return nil
+}
+
+type Reader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Top           []byte                 `protobuf:"bytes,4,opt,name=top,proto3" json:"top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reader) Reset() {
+	*x = Reader{}
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reader) ProtoMessage() {}
+
+func (x *Reader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reader.ProtoReflect.Descriptor instead.
+func (*Reader) Descriptor() ([]byte, []int) {
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Reader) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Reader) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *Reader) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Reader) GetTop() []byte {
+	if x != nil {
+		return x.Top
+	}
+	return nil
+}
+
 // Usage is that of a directory with everything below it, or of one user there.
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +508,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[5]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +520,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[5]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +533,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{5}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Usage) GetName() []byte {
@@ -372,17 +565,20 @@ func (x *Usage) GetSnapshotBytes() int64 {
 }
 
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directories   []*Usage               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`
-	Users         []*Usage               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
-	CountUnixNano int64                  `protobuf:"varint,3,opt,name=count_unix_nano,json=countUnixNano,proto3" json:"count_unix_nano,omitempty"` // zero while the first count is running; the figures then cover only the latest commits
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Directories          []*Usage               `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`
+	Users                []*Usage               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	CountUnixNano        int64                  `protobuf:"varint,3,opt,name=count_unix_nano,json=countUnixNano,proto3" json:"count_unix_nano,omitempty"`                             // zero while the first count is running; the figures then cover only the latest commits
+	IsForReader          bool                   `protobuf:"varint,4,opt,name=is_for_reader,json=isForReader,proto3" json:"is_for_reader,omitempty"`                                   // 0.2.0 ignores the reader
+	OriginBytes          int64                  `protobuf:"varint,5,opt,name=origin_bytes,json=originBytes,proto3" json:"origin_bytes,omitempty"`                                     // the history in the first directory that a restore from the origin would release
+	MissingChargeIndexes []uint64               `protobuf:"varint,6,rep,packed,name=missing_charge_indexes,json=missingChargeIndexes,proto3" json:"missing_charge_indexes,omitempty"` // those of the query that the figures do not include
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[6]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +590,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[6]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +603,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{6}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetDirectories() []*Usage {
@@ -431,6 +627,27 @@ func (x *Answer) GetCountUnixNano() int64 {
 	return 0
 }
 
+func (x *Answer) GetIsForReader() bool {
+	if x != nil {
+		return x.IsForReader
+	}
+	return false
+}
+
+func (x *Answer) GetOriginBytes() int64 {
+	if x != nil {
+		return x.OriginBytes
+	}
+	return 0
+}
+
+func (x *Answer) GetMissingChargeIndexes() []uint64 {
+	if x != nil {
+		return x.MissingChargeIndexes
+	}
+	return nil
+}
+
 type DiskUsage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Total          *Usage                 `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"` // its name is the path
@@ -443,7 +660,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[7]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +672,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[7]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +685,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{7}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskUsage) GetTotal() *Usage {
@@ -510,7 +727,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[8]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +739,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[8]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +752,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{8}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuotaStatus) GetPath() []byte {
@@ -568,7 +785,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[9]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +797,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[9]
+	mi := &file_internal_quota_quotapb_quota_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +810,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{9}
+	return file_internal_quota_quotapb_quota_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuotaList) GetQuotas() []*QuotaStatus {
@@ -612,30 +829,52 @@ const file_internal_quota_quotapb_quota_proto_rawDesc = "" +
 	"\n" +
 	"Accountant\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xbe\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe5\x02\n" +
 	"\x05Delta\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\fR\x06parent\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\fR\x04user\x12#\n" +
 	"\rcurrent_bytes\x18\x05 \x01(\x12R\fcurrentBytes\x12#\n" +
-	"\rhistory_bytes\x18\x06 \x01(\x12R\fhistoryBytes\"5\n" +
+	"\rhistory_bytes\x18\x06 \x01(\x12R\fhistoryBytes\x12+\n" +
+	"\x11other_directories\x18\a \x01(\fR\x10otherDirectories\x12,\n" +
+	"\x06origin\x18\b \x01(\v2\x14.pumalo.quota.OriginR\x06origin\x12\x1f\n" +
+	"\vneeds_count\x18\t \x01(\bR\n" +
+	"needsCount\x12)\n" +
+	"\x10completes_charge\x18\n" +
+	" \x01(\bR\x0fcompletesCharge\"O\n" +
+	"\x06Origin\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"5\n" +
 	"\x06Report\x12+\n" +
-	"\x06deltas\x18\x01 \x03(\v2\x13.pumalo.quota.DeltaR\x06deltas\"r\n" +
+	"\x06deltas\x18\x01 \x03(\v2\x13.pumalo.quota.DeltaR\x06deltas\"\xd1\x02\n" +
 	"\x05Query\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12&\n" +
 	"\x0fmin_count_index\x18\x02 \x01(\x04R\rminCountIndex\x12\x1f\n" +
 	"\vlists_users\x18\x03 \x01(\bR\n" +
-	"listsUsers\"\x8c\x01\n" +
+	"listsUsers\x12,\n" +
+	"\x06reader\x18\x04 \x01(\v2\x14.pumalo.quota.ReaderR\x06reader\x12,\n" +
+	"\x06origin\x18\x05 \x01(\v2\x14.pumalo.quota.OriginR\x06origin\x121\n" +
+	"\x14excluded_directories\x18\x06 \x01(\fR\x13excludedDirectories\x12'\n" +
+	"\x0fupdates_records\x18\a \x01(\bR\x0eupdatesRecords\x12%\n" +
+	"\x0echarge_indexes\x18\b \x03(\x04R\rchargeIndexes\"V\n" +
+	"\x06Reader\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x10\n" +
+	"\x03top\x18\x04 \x01(\fR\x03top\"\x8c\x01\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rcurrent_bytes\x18\x02 \x01(\x03R\fcurrentBytes\x12#\n" +
 	"\rhistory_bytes\x18\x03 \x01(\x03R\fhistoryBytes\x12%\n" +
-	"\x0esnapshot_bytes\x18\x04 \x01(\x03R\rsnapshotBytes\"\x92\x01\n" +
+	"\x0esnapshot_bytes\x18\x04 \x01(\x03R\rsnapshotBytes\"\x8f\x02\n" +
 	"\x06Answer\x125\n" +
 	"\vdirectories\x18\x01 \x03(\v2\x13.pumalo.quota.UsageR\vdirectories\x12)\n" +
 	"\x05users\x18\x02 \x03(\v2\x13.pumalo.quota.UsageR\x05users\x12&\n" +
-	"\x0fcount_unix_nano\x18\x03 \x01(\x03R\rcountUnixNano\"\xc6\x01\n" +
+	"\x0fcount_unix_nano\x18\x03 \x01(\x03R\rcountUnixNano\x12\"\n" +
+	"\ris_for_reader\x18\x04 \x01(\bR\visForReader\x12!\n" +
+	"\forigin_bytes\x18\x05 \x01(\x03R\voriginBytes\x124\n" +
+	"\x16missing_charge_indexes\x18\x06 \x03(\x04R\x14missingChargeIndexes\"\xc6\x01\n" +
 	"\tDiskUsage\x12)\n" +
 	"\x05total\x18\x01 \x01(\v2\x13.pumalo.quota.UsageR\x05total\x12;\n" +
 	"\x0esubdirectories\x18\x02 \x03(\v2\x13.pumalo.quota.UsageR\x0esubdirectories\x12)\n" +
@@ -662,32 +901,37 @@ func file_internal_quota_quotapb_quota_proto_rawDescGZIP() []byte {
 	return file_internal_quota_quotapb_quota_proto_rawDescData
 }
 
-var file_internal_quota_quotapb_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_quota_quotapb_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_quota_quotapb_quota_proto_goTypes = []any{
 	(*Empty)(nil),       // 0: pumalo.quota.Empty
 	(*Accountant)(nil),  // 1: pumalo.quota.Accountant
 	(*Delta)(nil),       // 2: pumalo.quota.Delta
-	(*Report)(nil),      // 3: pumalo.quota.Report
-	(*Query)(nil),       // 4: pumalo.quota.Query
-	(*Usage)(nil),       // 5: pumalo.quota.Usage
-	(*Answer)(nil),      // 6: pumalo.quota.Answer
-	(*DiskUsage)(nil),   // 7: pumalo.quota.DiskUsage
-	(*QuotaStatus)(nil), // 8: pumalo.quota.QuotaStatus
-	(*QuotaList)(nil),   // 9: pumalo.quota.QuotaList
+	(*Origin)(nil),      // 3: pumalo.quota.Origin
+	(*Report)(nil),      // 4: pumalo.quota.Report
+	(*Query)(nil),       // 5: pumalo.quota.Query
+	(*Reader)(nil),      // 6: pumalo.quota.Reader
+	(*Usage)(nil),       // 7: pumalo.quota.Usage
+	(*Answer)(nil),      // 8: pumalo.quota.Answer
+	(*DiskUsage)(nil),   // 9: pumalo.quota.DiskUsage
+	(*QuotaStatus)(nil), // 10: pumalo.quota.QuotaStatus
+	(*QuotaList)(nil),   // 11: pumalo.quota.QuotaList
 }
 var file_internal_quota_quotapb_quota_proto_depIdxs = []int32{
-	2, // 0: pumalo.quota.Report.deltas:type_name -> pumalo.quota.Delta
-	5, // 1: pumalo.quota.Answer.directories:type_name -> pumalo.quota.Usage
-	5, // 2: pumalo.quota.Answer.users:type_name -> pumalo.quota.Usage
-	5, // 3: pumalo.quota.DiskUsage.total:type_name -> pumalo.quota.Usage
-	5, // 4: pumalo.quota.DiskUsage.subdirectories:type_name -> pumalo.quota.Usage
-	5, // 5: pumalo.quota.DiskUsage.users:type_name -> pumalo.quota.Usage
-	8, // 6: pumalo.quota.QuotaList.quotas:type_name -> pumalo.quota.QuotaStatus
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: pumalo.quota.Delta.origin:type_name -> pumalo.quota.Origin
+	2,  // 1: pumalo.quota.Report.deltas:type_name -> pumalo.quota.Delta
+	6,  // 2: pumalo.quota.Query.reader:type_name -> pumalo.quota.Reader
+	3,  // 3: pumalo.quota.Query.origin:type_name -> pumalo.quota.Origin
+	7,  // 4: pumalo.quota.Answer.directories:type_name -> pumalo.quota.Usage
+	7,  // 5: pumalo.quota.Answer.users:type_name -> pumalo.quota.Usage
+	7,  // 6: pumalo.quota.DiskUsage.total:type_name -> pumalo.quota.Usage
+	7,  // 7: pumalo.quota.DiskUsage.subdirectories:type_name -> pumalo.quota.Usage
+	7,  // 8: pumalo.quota.DiskUsage.users:type_name -> pumalo.quota.Usage
+	10, // 9: pumalo.quota.QuotaList.quotas:type_name -> pumalo.quota.QuotaStatus
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_quota_quotapb_quota_proto_init() }
@@ -701,7 +945,7 @@ func file_internal_quota_quotapb_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_quota_quotapb_quota_proto_rawDesc), len(file_internal_quota_quotapb_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,8 @@ import (
 const (
 	// CopyCount is the number of distinct peers that store each block.
 	CopyCount = 3
+	// AlwaysOnCopyCount of them are always on, as far as such peers exist and have space.
+	AlwaysOnCopyCount = 2
 
 	// DefaultBits is the default length of the hash prefix that selects a bucket.
 	DefaultBits = 12

@@ -8,15 +8,16 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
 
-// RecreateUnreachableBuckets gives new, empty members to each bucket without a reachable holder, and returns the number
-// of those buckets. It does nothing in a cluster that is not initialized.
+// RecreateUnreachableBuckets gives new, empty members to each bucket without a reachable member, and returns the number
+// of those buckets. A substitute does not count, because it withdraws once its blocks are collected. It does nothing in a
+// cluster that is not initialized.
 func (r *Reporter) RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error) {
 	summary, err := r.collectReplies(ctx)
 	if err != nil || !summary.isClusterInitialized {
 		return 0, err
 	}
-	unreachable := summary.listUnreachableBuckets()
-	return len(unreachable), r.Placer.RecreateBuckets(ctx, unreachable)
+	vacant := summary.listVacantBuckets()
+	return len(vacant), r.Placer.RecreateBuckets(ctx, vacant)
 }
 
 // AcceptLoss declares that the absent holders will not return: it creates the unreachable buckets again, and makes the
@@ -27,7 +28,7 @@ func (r *Reporter) AcceptLoss(ctx context.Context) error {
 		return err
 	}
 	lost := summary.listLostBuckets()
-	if err := r.Placer.RecreateBuckets(ctx, summary.listUnreachableBuckets()); err != nil {
+	if err := r.Placer.RecreateBuckets(ctx, summary.listVacantBuckets()); err != nil {
 		return err
 	}
 	if err := r.markContinuous(ctx, lost); err != nil {

@@ -75,8 +75,8 @@ type ClusterStatus struct {
 	UnderReplicatedBucketCount int
 	// DeferredBucketCount of those have an always-on member and are archived, and wait for their absent members.
 	DeferredBucketCount int
-	// WithoutAlwaysOnBucketCount buckets have no complete member that is always on.
-	WithoutAlwaysOnBucketCount int
+	// WithoutAlwaysOnBucketCount buckets have no complete member that is always on, and OneAlwaysOnBucketCount have only one.
+	WithoutAlwaysOnBucketCount, OneAlwaysOnBucketCount int
 	// UnreachableBucketCount buckets have no reachable holder.
 	UnreachableBucketCount int
 	// RecreatedBucketCount buckets have reachable holders, but only ones that began after all members had gone, so
@@ -134,8 +134,8 @@ type replySummary struct {
 }
 
 type bucketSummary struct {
-	completeMembers                                                []*peers.Peer
-	isMoving, hasContinuousMember, hasUnverifiedMember, isDeferred bool
+	completeMembers                                                                          []*peers.Peer
+	isMoving, hasMember, hasSubstitute, hasContinuousMember, hasUnverifiedMember, isDeferred bool
 }
 
 func (s *bucketSummary) isUnreachable() bool { return len(s.completeMembers) == 0 && !s.isMoving }
@@ -164,6 +164,11 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 			counted.completeMembers = append(counted.completeMembers, sender)
 		} else {
 			counted.isMoving = true
+		}
+		if _, isPartial := slices.BinarySearch(message.PartialBuckets, uint32(b)); isPartial {
+			counted.hasSubstitute = true
+		} else {
+			counted.hasMember = true
 		}
 		if _, isDiscontinuous := slices.BinarySearch(message.DiscontinuousBuckets, uint32(b)); !isDiscontinuous {
 			counted.hasContinuousMember = true
@@ -194,8 +199,11 @@ func (c *replySummary) buildStatus() ClusterStatus {
 	copysets := map[peers.SetKey]struct{}{}
 	for _, counted := range c.buckets[:status.BucketCount] {
 		members := counted.completeMembers
-		if !peers.HasAlwaysOn(members) {
+		switch c.config.Peers.CountAlwaysOnCopies(members) {
+		case 0:
 			status.WithoutAlwaysOnBucketCount++
+		case 1:
+			status.OneAlwaysOnBucketCount++
 		}
 		if counted.isUnreachable() {
 			status.UnreachableBucketCount++
@@ -228,6 +236,11 @@ func (c *replySummary) listUnreachableBuckets() []bucket.Number {
 	return sliceutil.Filter(c.listLostBuckets(), func(b bucket.Number) bool { return c.buckets[b].isUnreachable() })
 }
 
+// listVacantBuckets returns the unreachable buckets, and those that only substitutes hold.
+func (c *replySummary) listVacantBuckets() []bucket.Number {
+	return sliceutil.Filter(c.listLostBuckets(), func(b bucket.Number) bool { return !c.buckets[b].hasMember })
+}
+
 // listLostBuckets returns the unreachable, recreated and unverified buckets.
 func (c *replySummary) listLostBuckets() []bucket.Number {
 	return sliceutil.Filter(c.config.Layout.ListBuckets()[:c.status.BucketCount], func(b bucket.Number) bool { return !c.buckets[b].hasContinuousMember })
@@ -243,6 +256,7 @@ func (r *Reporter) handleStatus(context.Context, []byte) []byte {
 		DiscontinuousBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool {
 			return held.State != bucket.None && !held.IsContinuous
 		})),
+		PartialBuckets:    bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State == bucket.Partial })),
 		DeferredBuckets:   bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && held.IsRepairDeferred })),
 		UnverifiedBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets((*holdings.Holding).IsUnverified)),
 		QuarantinedHashes: replicationpb.EncodeHashes(r.listQuarantinedHashes()),

@@ -3,6 +3,7 @@ package clusterstatus
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -45,7 +46,7 @@ func (r *Reporter) RunVerificationLoop(ctx context.Context, pollInterval time.Du
 }
 
 // findBucketsToVerify returns the buckets without a continuous member, if this peer is the verifier and every bucket has a
-// holder.
+// holder. It omits those with a substitute, whose blocks pass the check although the members may lack them.
 func (r *Reporter) findBucketsToVerify(ctx context.Context) (lost []bucket.Number, isDue bool) {
 	if _, isVerifier := r.Overlay.GetNextHop(verifierKey); !isVerifier {
 		return nil, false
@@ -54,6 +55,6 @@ func (r *Reporter) findBucketsToVerify(ctx context.Context) (lost []bucket.Numbe
 	if err != nil || !summary.isClusterInitialized || len(summary.listUnreachableBuckets()) > 0 {
 		return nil, false
 	}
-	lost = summary.listLostBuckets()
+	lost = slices.DeleteFunc(summary.listLostBuckets(), func(b bucket.Number) bool { return summary.buckets[b].hasSubstitute })
 	return lost, len(lost) > 0
 }

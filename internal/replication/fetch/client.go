@@ -4,6 +4,8 @@ package fetch
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -14,8 +16,11 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/delta"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -26,9 +31,13 @@ type Config struct {
 	Transport rpc.Transport
 	Overlay   *overlay.Node
 	Peers     *peers.Table
+	Registry  PeerRegistry
 	Locator   *locator.Locator
 	Store     *blockstore.Store
 	Cache     *blockcache.Cache
+	Chunks    *delta.Index
+	Fence     *purgefence.Fence
+	Throttle  *throttle.Throttle
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 
@@ -37,7 +46,7 @@ type Config struct {
 	// GetCompleteness tells what it proves that this peer lacks a block of a bucket.
 	GetCompleteness func(b bucket.Number) (isComplete, isRecreated bool)
 	// Reconstruct returns verified blocks from the archive, and nil for each that it cannot decode.
-	Reconstruct func(ctx context.Context, hashes []id.Hash) [][]byte
+	Reconstruct func(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token)
 
 	ServeBytesPerSecond int64
 }
@@ -48,27 +57,48 @@ type Client struct {
 	metrics *metrics
 	server  *server
 	cutter  *sliceCutter
+	codec   *codec
 
-	fetches        fetchTable
+	loads          loadTable
+	swarm          *swarmDriver
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
+	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
 	prefetches     prefetchQueue
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
-	upstreams      upstreamSet
+	searches       searchQueue
 	outage         outage
+	rebuilds       rebuildPolicy
+	compression    compressionPolicy
+
+	compressedBlocks, chunkLists encodingCache
+	// uncachedCount counts the results that the fence has kept out of the cache.
+	uncachedCount atomic.Int64
+	// receivedCount counts the results that readers have received from other peers.
+	receivedCount atomic.Int64
 }
 
 // New returns a Client, and answers the reads of other peers on config.Transport.
 func New(config Config) *Client {
 	c := &Client{
-		Config: config, metrics: newMetrics(config.Metrics),
+		Config: config, metrics: newMetrics(config.Metrics), codec: newCodec(),
+		compressedBlocks: encodingCache{capacity: compressedBlockCount}, chunkLists: encodingCache{capacity: chunkListCount},
 		cutter:        &sliceCutter{store: config.Store},
 		hedgeSlots:    semaphore.NewWeighted(maxSpeculativeHedges),
 		searchLimiter: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+		searches:      searchQueue{byTimeout: map[time.Duration]*search{}},
 	}
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)
 	}
-	c.server = startServer(c)
+	c.server, c.swarm = startServer(c), startSwarmDriver(c)
 	return c
+}
+
+// ClearCache empties the cache, and forgets all that was derived from its blocks.
+func (c *Client) ClearCache(ctx context.Context) error {
+	defer c.compressedBlocks.clear()
+	defer c.chunkLists.clear()
+	defer c.Chunks.Clear()
+	return c.Cache.Clear(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -16,36 +17,68 @@ import (
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
-	request.Reader = c.Peers.Self.Encoded
+	if target.mode != replicationpb.ModeNeighbor && !fetches[0].isScan {
+		request.Reader = c.Peers.Self.Encoded
+	}
+	request.AcceptsChunkLists = c.shouldRequestChunkLists(fetches)
 	startTime := c.Peers.GetUptime()
 	for _, f := range fetches {
-		if !target.mode.IsForReader() {
-			f.beginRequest(startTime)
-			defer f.endRequest(startTime)
-		}
+		f.beginRequest(startTime)
+		defer f.endRequest(startTime)
 	}
-	results, err := c.CallFetch(ctx, target.source, request)
-	c.updateUpstreams(target, results)
+	target.source.PendingReadCount.Add(1)
+	response, err := c.callReaderFetch(ctx, target.source, request, fetches[0].isScan)
+	target.source.PendingReadCount.Add(-1)
+	var declined []*load
+	var rebuilds []*rebuild
 	for index, f := range fetches {
 		switch {
 		case err != nil:
 			c.recordFetchFailure(ctx, target, f)
-		case results[index].IsDeferred:
+		case response.Results[index].IsDeferred:
 			deferred = append(deferred, f)
+		case response.Results[index].IsDeclined && target.mode.MayDecline():
+			f.isDeclined.Store(true)
+			declined = append(declined, f.load)
+		case len(response.Results[index].ChunkList) > 0 && request.AcceptsChunkLists:
+			rebuilds = append(rebuilds, &rebuild{fetch: f, chunkList: response.Results[index].ChunkList})
 		default:
-			c.applyFetchResult(ctx, target, f, results[index])
+			c.applyFetchResult(ctx, target, f, response.Results[index], purgefence.DecodeToken(response.PurgeToken))
 		}
+	}
+	if err == nil && request.Reader != nil {
+		c.swarm.recordHolderAnswer(declined, response.Readers)
+	}
+	if len(rebuilds) > 0 {
+		deferred = append(deferred, c.rebuildBlocks(ctx, target, rebuilds, purgefence.DecodeToken(response.PurgeToken))...)
 	}
 	return deferred, err
 }
 
-func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult) {
-	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
-	case !result.IsFound && target.mode == replicationpb.ModeUpstream:
-		c.metrics.upstreamMisses.Inc()
-	case result.IsHot && target.mode == replicationpb.ModeDeclineHot:
-		c.divertFetch(f, c.Peers.DecodeOptionalPeer(result.Relay))
-		f.allowRetry(target.source)
+// callReaderFetch is callFetch whose results may be compressed.
+func (c *Client) callReaderFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest, isScan bool,
+) (*replicationpb.FetchResponse, error) {
+	size, isRemote := 0, source != c.Peers.Self
+	request.AcceptsCompression = isRemote && c.compression.shouldCompress(c.Peers.GetUptime())
+	response, err := c.callFetch(ctx, source, request)
+	for _, result := range response.GetResults() {
+		size += result.CountPayloadBytes()
+	}
+	if !isScan {
+		c.metrics.peerReadBytes.Add(float64(size))
+	}
+	if isRemote {
+		c.compression.recordResponse(c.Peers.GetUptime(), size)
+	}
+	return response, err
+}
+
+func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult,
+	token purgefence.Token,
+) {
+	switch answer := blockslice.NewAnswer(f.Request, c.codec.decodeData(result), result.Proof); {
+	case !result.IsFound && target.mode == replicationpb.ModeNeighbor:
+		c.metrics.neighborMisses.Inc()
 	case result.IsBucketComplete:
 		f.recordDenial(target.source, result)
 	case !result.IsFound:
@@ -54,24 +87,39 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, target, f)
 	default:
-		if target.mode == replicationpb.ModeUpstream {
-			c.metrics.upstreamHits.Inc()
+		c.metrics.recordHit(target)
+		if result.IsCompressed && answer.IsWhole() && !f.isScan {
+			c.compressedBlocks.getOrAdd(f.Hash, func() []byte { return slices.Clone(result.Data) })
 		}
-		c.finishFromPeers(f, answer)
+		c.finishFromPeers(f, answer, token)
 	}
 }
 
 // finishFromPeers finishes f with a verified result from other peers.
-func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice) {
+func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgefence.Token) {
 	if !f.isScan {
-		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
-		result = c.Cache.Put(f.Hash, result)
+		c.receivedCount.Add(1)
+		c.Throttle.RecordForeground(result.GetEncodedSize())
+		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
-	c.fetches.finishFetch(f, result, nil)
+	c.finishLoad(f.load, result, nil)
+}
+
+// putThroughFence returns the result of put, or else content, which the reader may then use but no cache may keep.
+func (c *Client) putThroughFence(put func(id.Hash, blockslice.Slice) blockslice.Slice, hash id.Hash, content blockslice.Slice,
+	token purgefence.Token,
+) blockslice.Slice {
+	write := c.Fence.BeginWrite()
+	defer write.End()
+	if !write.Admits(token, hash, 0) {
+		c.uncachedCount.Add(1)
+		return content
+	}
+	return put(hash, content)
 }
 
 func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if target.mode.IsForReader() {
+	if target.mode == replicationpb.ModeNeighbor {
 		return
 	}
 	if ctx.Err() == nil {
@@ -97,8 +145,18 @@ func (c *Client) verifySlice(source *peers.Peer, hash id.Hash, answer blockslice
 }
 
 // CallFetch returns a result for each of the request's hashes. At least one is not deferred.
-func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest) (_ []*replicationpb.FetchResult, err error) {
-	response := &replicationpb.FetchResponse{}
+func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
+) ([]*replicationpb.FetchResult, purgefence.Token, error) {
+	response, err := c.callFetch(ctx, source, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
+}
+
+func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
+) (response *replicationpb.FetchResponse, err error) {
+	response = &replicationpb.FetchResponse{}
 	if source == c.Peers.Self {
 		response, err = c.server.handleFetch(ctx, nil, request)
 	} else {
@@ -111,5 +169,5 @@ func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *rep
 	if count, hashCount := len(response.Results), len(request.Hashes)/replicationpb.HashSize; count != hashCount || !slices.ContainsFunc(response.Results, isAnswered) {
 		return nil, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
 	}
-	return response.Results, nil
+	return response, nil
 }

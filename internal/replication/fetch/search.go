@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,24 +11,25 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
 
 const (
-	// searchesPerSecond limits the multicasts of one peer, each of which reaches every other.
-	searchesPerSecond = 10
-	searchTimeout     = 5 * time.Second
+	searchTimeout = 5 * time.Second
 
 	// scanTimeout is how long a scan is retried while the holders of its block do not answer.
 	scanTimeout     = 10 * time.Second
 	fetchRetryDelay = 100 * time.Millisecond
+
+	// overlayMergeTime is the uptime before which an unproved absence ends no read. Peers that start together may form
+	// several overlays, which hide a block's fragments until they have merged.
+	overlayMergeTime = 5 * time.Second
 )
 
-// fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks the archive and every
-// peer.
+// fetchFromPeers finishes each of fetches that no holder declines. A miss at the holders proves nothing, so it then asks
+// the archive and every peer.
 func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 	var withHolder, withoutHolder []*fetch
 	for _, f := range fetches {
@@ -67,9 +69,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 	c.fetchFromHolders(ctx, selectUnfinished(fetches))
 	for len(selectUnfinished(fetches)) > 0 && c.Lifetime.Err() == nil && group.reconstructLock.Acquire(ctx, 1) == nil {
 		group.reconstructBlocks(ctx)
-		for batch := range slices.Chunk(selectUnfinished(fetches), replicationpb.MaxHashesPerRequest) {
-			c.fetchByMulticast(ctx, batch)
-		}
+		searches := c.fetchByMulticast(ctx, selectUnfinished(fetches))
 		// A block that was handed over during the multicast may have evaded it, and is now at the members.
 		c.fetchFromHolders(ctx, selectUnfinished(fetches))
 		if ctx.Err() != nil {
@@ -77,8 +77,9 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		}
 		elapsed := c.Peers.GetUptime() - group.startTime
 		for _, f := range selectUnfinished(fetches) {
-			if err := f.endRound(); err != nil {
-				c.fetches.failFetch(f, err)
+			isStarting := c.Peers.GetUptime() < overlayMergeTime
+			if err := f.endRound(searches[f]); err != nil && (!isStarting || errkind.Of(err) == errkind.NotFound) {
+				c.failFetch(f, err)
 			} else if f.isScan && elapsed >= scanTimeout {
 				c.failAtTimeout(f)
 			}
@@ -87,24 +88,25 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 			goroutine.Sleep(ctx, goroutine.AddJitter(fetchRetryDelay+elapsed/4))
 		}
 	}
-	for _, f := range fetches {
-		c.fetches.failFetch(f, errFetchAbandoned)
+	for _, f := range selectUnfinished(fetches) {
+		c.failFetch(f, errLoadAbandoned)
 	}
 }
 
 // endRound returns the result of f if the round has shown that its block is absent. If some holder did not answer, the
 // last copy may be on a peer that the overlay has yet to find again after a partition, so that result waits for the
 // timeout.
-func (f *fetch) endRound() error {
+func (f *fetch) endRound(s *search) error {
+	err := f.newAbsenceError()
+	if errkind.Of(err) == errkind.NotFound && !f.isScan {
+		err = cmp.Or(f.checkAbsence(s), err)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.absenceError = nil; f.isLocatedAtRoots && f.isDeniedByMember && f.failureCount < bucket.CopyCount {
-		f.absenceError = f.newAbsenceErrorLocked()
-	}
-	if f.failureCount > 0 {
+	if f.absenceError = err; f.failureCount > 0 {
 		return nil
 	}
-	return f.absenceError
+	return err
 }
 
 // failAtTimeout finishes f with the result of its last complete round.
@@ -115,45 +117,37 @@ func (c *Client) failAtTimeout(f *fetch) {
 	if err == nil {
 		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.Hash, c.Layout.GetBucket(f.Hash))
 	}
-	c.fetches.failFetch(f, err)
+	c.failFetch(f, err)
 }
 
-// newAbsenceErrorLocked describes an absent block. In a recreated bucket, that is no proof that it does not exist, but a scan
-// must continue past it.
-func (f *fetch) newAbsenceErrorLocked() error {
+// newAbsenceError returns nil unless the holders of the round lack the block. In a recreated bucket, that is no proof that it
+// does not exist, but a scan must continue past it.
+func (f *fetch) newAbsenceError() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isLocatedAtRoots || !f.isDeniedByMember || f.failureCount >= bucket.CopyCount {
+		return nil
+	}
 	if f.isDeniedByContinuousMember || f.isScan {
 		return errkind.NotFound.Errorf("block %s is on no reachable peer", f.Hash)
 	}
 	return errkind.Unavailable.Errorf("block %s is on no reachable peer, and all former holders of its bucket are absent", f.Hash)
 }
 
-// fetchByMulticast asks every peer for the blocks, and fetches them from those that have them.
-func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) {
-	locations := c.searchBlocks(ctx, fetches)
-	for _, f := range fetches {
-		f.startRound(locations[f.Hash], true)
-	}
-	c.fetchFromUntried(ctx, fetches, 0)
-}
-
-// searchBlocks returns the peers that answer a multicast for each block.
-func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch) map[id.Hash][]locator.Location {
-	if !goroutine.WaitForTokens(ctx, c.searchLimiter, 1) {
-		return nil
-	}
-	c.metrics.searches.Inc()
-	searchCtx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
-	result, err := c.Overlay.Multicast(searchCtx, replicationpb.SearchTopic, replicationpb.EncodeHashes(listHashes(fetches)))
-	if err != nil {
-		c.Logger.Debug("cannot search for blocks", "error", err)
-	}
-	locations := map[id.Hash][]locator.Location{}
-	for _, reply := range result.Replies {
-		hashes, _ := replicationpb.DecodeHashes(reply.Payload) // a malformed reply names no block
-		for _, hash := range hashes {
-			locations[hash] = append(locations[hash], locator.Location{Peer: c.Peers.GetPeer(reply.Contact), State: bucket.Partial})
+// fetchByMulticast asks every peer for the blocks, and fetches them from those that have them. It returns the search of each
+// fetch, unless ctx has ended.
+func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) map[*fetch]*search {
+	searches := map[*fetch]*search{}
+	for batch := range slices.Chunk(fetches, replicationpb.MaxHashesPerRequest) {
+		s := c.searchBlocks(ctx, batch, searchTimeout)
+		if s == nil {
+			return nil
 		}
+		for _, f := range batch {
+			searches[f] = s
+			f.startRound(s.locations[f.Hash], true)
+		}
+		c.fetchFromUntried(ctx, batch, 0)
 	}
-	return locations
+	return searches
 }

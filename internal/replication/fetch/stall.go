@@ -25,6 +25,8 @@ const (
 	// readTimeout is how long a stalled read is retried. For a block that has no source left, it counts from the start of
 	// the outage, so a file's blocks and the kernel's repetition of a failed read do not each wait for it.
 	readTimeout = 8 * time.Second
+	// maxCongestionDelay limits how long slow answers to other requests postpone a group's stall.
+	maxCongestionDelay = 15 * time.Second
 	// reconstructionTimeout is shorter than the archive's own, which shows whether the archive has given up by itself.
 	reconstructionTimeout = 4 * time.Second
 
@@ -60,10 +62,14 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
 	defer cancel()
-	for index, data := range g.client.Reconstruct(ctx, listHashes(fetches)) {
+	blocks, tokens := g.client.Reconstruct(ctx, listHashes(fetches))
+	for index, data := range blocks {
 		if data != nil {
 			g.client.extendOutage(g.client.Peers.GetUptime())
-			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data))
+			if !fetches[index].isScan {
+				g.client.metrics.peerReadBytes.Add(float64(len(data)))
+			}
+			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data), tokens[index])
 		}
 	}
 	g.reconstructEndTime = time.Now()
@@ -93,6 +99,8 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 		if len(fetches) < previousCount {
 			progressTime = now
 		}
+		// An answer that was slow, and yet ahead of its hedges, shows that the links are congested. More requests would only add to that.
+		progressTime = max(progressTime, min(time.Duration(c.slowAnswerTime.Load()), g.startTime+maxCongestionDelay))
 		stalledFor := now - progressTime
 		if stalledFor >= stallDelay || g.isArchiveExhausted.Load() && c.outage.hasTimedOut(now) {
 			if g.reconstructLock.TryAcquire(1) {
@@ -124,7 +132,7 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 // have not found the block, and every holder lacks it or, if no survey has reached it either, is down.
 func (g *fetchGroup) hasNoSourceLeft(f *fetch, now time.Duration) bool {
 	c, b := g.client, g.client.Layout.GetBucket(f.Hash)
-	return c.outage.hasTimedOut(now) && g.isArchiveExhausted.Load() && g.hasSearchedCaches.Load() &&
+	return c.outage.hasTimedOut(now) && !f.mayBeLost() && g.isArchiveExhausted.Load() && g.hasSearchedCaches.Load() &&
 		!slices.ContainsFunc(c.outage.getHolders(b), func(holder *peers.Peer) bool { return !f.isDeniedBy(holder) }) &&
 		!slices.ContainsFunc(c.Locator.GetLocations(b), func(holder locator.Location) bool { return !c.Peers.IsDown(holder.Peer) && !f.isDeniedBy(holder.Peer) })
 }
@@ -135,9 +143,11 @@ func (g *fetchGroup) searchPastSilentPeers(ctx context.Context) {
 	c := g.client
 	for timeout := firstSurveyTimeout; timeout <= maximumSurveyTimeout && ctx.Err() == nil; timeout *= 2 {
 		for batch := range slices.Chunk(c.selectWithoutHolder(selectUnfinished(g.fetches), c.Peers.GetUptime()), replicationpb.MaxHashesPerRequest) {
-			searchCtx, cancel := context.WithTimeout(ctx, timeout)
-			locations, bySource := c.searchBlocks(searchCtx, batch), map[*peers.Peer][]*fetch{}
-			cancel()
+			s := c.searchBlocks(ctx, batch, timeout)
+			if s == nil {
+				break
+			}
+			locations, bySource := s.locations, map[*peers.Peer][]*fetch{}
 			for _, f := range selectUnfinished(batch) {
 				if index := slices.IndexFunc(locations[f.Hash], func(found locator.Location) bool { return f.isUntried(found.Peer) && !c.Peers.IsDown(found.Peer) }); index >= 0 {
 					source := locations[f.Hash][index].Peer
@@ -166,7 +176,7 @@ func (c *Client) requestFromSources(ctx context.Context, bySource map[*peers.Pee
 	goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
 		for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
 			for len(remaining) > 0 {
-				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
+				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServe}, remaining) // the other attempts continue
 			}
 		}
 	})

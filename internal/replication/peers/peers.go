@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -29,6 +31,8 @@ type Peer struct {
 	overlay.Contact
 	Encoded                   *replicationpb.Contact
 	ReadBackoff, WriteBackoff Backoff
+	// PendingReadCount is the number of this node's requests for blocks that the peer has not answered.
+	PendingReadCount atomic.Int32
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
@@ -72,6 +76,9 @@ func (t *Table) GetPeer(contact overlay.Contact) *Peer {
 	if known := t.findPeer(contact); known != nil {
 		return known
 	}
+	// A contact from a bulk message aliases its frame.
+	contact.Name, contact.Address = strings.Clone(contact.Name), strings.Clone(contact.Address)
+	contact.Zone, contact.Machine = strings.Clone(contact.Zone), strings.Clone(contact.Machine)
 	created := &Peer{Contact: contact, Encoded: encodeContact(contact)}
 	byContact, reference := t.byContact, weak.Make(created)
 	byContact.Store(contact, reference)
@@ -112,9 +119,20 @@ func (t *Table) CountCopies(holders []*Peer) int {
 // GetUptime is the monotonic clock of this peer's replication.
 func (t *Table) GetUptime() time.Duration { return time.Since(t.startTime) }
 
-// HasAlwaysOn reports whether one of holders is always on.
-func HasAlwaysOn(holders []*Peer) bool {
-	return slices.ContainsFunc(holders, func(holder *Peer) bool { return holder.IsAlwaysOn.Load() })
+// CountAlwaysOnCopies is CountCopies of the always-on holders, up to bucket.AlwaysOnCopyCount.
+func (t *Table) CountAlwaysOnCopies(holders []*Peer) int {
+	counted := make([]*Peer, 0, bucket.AlwaysOnCopyCount)
+	for _, holder := range holders {
+		if len(counted) < cap(counted) && holder.IsAlwaysOn.Load() && t.IsIndependent(holder, counted) {
+			counted = append(counted, holder)
+		}
+	}
+	return len(counted)
+}
+
+// LacksAlwaysOnCopy reports whether fewer than bucket.AlwaysOnCopyCount independent holders are always on.
+func (t *Table) LacksAlwaysOnCopy(holders []*Peer) bool {
+	return t.CountAlwaysOnCopies(holders) < bucket.AlwaysOnCopyCount
 }
 
 // Compare orders peers by node ID.

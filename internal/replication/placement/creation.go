@@ -95,7 +95,7 @@ func (p *Placer) createBuckets(ctx context.Context, buckets []bucket.Number, onl
 	return p.recruitFirstMembers(ctx, vacant, isInitialized, candidates)
 }
 
-// RecreateBuckets gives new, empty members to buckets of which no holder is reachable, although some may still be
+// RecreateBuckets gives new, empty members to buckets of which no member is reachable, although some may still be
 // published.
 func (p *Placer) RecreateBuckets(ctx context.Context, buckets []bucket.Number) error {
 	// A sample for each few member sets spreads many buckets over more peers than one sample has.

@@ -4,6 +4,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,8 @@ type Placer struct {
 	placementLock      *semaphore.Weighted // held while this peer creates or moves buckets
 	recruitmentWarning rate.Sometimes
 	rebalancedBytes    prometheus.Counter
+
+	alwaysOnWithSpace atomic.Pointer[[]*peers.Peer] // as of the last sample of RunAlwaysOnLoop
 }
 
 // New returns a Placer that answers requests on config.Transport.

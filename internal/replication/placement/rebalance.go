@@ -81,7 +81,9 @@ func (p *Placer) isUnderloaded(candidates []*candidate) bool {
 	own := p.getLoad()
 	var bucketCount, usableBytes float64
 	for _, c := range candidates {
-		bucketCount, usableBytes = bucketCount+float64(c.load.BucketCount), usableBytes+getUsableBytes(c.load)
+		if own.IsAlwaysOn || !c.load.IsAlwaysOn { // always-on peers have more than their share on purpose
+			bucketCount, usableBytes = bucketCount+float64(c.load.BucketCount), usableBytes+getUsableBytes(c.load)
+		}
 	}
 	return !own.IsDraining && float64(own.BucketCount) < math.Floor(bucketCount*getUsableBytes(own)/max(usableBytes, 1)/2)
 }
@@ -138,10 +140,13 @@ func (p *Placer) moveBuckets(ctx context.Context, recipient candidate) (hasMoved
 		return false
 	}
 	limit, share := getMoveLimit(own, recipient.load), p.getShare()
-	for _, group := range p.groupSettledBuckets() {
-		if own.IsAlwaysOn && !recipient.load.IsAlwaysOn && !peers.HasAlwaysOn(group.Members) && !isOverloaded(own) {
-			continue
-		}
+	groups := p.groupSettledBuckets()
+	if own.IsAlwaysOn && !recipient.load.IsAlwaysOn {
+		groups = p.selectReleasableGroups(groups, isNearlyFull(own))
+	} else if !recipient.load.IsAlwaysOn && !isNearlyFull(own) { // the recipient might have to pass the copy on
+		groups = slices.DeleteFunc(groups, func(group *Recruitment) bool { return p.IsAlwaysOnMovePending(group.Members) })
+	}
+	for _, group := range groups {
 		for len(group.Buckets) > limit && (len(group.Buckets) > share || isNearlyFull(own)) {
 			group.halve()
 		}

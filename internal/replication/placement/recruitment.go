@@ -19,8 +19,11 @@ type Recruitment struct {
 	Members       []*peers.Peer // the reachable members that stay
 	ReplacesSelf  bool          // this peer is a member, and leaves
 	RequiredBytes int64
-	isNew         bool // no member is reachable
-	isRecreated   bool // isNew, and there have been members before
+	// ExpectsAbsentMembers limits the recruitment to a second copy, and to the always-on copies that are lacking.
+	ExpectsAbsentMembers bool
+
+	isNew       bool // no member is reachable
+	isRecreated bool // isNew, and there have been members before
 }
 
 // AddBucket adds b, of which this peer has byteCount bytes.
@@ -36,9 +39,18 @@ func (r *Recruitment) halve() {
 	r.Buckets = r.Buckets[:count]
 }
 
-// recruitMembers adds members from candidates until there are CopyCount, and updates the candidates' loads.
+// needsMember reports whether r must recruit another member.
+func (p *Placer) needsMember(r Recruitment, candidates []*candidate) bool {
+	count := p.Peers.CountCopies(r.Members)
+	if r.ExpectsAbsentMembers && count > 1 {
+		return p.Peers.LacksAlwaysOnCopy(r.Members) && len(p.selectAlwaysOnCandidates(r, candidates)) > 0
+	}
+	return count < bucket.CopyCount
+}
+
+// recruitMembers adds members from candidates while r needs one, and updates the candidates' loads.
 func (p *Placer) recruitMembers(ctx context.Context, r Recruitment, candidates []*candidate) error {
-	for p.Peers.CountCopies(r.Members) < bucket.CopyCount {
+	for p.needsMember(r, candidates) {
 		chosen := p.chooseCandidate(r, candidates)
 		if chosen == nil {
 			return errkind.Unavailable.Errorf("bucket %d has %d of %d members, and no other reachable machine has %d bytes free",
@@ -51,7 +63,7 @@ func (p *Placer) recruitMembers(ctx context.Context, r Recruitment, candidates [
 	return nil
 }
 
-// chooseCandidate returns the least loaded eligible candidate. It prefers an always-on peer if r has none, and then a
+// chooseCandidate returns the least loaded eligible candidate. It prefers an always-on peer if r lacks one, and then a
 // zone without a member.
 func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candidate {
 	eligible := sliceutil.Filter(candidates, func(c *candidate) bool {
@@ -61,8 +73,10 @@ func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candid
 	if len(eligible) == 0 {
 		return nil
 	}
-	if !peers.HasAlwaysOn(r.Members) {
-		if alwaysOn := sliceutil.Filter(eligible, func(c *candidate) bool { return c.hasAlwaysOnSpace(r) }); len(alwaysOn) > 0 {
+	if alwaysOn := p.selectAlwaysOnCandidates(r, eligible); len(alwaysOn) > 0 && p.Peers.LacksAlwaysOnCopy(r.Members) {
+		// Rather than put all copies into one zone, take any peer of another. RunAlwaysOnLoop then replaces an older member.
+		isInOtherZone := func(c *candidate) bool { return countInZone(r.Members, c.Zone) < bucket.CopyCount-1 }
+		if r.ExpectsAbsentMembers || slices.ContainsFunc(alwaysOn, isInOtherZone) || !slices.ContainsFunc(eligible, isInOtherZone) {
 			eligible = alwaysOn
 		}
 	}
@@ -142,20 +156,23 @@ func (p *Placer) handleAssign(ctx context.Context, _ *rpc.Caller, request *repli
 	return &replicationpb.AssignResponse{IsAccepted: isAccepted, Load: p.getLoad()}, err
 }
 
-// RunRecruitments brings each of recruitments to CopyCount members, as far as peers with space are found.
+// RunRecruitments gives each of recruitments the members that it needs, as far as peers with space are found.
 func (p *Placer) RunRecruitments(recruitments []*Recruitment) {
 	if len(recruitments) == 0 {
 		return
 	}
 	included := p.sampleUnderloadedPeers()
-	if slices.ContainsFunc(recruitments, func(r *Recruitment) bool { return !peers.HasAlwaysOn(r.Members) }) {
+	if slices.ContainsFunc(recruitments, func(r *Recruitment) bool { return p.Peers.LacksAlwaysOnCopy(r.Members) }) {
 		included = append(included, p.sampleAlwaysOnPeers(p.Lifetime)...)
 	}
 	candidates := p.sampleCandidates(p.Lifetime, candidateSampleSize, included)
 	for _, r := range recruitments {
 		// The buckets stay together, which keeps the number of member sets constant, unless no peer has space for all.
-		for len(r.Buckets) > 1 && p.Peers.CountCopies(r.Members) < bucket.CopyCount && p.chooseCandidate(*r, candidates) == nil {
+		for len(r.Buckets) > 1 && p.needsMember(*r, candidates) && p.chooseCandidate(*r, candidates) == nil {
 			r.halve()
+		}
+		if r.ExpectsAbsentMembers && !p.needsMember(*r, candidates) {
+			continue
 		}
 		if err := p.recruitMembers(p.Lifetime, *r, candidates); err != nil {
 			p.recruitmentWarning.Do(func() { p.Logger.Warn("cannot recruit a bucket member", "error", err) })

@@ -103,6 +103,7 @@ func (c *Copier) sendMissingBlocks(ctx context.Context, successor *peers.Peer, h
 	}
 	var missing []blockstore.Block
 	var size int64
+	token := c.Replicas.Fence.GetToken()
 	for index, hash := range hashes {
 		if areStored[index] {
 			continue
@@ -118,7 +119,7 @@ func (c *Copier) sendMissingBlocks(ctx context.Context, successor *peers.Peer, h
 		return areStored, err
 	}
 	c.handedOverBytes.Add(float64(size))
-	if _, err := c.Replicas.StoreAtPeer(successor, missing); err != nil {
+	if _, err := c.Replicas.StoreAtPeer(successor, missing, token); err != nil {
 		return areStored, err
 	}
 	// A store succeeds even on a peer that is releasing, so it is no confirmation.

@@ -119,7 +119,12 @@ func (c *Copier) pullListed(ctx context.Context, source *peers.Peer, listing *re
 func (c *Copier) pullBlocks(ctx context.Context, source *peers.Peer, entries []blockstore.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, replicas.StoreTimeout)
 	defer cancel()
-	results, err := c.Fetcher.CallFetch(ctx, source, &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listEntryHashes(entries)), Mode: uint32(replicationpb.ModeRepair)})
+	mode := replicationpb.ModeThrottledRepair
+	if c.transferQueue.isUrgent.Load() {
+		mode = replicationpb.ModeRepair
+	}
+	request := &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listEntryHashes(entries)), Mode: uint32(mode)}
+	results, token, err := c.Fetcher.CallFetch(ctx, source, request)
 	if err != nil {
 		return err
 	}
@@ -130,6 +135,6 @@ func (c *Copier) pullBlocks(ctx context.Context, source *peers.Peer, entries []b
 			blocks = append(blocks, blockstore.Block{Hash: entry.Hash, Data: result.Data, Epoch: entry.Epoch})
 		}
 	}
-	_, err = c.Replicas.StoreLocally(ctx, blocks)
+	_, err = c.Replicas.StoreLocally(ctx, blocks, token)
 	return err
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // When the workstations switch off for the night, a bucket that has an always-on member and is archived waits for its
-// other members. See journal/always-on-peers.md.
+// third member. A last copy never waits. See journal/always-on-peers.md.
 
 const (
 	// A peer that misses at least minimumAbsentCount of its partners, and a third of them, suspects a shortage. It then
@@ -45,12 +45,9 @@ func suspectsShortage(views []*bucketView, self *peers.Peer) bool {
 	return absentCount >= minimumAbsentCount && 3*absentCount >= len(isAbsent)
 }
 
-// isProtected reports whether the bucket outlasts the absence of all members that are not always on.
-func (p *roundPlan) isProtected(view *bucketView) bool {
-	return p.isArchiveActive && peers.HasAlwaysOn(view.listSuccessors())
-}
-
-// shouldDeferRepair reports whether a deficit of the given age waits for the absent members.
-func (p *roundPlan) shouldDeferRepair(view *bucketView, age time.Duration) bool {
-	return p.isProtected(view) && (p.expectsAbsentPeers || p.suspectsShortage && age < shortageDetectionTime)
+// expectsAbsentMembers reports whether a deficit of the given age waits for the absent members. Such a bucket still
+// recruits a second copy and the always-on copies that it lacks.
+func (p *roundPlan) expectsAbsentMembers(view *bucketView, age time.Duration) bool {
+	return p.isArchiveActive && p.Peers.CountAlwaysOnCopies(view.listSuccessors()) > 0 &&
+		(p.expectsAbsentPeers || p.suspectsShortage && age < shortageDetectionTime)
 }

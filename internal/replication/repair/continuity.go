@@ -29,6 +29,9 @@ func (m *Maintainer) updateContinuity(view *bucketView, history *bucketHistory, 
 		m.regainContinuity(view)
 		return
 	}
+	if history.verifiedTime.IsZero() { // A first member has its partners from its assignment, before any survey.
+		history.verifiedTime = time.Unix(view.self.memberSince, 0)
+	}
 	isMissing := func(nodeID overlay.ID) bool { return view.findMember(nodeID) == nil }
 	// The wall clock also counts a suspend.
 	isRecent := max(now.Sub(history.verifiedTime), now.Round(0).Sub(history.verifiedTime)) <= maxSurveyGap

@@ -22,8 +22,8 @@ const (
 )
 
 type recruitmentKey struct {
-	members      peers.SetKey
-	replacesSelf bool
+	members                            peers.SetKey
+	replacesSelf, expectsAbsentMembers bool
 }
 
 // roundPlan decides what this peer does about each of its buckets. It changes local states at once, and collects the
@@ -57,7 +57,8 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 		history.nextLocateTime, history.locateInterval = 0, 0
 	}
 	age := p.now - history.changeTime
-	view.isRepairDeferred = hasDeficit && p.shouldDeferRepair(view, age)
+	expectsAbsentMembers := hasDeficit && p.expectsAbsentMembers(view, age)
+	view.isRepairDeferred = expectsAbsentMembers && p.Peers.CountCopies(view.listSuccessors()) > 1
 
 	switch state := view.self.state; {
 	case state == bucket.Partial:
@@ -70,13 +71,14 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	case state == bucket.Joining:
 		p.planJoining(view, age)
 	case p.isDraining:
-		p.addRecruitment(view, slices.DeleteFunc(staying, func(member *peers.Peer) bool { return member == p.Peers.Self }), true)
+		others := slices.DeleteFunc(staying, func(member *peers.Peer) bool { return member == p.Peers.Self })
+		p.addRecruitment(view, placement.Recruitment{Members: others, ReplacesSelf: true})
 		return
 	default:
 		p.planReconciliation(view, history)
 	}
-	if hasDeficit && !view.isRepairDeferred && p.shouldRecruit(view, age) {
-		p.addRecruitment(view, staying, false)
+	if hasDeficit && (!expectsAbsentMembers || p.Peers.LacksAlwaysOnCopy(staying)) && p.shouldRecruit(view, age) {
+		p.addRecruitment(view, placement.Recruitment{Members: staying, ExpectsAbsentMembers: expectsAbsentMembers})
 	}
 }
 
@@ -119,15 +121,19 @@ func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
 	}
 }
 
-// shouldResign reports whether enough older members are complete without this peer. The oldest always-on member counts
-// as the oldest of all.
+// shouldResign reports whether enough older members are complete without this peer. The oldest always-on members, up
+// to bucket.AlwaysOnCopyCount, count as the oldest of all.
 func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
-	members := view.members
-	if index := slices.IndexFunc(members, func(member memberView) bool { return member.state != bucket.Leaving && member.IsAlwaysOn.Load() }); index > 0 {
-		members = slices.Concat(members[index:index+1], members[:index], members[index+1:])
+	var alwaysOn, others []memberView
+	for _, member := range view.members {
+		if len(alwaysOn) < bucket.AlwaysOnCopyCount && member.state != bucket.Leaving && member.IsAlwaysOn.Load() {
+			alwaysOn = append(alwaysOn, member)
+		} else {
+			others = append(others, member)
+		}
 	}
 	var older []*peers.Peer
-	for _, member := range members {
+	for _, member := range append(alwaysOn, others...) {
 		if member.Peer == p.Peers.Self {
 			break
 		}
@@ -135,7 +141,11 @@ func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
 			older = append(older, member.Peer)
 		}
 	}
-	isWorthKeeping := view.self.state == bucket.Complete && view.byteCount >= placement.TrivialBytes && age < surplusPeriod && p.hasSurplusSpace
+	if p.Peers.Self.IsAlwaysOn.Load() && p.Peers.LacksAlwaysOnCopy(older) {
+		return false
+	}
+	isWorthKeeping := view.self.state == bucket.Complete && view.byteCount >= placement.TrivialBytes && age < surplusPeriod &&
+		p.hasSurplusSpace && !p.Placer.IsAlwaysOnMovePending(view.listMembers())
 	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isNeededForContinuity()
 }
 
@@ -178,17 +188,17 @@ func (p *roundPlan) addPull(view *bucketView, sources []*peers.Peer) {
 func (p *roundPlan) shouldRecruit(view *bucketView, age time.Duration) bool {
 	complete := view.listCompleteMembers()
 	delay := p.RepairGracePeriod
-	if isRestarting := p.Holdings.IsRestarted && p.now < delay; len(complete) <= 1 && !isRestarting && !p.isProtected(view) {
+	if isRestarting := p.Holdings.IsRestarted && p.now < delay; len(complete) <= 1 && !isRestarting {
 		delay = min(delay, urgentRepairDelay)
 	}
 	return len(complete) > 0 && complete[0] == p.Peers.Self && age >= delay
 }
 
-func (p *roundPlan) addRecruitment(view *bucketView, members []*peers.Peer, replacesSelf bool) {
-	key := recruitmentKey{peers.GetSetKey(members), replacesSelf}
+func (p *roundPlan) addRecruitment(view *bucketView, template placement.Recruitment) {
+	key := recruitmentKey{peers.GetSetKey(template.Members), template.ReplacesSelf, template.ExpectsAbsentMembers}
 	r := p.recruitments[key]
 	if r == nil {
-		r = &placement.Recruitment{Members: members, ReplacesSelf: replacesSelf}
+		r = new(template)
 		p.recruitments[key] = r
 	}
 	r.AddBucket(view.bucket, view.byteCount)

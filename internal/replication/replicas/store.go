@@ -5,8 +5,10 @@ package replicas
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/holdings"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/sliceutil"
@@ -37,6 +40,7 @@ type Config struct {
 	Locator   *locator.Locator
 	Holdings  *holdings.Table
 	Store     *blockstore.Store
+	Fence     *purgefence.Fence
 	Metrics   promauto.Factory
 }
 
@@ -44,6 +48,8 @@ type Config struct {
 type Service struct {
 	Config
 	substituteWrites prometheus.Counter
+	// demandedToken is the token that the last refusal required.
+	demandedToken atomic.Uint32
 }
 
 // New returns a Service that answers requests on config.Transport.
@@ -56,13 +62,21 @@ func New(config Config) *Service {
 	return s
 }
 
-// StoreAtPeer returns once target has synced blocks and published their buckets.
-func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block) (isSubstitute bool, err error) {
-	return s.StoreWithReceipts(target, blocks, nil)
+// GetUploadToken returns the token for blocks that the caller then finds unfinished. No purge that this peer has heard of
+// covers them, although this peer may not have swept for it.
+func (s *Service) GetUploadToken() purgefence.Token {
+	return max(s.Fence.GetRequiredToken(), purgefence.Token(s.demandedToken.Load()))
 }
 
-// StoreWithReceipts is StoreAtPeer, after which target also sends receipts.
-func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Block, receipts map[receipt.Ticket]receipt.Copies) (isSubstitute bool, err error) {
+// StoreAtPeer returns once target has synced blocks and published their buckets.
+func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token) (isSubstitute bool, err error) {
+	return s.StoreWithReceipts(target, blocks, token, nil)
+}
+
+// StoreWithReceipts is StoreAtPeer, after which target also sends receipts if it is a member or always on.
+func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token,
+	receipts map[receipt.Ticket]receipt.Copies,
+) (isSubstitute bool, err error) {
 	if s.Lifetime.Err() != nil {
 		return false, peers.ErrClosed
 	}
@@ -73,13 +87,17 @@ func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Bloc
 		receiptRequests = append(receiptRequests, &replicationpb.ReceiptRequest{Ticket: ticket.ID[:], LeaderAddress: ticket.LeaderAddress, Copies: uint64(copies)})
 	}
 	if target == s.Peers.Self {
-		return s.storeAndSendReceipts(ctx, blocks, receiptRequests)
+		return s.storeAndSendReceipts(ctx, blocks, token, receiptRequests)
 	}
 	request := encodeStoreRequest(target, blocks)
-	request.Receipts = receiptRequests
+	request.Receipts, request.PurgeToken = receiptRequests, token.Encode()
 	var response replicationpb.StoreResponse
 	if err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, request, &response); err == nil {
 		target.IsAlwaysOn.Store(response.IsAlwaysOn)
+	}
+	if err == nil && response.RequiredPurgeToken != 0 {
+		s.demandedToken.Store(response.RequiredPurgeToken)
+		return false, purgefence.ErrRefused
 	}
 	return response.IsSubstitute, err
 }
@@ -105,14 +123,22 @@ func (s *Service) handleStore(ctx context.Context, _ *rpc.Caller, request *repli
 	}
 	response := &replicationpb.StoreResponse{IsAlwaysOn: s.Peers.Self.IsAlwaysOn.Load()}
 	if len(blocks) > 0 { // an empty request is a probe
-		response.IsSubstitute, err = s.storeAndSendReceipts(ctx, blocks, request.Receipts)
+		response.IsSubstitute, err = s.storeAndSendReceipts(ctx, blocks, purgefence.DecodeToken(request.PurgeToken), request.Receipts)
+	}
+	if required := s.Fence.GetRequiredToken(); errors.Is(err, purgefence.ErrRefused) && required != 0 {
+		response.RequiredPurgeToken, err = uint32(required), nil
 	}
 	return response, err
 }
 
-func (s *Service) storeAndSendReceipts(ctx context.Context, blocks []blockstore.Block, requests []*replicationpb.ReceiptRequest) (isSubstitute bool, err error) {
-	if isSubstitute, err = s.StoreLocally(ctx, blocks); err != nil {
+func (s *Service) storeAndSendReceipts(ctx context.Context, blocks []blockstore.Block, token purgefence.Token,
+	requests []*replicationpb.ReceiptRequest,
+) (isSubstitute bool, err error) {
+	if isSubstitute, err = s.StoreLocally(ctx, blocks, token); err != nil {
 		return false, err
+	}
+	if isSubstitute && !s.Peers.Self.IsAlwaysOn.Load() {
+		return true, nil // The bucket may have moved to always-on peers. The writer sends the receipts once those have their copies.
 	}
 	for _, request := range requests {
 		ticket := receipt.Ticket{LeaderAddress: strings.Clone(request.LeaderAddress)} // The field aliases the request.
@@ -139,20 +165,31 @@ func (s *Service) decodeStoreRequest(request *replicationpb.StoreRequest) ([]blo
 }
 
 // StoreLocally returns once blocks are synced and readers can locate this peer for them.
-func (s *Service) StoreLocally(ctx context.Context, blocks []blockstore.Block) (isSubstitute bool, err error) {
+func (s *Service) StoreLocally(ctx context.Context, blocks []blockstore.Block, token purgefence.Token) (isSubstitute bool, err error) {
 	buckets := sliceutil.Map(blocks, func(block blockstore.Block) bucket.Number { return s.Layout.GetBucket(block.Hash) })
 	unpublished, isSubstitute, err := s.Holdings.BeginWrite(buckets)
 	if err != nil {
 		return false, err
 	}
 	defer s.Holdings.EndWrite(buckets)
-	if err := s.Store.Put(ctx, blocks); err != nil {
+	if err := s.putThroughFence(ctx, blocks, token); err != nil {
 		return false, err
 	}
 	if isSubstitute {
 		s.substituteWrites.Inc()
 	}
 	return isSubstitute, s.waitUntilLocatable(ctx, unpublished)
+}
+
+// putThroughFence stores the blocks that the fence admits, and fails if there are others.
+func (s *Service) putThroughFence(ctx context.Context, blocks []blockstore.Block, token purgefence.Token) error {
+	write := s.Fence.BeginWrite()
+	defer write.End()
+	admitted := sliceutil.Filter(blocks, func(block blockstore.Block) bool { return write.Admits(token, block.Hash, block.Epoch) })
+	if err := s.Store.Put(ctx, admitted); err != nil || len(admitted) == len(blocks) {
+		return err
+	}
+	return purgefence.ErrRefused
 }
 
 // waitUntilLocatable publishes buckets, and returns once a lookup at their roots finds this peer. It does not wait for

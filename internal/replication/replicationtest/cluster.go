@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ type Cluster struct {
 
 	mu               sync.Mutex
 	runningAddresses []string
+	registeredNames  map[string]bool // see peerRegistry
 }
 
 // Peer is one peer. Each start replaces its components.
@@ -59,6 +61,8 @@ type Peer struct {
 	Name string // also its address and its machine
 	// FS is the disk of the store and the bucket states. Replace it while the peer is stopped to wipe or roll back.
 	FS *vfs.MemFS
+	// IsRegistryUnreachable makes this peer's calls of its replication.PeerRegistry fail.
+	IsRegistryUnreachable atomic.Bool
 
 	Endpoint *simnet.Endpoint
 	Overlay  *overlay.Node
@@ -74,7 +78,7 @@ type Peer struct {
 
 // Start starts the peers and, if there are at least three, creates the buckets.
 func Start(t testing.TB, options Options) *Cluster {
-	c := &Cluster{Network: options.Network, t: t, options: options}
+	c := &Cluster{Network: options.Network, t: t, options: options, registeredNames: map[string]bool{}}
 	if c.Network == nil {
 		c.Network = simnet.New(1)
 	}
@@ -96,6 +100,7 @@ func Start(t testing.TB, options Options) *Cluster {
 func (c *Cluster) AddPeer() *Peer {
 	peer := &Peer{Name: fmt.Sprintf("peer-%d", len(c.Peers)), FS: vfs.NewCrashableMem(), cluster: c, index: len(c.Peers)}
 	c.Peers = append(c.Peers, peer)
+	require.NoError(c.t, peerRegistry{peer}.UnmarkLost(c.t.Context(), peer.Name)) // enrolls it
 	peer.Start()
 	return peer
 }
@@ -135,6 +140,7 @@ func (p *Peer) Start() {
 	require.NoError(c.t, err)
 	p.Overlay = overlay.New(config.Overlay)
 	config.Replication.Overlay, config.Replication.Store, config.Replication.Cache = p.Overlay, p.Store, p.Cache
+	config.Replication.Registry = peerRegistry{p}
 	p.Service, err = replication.New(config.Replication)
 	require.NoError(c.t, err)
 

@@ -19,8 +19,9 @@ import (
 
 const (
 	// uploadTimeout is how long a block is retried while too few peers accept it.
-	uploadTimeout    = 15 * time.Second
-	uploadRetryDelay = 250 * time.Millisecond
+	uploadTimeout       = 15 * time.Second
+	uploadRetryDelay    = 250 * time.Millisecond
+	maxUploadRetryDelay = 2 * time.Second
 
 	// maxTargetCount limits the peers to which one round of attempts sends a block.
 	maxTargetCount = 16
@@ -32,6 +33,9 @@ const (
 
 	// alwaysOnRetryDelay is how long no save waits for an always-on peer that was full or timed out.
 	alwaysOnRetryDelay = 30 * time.Second
+
+	// directoryMaxAge is how old the list of always-on peers may be for a block whose bucket has moved.
+	directoryMaxAge = time.Second
 )
 
 // After one copy is synced, the others may take at least minimumStoreHedgeDelay. Those of a large block may also take
@@ -45,7 +49,7 @@ const (
 // unansweredHedgeDelays is how long, by lane, a block waits for its first copy before it is sent to substitutes.
 var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
 
-// alwaysOnTimeouts is how long, by lane, a block with three copies waits for an always-on one.
+// alwaysOnTimeouts is how long, by lane, a block with three copies waits for its always-on ones.
 var alwaysOnTimeouts = [laneCount]time.Duration{smallLane: time.Second, largeLane: 3 * time.Second}
 
 type copyStatus byte
@@ -58,10 +62,11 @@ const (
 )
 
 type copyAttempt struct {
-	target    *peers.Peer
-	status    copyStatus
-	startTime time.Duration
-	copyBit   receipt.Copies // zero if the target sends no receipt
+	target      *peers.Peer
+	status      copyStatus
+	startTime   time.Duration
+	copyBit     receipt.Copies // zero if the target sends no receipt
+	isForMember bool           // the cached locations listed the target as a member
 }
 
 func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
@@ -87,8 +92,9 @@ type outgoingBlock struct {
 	hedgeTimer  *time.Timer
 	lastError   error // of the current round; errkind.NoSpace takes precedence
 
-	needsAlwaysOn    bool
-	alwaysOnDeadline time.Duration // zero until three copies are synced
+	requiredAlwaysOnCount int
+	alwaysOnDeadline      time.Duration // zero until three copies are synced
+	isAwaitingDirectory   bool
 }
 
 func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
@@ -114,6 +120,9 @@ func (b *outgoingBlock) start() (required receipt.Copies) {
 	if b.ticket == (receipt.Ticket{}) || len(targets) > maxReceiptCopyCount || !b.isSafeOn(targets) {
 		return 0
 	}
+	if b.requiredAlwaysOnCount < uploader.countPossibleAlwaysOnCopies() {
+		return 0 // only the answers show whether the bucket has moved to always-on peers
+	}
 	for index := range b.attempts {
 		b.attempts[index].copyBit = 1 << (b.firstCopyBit + index)
 		required |= b.attempts[index].copyBit
@@ -123,7 +132,8 @@ func (b *outgoingBlock) start() (required receipt.Copies) {
 
 // isSafeOn reports whether copies on holders complete the block.
 func (b *outgoingBlock) isSafeOn(holders []*peers.Peer) bool {
-	return b.upload.uploader.Peers.CountCopies(holders) >= bucket.CopyCount && (!b.needsAlwaysOn || peers.HasAlwaysOn(holders))
+	table := b.upload.uploader.Peers
+	return table.CountCopies(holders) >= bucket.CopyCount && table.CountAlwaysOnCopies(holders) >= b.requiredAlwaysOnCount
 }
 
 func (b *outgoingBlock) resolveAndStartRound() {
@@ -138,7 +148,7 @@ func (b *outgoingBlock) resolveAndStartRound() {
 
 func (b *outgoingBlock) startRoundLocked(resolveErr error) {
 	b.attempts, b.lastError = make([]copyAttempt, 0, bucket.CopyCount), resolveErr
-	b.syncedCount, b.needsAlwaysOn = 0, b.upload.uploader.needsAlwaysOnCopy(b.bucket)
+	b.syncedCount, b.requiredAlwaysOnCount = 0, b.upload.uploader.countRequiredAlwaysOnCopies(b.bucket)
 	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelays[b.lane], b.hedgeLateCopies)
 	b.advanceLocked()
 }
@@ -153,8 +163,8 @@ func (b *outgoingBlock) getBlock(target *peers.Peer) (block blockstore.Block, co
 	return b.block, b.attempts[b.findAttemptLocked(target)].copyBit, true
 }
 
-// recordResult is called once for each attempt.
-func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
+// recordResult is called once for each attempt. isSubstitute is what target answered for the whole request.
+func (b *outgoingBlock) recordResult(target *peers.Peer, isSubstitute bool, err error) {
 	uploader := b.upload.uploader
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -174,6 +184,13 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
 			target.WriteBackoff.RecordSuccess()
 		}
 		attempt.status = copySynced
+		if isSubstitute && attempt.isForMember { // the bucket may have moved to always-on peers
+			b.requiredAlwaysOnCount = max(b.requiredAlwaysOnCount, uploader.countPossibleAlwaysOnCopies())
+			if b.requiredAlwaysOnCount < bucket.AlwaysOnCopyCount && !b.isAwaitingDirectory {
+				b.isAwaitingDirectory = true
+				go b.waitForDirectory()
+			}
+		}
 		// The time that the block waited for dead peers says nothing of live ones, and would delay the next substitution.
 		latency, estimator := uploader.Peers.GetUptime()-attempt.startTime, &uploader.storeLatencies[b.lane]
 		if b.syncedCount++; b.syncedCount == bucket.CopyCount-1 { // the median, which one slow peer cannot raise
@@ -183,6 +200,24 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, err error) {
 		b.hedgeTimer.Reset(max(b.getMinimumHedgeDelay(), 2*latency, 2*estimator.GetUpperBound()))
 	}
 	b.advanceLocked()
+}
+
+// waitForDirectory requires copies on the always-on peers that were marked since this peer last listed them.
+func (b *outgoingBlock) waitForDirectory() {
+	uploader := b.upload.uploader
+	select {
+	case <-uploader.directoryRefresh.DoChan("", func() (any, error) {
+		uploader.AlwaysOn.Refresh(uploader.Lifetime, directoryMaxAge)
+		return struct{}{}, nil
+	}):
+	case <-time.After(alwaysOnTimeouts[smallLane]):
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isAwaitingDirectory = false; !b.isFinished && len(b.attempts) > 0 {
+		b.requiredAlwaysOnCount = max(b.requiredAlwaysOnCount, uploader.countPossibleAlwaysOnCopies())
+		b.advanceLocked()
+	}
 }
 
 func (b *outgoingBlock) getMinimumHedgeDelay() time.Duration {
@@ -216,7 +251,9 @@ func (b *outgoingBlock) advanceLocked() {
 	syncedCount := uploader.Peers.CountCopies(synced)
 	isDurable := syncedCount >= bucket.CopyCount
 	if b.isSafeOn(synced) {
-		b.finishLocked(nil)
+		if !b.isAwaitingDirectory {
+			b.finishLocked(nil)
+		}
 		return
 	}
 	b.sendToFurtherTargetsLocked(b.appendTargetsLocked(synced, copyInFlight))
@@ -254,14 +291,16 @@ func (b *outgoingBlock) endRoundLocked(syncedCount int) {
 	} else if cause == nil {
 		cause = errors.New("no peer on another machine is reachable")
 	}
-	if kind == errkind.NoSpace || uploader.Peers.GetUptime()-b.startTime > uploadTimeout || uploader.Lifetime.Err() != nil || b.upload.getFailure() != nil {
+	age := uploader.Peers.GetUptime() - b.startTime
+	isTimeout := age > uploadTimeout && !b.upload.hasNoTimeout.Load()
+	if kind == errkind.NoSpace || isTimeout || uploader.Lifetime.Err() != nil || b.upload.getFailure() != nil {
 		b.finishLocked(kind.Errorf("block %s is stored on %d of the required %d peers: %w", b.block.Hash, syncedCount, bucket.CopyCount, cause))
 		return
 	}
 	b.hedgeTimer.Stop()
 	b.attempts = nil
 	go func() {
-		goroutine.Sleep(uploader.Lifetime, goroutine.AddJitter(uploadRetryDelay+(uploader.Peers.GetUptime()-b.startTime)/4))
+		goroutine.Sleep(uploader.Lifetime, goroutine.AddJitter(min(uploadRetryDelay+age/4, maxUploadRetryDelay)))
 		b.resolveAndStartRound()
 	}()
 }

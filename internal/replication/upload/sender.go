@@ -135,6 +135,7 @@ func (uploader *Uploader) runSender(key laneKey) {
 	for batch := uploader.lanes.takeBatch(key); len(batch) > 0; batch = uploader.lanes.takeBatch(key) {
 		blocks := make([]blockstore.Block, 0, len(batch))
 		receipts := map[receipt.Ticket]receipt.Copies{}
+		token := uploader.Replicas.GetUploadToken()
 		for _, queued := range batch {
 			block, copyBit, isNeeded := queued.getBlock(target)
 			if isNeeded {
@@ -147,7 +148,7 @@ func (uploader *Uploader) runSender(key laneKey) {
 		if len(blocks) == 0 {
 			continue
 		}
-		isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, receipts)
+		isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, token, receipts)
 		if err != nil {
 			target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
 		}
@@ -158,7 +159,7 @@ func (uploader *Uploader) runSender(key laneKey) {
 			if isSubstitute {
 				uploader.Locator.MarkStale(queued.bucket)
 			}
-			queued.recordResult(target, err)
+			queued.recordResult(target, isSubstitute, err)
 		}
 	}
 }

@@ -13,22 +13,25 @@ import (
 
 // This file chooses the peers to which a block is sent.
 
-// maxAlwaysOnAttemptCount limits the peers that a block tries for its always-on copy.
-const maxAlwaysOnAttemptCount = 4
+// maxAlwaysOnAttemptCount limits the peers that a block tries for its always-on copies.
+const maxAlwaysOnAttemptCount = bucket.AlwaysOnCopyCount + 3
 
-// sendToFurtherTargetsLocked brings the synced and timely copies to CopyCount, of which one is always on if the block
-// needs that. counted has those copies.
+// sendToFurtherTargetsLocked brings the synced and timely copies to CopyCount, of which requiredAlwaysOnCount are
+// always on. counted has those copies.
 func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	uploader := b.upload.uploader
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
-			counted, b.attempts = append(counted, target), append(b.attempts, copyAttempt{target: target, startTime: uploader.Peers.GetUptime()})
+			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isForMember: uploader.isCachedMember(b.bucket, target)}
+			counted, b.attempts = append(counted, target), append(b.attempts, attempt)
 			uploader.enqueueBlock(target, b)
 		}
 		return target != nil
 	}
-	if b.needsAlwaysOn && !peers.HasAlwaysOn(counted) {
-		trySend(b.chooseAlwaysOnTargetLocked(counted))
+	for uploader.Peers.CountAlwaysOnCopies(counted) < b.requiredAlwaysOnCount {
+		if !trySend(b.chooseAlwaysOnTargetLocked(counted)) {
+			break
+		}
 	}
 	for uploader.Peers.CountCopies(counted) < bucket.CopyCount && len(b.attempts) < maxTargetCount {
 		if !trySend(b.chooseTargetLocked(counted)) {
@@ -77,10 +80,30 @@ func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers
 	return findNearest(b.bucket, uploader.AlwaysOn.ListPeers(), isUp)
 }
 
-// needsAlwaysOnCopy reports whether b has an always-on member. Without one, such a copy would be handed over at once.
-func (uploader *Uploader) needsAlwaysOnCopy(b bucket.Number) bool {
-	return uploader.Locator.IsVacant(b) || slices.ContainsFunc(uploader.Locator.GetLocations(b), func(holder locator.Location) bool {
-		return holder.State.IsMember() && holder.IsAlwaysOn.Load()
+// countRequiredAlwaysOnCopies returns how many always-on copies a block of b waits for: as many as b has such members,
+// because any further one would be handed over at once. A bucket that lacks a member may be about to recruit one.
+func (uploader *Uploader) countRequiredAlwaysOnCopies(b bucket.Number) int {
+	members := make([]*peers.Peer, 0, 2*bucket.CopyCount)
+	for _, holder := range uploader.Locator.GetLocations(b) {
+		if holder.State.IsMember() {
+			members = append(members, holder.Peer)
+		}
+	}
+	count := uploader.Peers.CountAlwaysOnCopies(members)
+	if len(members) < bucket.CopyCount {
+		return max(count, uploader.countPossibleAlwaysOnCopies())
+	}
+	return count
+}
+
+func (uploader *Uploader) countPossibleAlwaysOnCopies() int {
+	return uploader.Peers.CountAlwaysOnCopies(uploader.AlwaysOn.ListPeers())
+}
+
+// isCachedMember reports whether the cached locations of b list target as a member.
+func (uploader *Uploader) isCachedMember(b bucket.Number, target *peers.Peer) bool {
+	return slices.ContainsFunc(uploader.Locator.GetLocations(b), func(holder locator.Location) bool {
+		return holder.Peer == target && holder.State.IsMember()
 	})
 }
 

@@ -29,6 +29,7 @@ var errUploadClosed = errkind.Canceled.Errorf("the upload is closed")
 type Upload struct {
 	uploader     *Uploader
 	durableBytes atomic.Int64
+	hasNoTimeout atomic.Bool
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
@@ -48,6 +49,9 @@ func (u *Upload) UseReserve() {
 	defer u.mu.Unlock()
 	u.usesReserve = true
 }
+
+// RetryUntilClose keeps a block that too few peers accept readable and in flight until Close, unless they are full.
+func (u *Upload) RetryUntilClose() { u.hasNoTimeout.Store(true) }
 
 // GetEpoch returns the stamp that every block has at least, once Wait has succeeded.
 func (u *Upload) GetEpoch() id.Epoch {
@@ -146,6 +150,7 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	if err == nil {
 		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
 			uploader.Cache.PutInMemory(block.Hash, blockslice.NewWhole(block.Data))
+			uploader.Chunks.AddBlock(block.Hash, block.Data) // A read from memory does not index its block.
 		}
 		uploader.uploadedBytes.Add(float64(len(block.Data)))
 	}

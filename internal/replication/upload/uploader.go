@@ -9,12 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/delta"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
@@ -31,6 +33,7 @@ type Config struct {
 	AlwaysOn *alwayson.Directory
 	Replicas *replicas.Service
 	Cache    *blockcache.Cache
+	Chunks   *delta.Index
 	Pending  *PendingBlocks
 	Metrics  promauto.Factory
 
@@ -50,6 +53,8 @@ type Uploader struct {
 	lanes          laneTable
 
 	uploadedBytes, missedAlwaysOnCopies prometheus.Counter
+
+	directoryRefresh singleflight.Group
 }
 
 // New returns an Uploader.
@@ -60,7 +65,7 @@ func New(config Config) *Uploader {
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
 		}),
 		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
-			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged without the always-on copy that their bucket has.",
+			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged with fewer always-on copies than their bucket has.",
 		}),
 	}
 }

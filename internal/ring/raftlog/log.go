@@ -120,11 +120,15 @@ func (l *Log) getSegmentPath(number uint64) string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, number))
 }
 
-func (l *Log) createSegment(header segmentHeader) error {
-	number := uint64(1)
-	if len(l.segments) > 0 {
-		number = l.getLastSegment().number + 1
+func (l *Log) getNextSegmentNumber() uint64 {
+	if len(l.segments) == 0 {
+		return 1
 	}
+	return l.getLastSegment().number + 1
+}
+
+func (l *Log) createSegment(header segmentHeader) error {
+	number := l.getNextSegmentNumber()
 	if err := l.Close(); err != nil {
 		return err
 	}

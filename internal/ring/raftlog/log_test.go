@@ -102,6 +102,35 @@ func TestDamageEndsTheLastSegmentAndFailsEarlierOnes(t *testing.T) {
 	}
 }
 
+// Whichever record of the last segment is damaged, Open either fails or returns a log whose next write is durable.
+func TestWritesAfterDamageSurviveReopening(t *testing.T) {
+	for _, truncationIndex := range []uint64{0, 10, 20} {
+		for offset := 0; offset < 500; offset += 21 {
+			fs, log := writeSegments(t)
+			require.NoError(t, log.Truncate(truncationIndex)())
+			data, err := fs.UnsafeGetFileDataBuffer(log.getSegmentPath(3))
+			require.NoError(t, err)
+			data[offset] ^= 1
+			if log, err = Open(fs, testDirectory); err != nil {
+				require.ErrorIs(t, err, errkind.Corrupt)
+				require.EqualValues(t, 20, truncationIndex, "a segment that has a predecessor may be torn")
+				continue
+			}
+			expectedState := State{Term: 2, Vote: 3}
+			require.NoError(t, log.Append(newEntries(2, log.GetLast().Index+1, 1), expectedState))
+			reopened := mustOpen(t, fs)
+			require.Equal(t, log.GetLast(), reopened.GetLast(), "truncationIndex %d, offset %d", truncationIndex, offset)
+			require.Equal(t, expectedState, reopened.GetState())
+		}
+	}
+}
+
+func TestTornFirstSegmentIsReplaced(t *testing.T) {
+	fs := writeFirstSegment(t, []byte{1, 2, 3})
+	require.NoError(t, mustOpen(t, fs).Append(newEntries(1, 1, 1), State{Term: 1}))
+	require.EqualValues(t, 1, mustOpen(t, fs).GetLast().Index)
+}
+
 func TestTruncationRemovesFiles(t *testing.T) {
 	fs, log := writeSegments(t)
 	require.EqualValues(t, 10, log.FindTruncationIndex(log.GetSizeAfter(20)))

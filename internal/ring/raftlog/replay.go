@@ -17,8 +17,8 @@ import (
 const segmentNameFormat = "%016x.log"
 
 // Open reads the log in directory, which it creates if necessary. A damaged record in the last segment ends the log,
-// because it cannot be told from a torn write; the caller must not assume that the log is complete. Damage elsewhere
-// is errkind.Corrupt.
+// because it cannot be told from a torn write; the caller must not assume that the log is complete. Damage elsewhere,
+// or in the header of the only segment after a truncation, is errkind.Corrupt.
 func Open(fs vfs.FS, directory string) (*Log, error) {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -77,8 +77,10 @@ func (l *Log) replaySegment(number uint64, isLast bool) error {
 		return err
 	}
 	recordType, payload, rest := splitRecord(data)
-	if recordType == 0 && isLast {
-		return nil // torn at creation; the next segment takes its number
+	// Only the segment that createSegment would create next can be torn at creation. Any other would stay in the
+	// directory, and the next Open would take the segments before it for obsolete.
+	if recordType == 0 && isLast && number == l.getNextSegmentNumber() {
+		return nil
 	}
 	if len(payload) >= 4 && binary.BigEndian.Uint32(payload) != formatVersion {
 		return errkind.Unsupported.Errorf("format version is %d, expected %d", binary.BigEndian.Uint32(payload), formatVersion)

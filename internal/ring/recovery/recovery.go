@@ -101,6 +101,12 @@ func (r Round) isSufficient() bool {
 	return witnessCount >= requiredCount
 }
 
+// HasEnoughReports reports whether a Poll can finish with the voters that answered, once it accepts unverified ones.
+func (r Round) HasEnoughReports() bool {
+	r.AcceptsUnverified = true
+	return r.isSufficient()
+}
+
 // findUndisputedLeader returns a leader's report if no other voter can have begun a later term.
 func (r Round) findUndisputedLeader() (leader Report, isFound bool) {
 	otherCount, _ := r.countOthers()

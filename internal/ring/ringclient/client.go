@@ -99,6 +99,9 @@ func New(config Config) *Client {
 // Close ends the client's calls and background work.
 func (c *Client) Close() { c.endLifetime() }
 
+// GetObservedIndex implements pointer.Ring.
+func (c *Client) GetObservedIndex() id.CommitIndex { return id.CommitIndex(c.commitIndex.Load()) }
+
 // GetEpoch implements pointer.Ring.
 func (c *Client) GetEpoch() id.Epoch { return id.Epoch(c.epoch.Load()) }
 

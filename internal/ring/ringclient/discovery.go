@@ -108,6 +108,14 @@ func (c *Client) searchLeader() searchResult {
 	return result
 }
 
+// isOutageExpired reports whether the ring has had no leader for Config.OutageTimeout.
+func (c *Client) isOutageExpired() bool {
+	d := &c.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.outage != nil && d.clock-d.outageStart >= c.config.OutageTimeout
+}
+
 func (c *Client) addSlowCalls(count int) {
 	c.discovery.mutex.Lock()
 	defer c.discovery.mutex.Unlock()

@@ -158,6 +158,16 @@ func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partiti
 	return pointer.Retained{Versions: versions, Next: slices.Clone(answer.NextCursor)}, err
 }
 
+// ScanIdentities implements pointer.Ring.
+func (c *Client) ScanIdentities(ctx context.Context, index id.CommitIndex, cursor []byte) (identities []id.Identity, next []byte, err error) {
+	answer, err := c.queryAnyMember(ctx, ringpb.MethodScanIdentities, &ringpb.Query{MinimumIndex: uint64(index), Cursor: cursor})
+	if err != nil {
+		return nil, nil, err
+	}
+	identities, err = ringpb.UnpackIdentities(answer.Identities)
+	return slices.Clone(identities), slices.Clone(answer.NextCursor), err
+}
+
 // GetLastKnown implements pointer.Ring.
 func (c *Client) GetLastKnown(ctx context.Context) (pointer.Commit, error) {
 	header, err := c.getLastKnownHeader(ctx)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -16,14 +17,20 @@ const minFollowerDelay = 3 * time.Millisecond
 // queryLeader returns a linearizable answer in one round trip (journal/ring-reads.md). While the leader answers from
 // its applied state, the client asks enough followers for their terms to make a majority with the leader. If none of
 // these followers has left the leader's term, no later leader had been elected when the read began.
+// It follows the pointer.OutagePolicy of ctx.
 func (c *Client) queryLeader(ctx context.Context, method *rpc.Method, query *ringpb.Query) (answer *ringpb.Answer, err error) {
 	minimumIndex := c.commitIndex.Load()
-	err = c.callLeader(ctx, func(ctx context.Context, target *leader) (err error) {
+	attempt := func(ctx context.Context, target *leader) (err error) {
 		answer, err = c.askLeader(ctx, target, method, query, minimumIndex)
 		return err
-	})
-	if err != nil {
-		return nil, err
+	}
+	for err = c.callLeader(ctx, attempt); err != nil; err = c.callLeader(ctx, attempt) {
+		if c.lifetime.Err() != nil || c.isOutageExpired() && pointer.GetOutagePolicy(ctx) != pointer.WaitInAnyOutage {
+			return nil, err
+		}
+		if err := pointer.WaitToRetry(ctx, err); err != nil {
+			return nil, err
+		}
 	}
 	c.observeAnswer(answer)
 	return answer, nil

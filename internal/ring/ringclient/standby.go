@@ -82,12 +82,8 @@ func (d *discovery) replaceStandbyLocked(next *leader) {
 // had no leader for Config.OutageTimeout.
 func (c *Client) waitForDecision(ctx context.Context) error {
 	err := errkind.Unavailable.Errorf("the reachable ring members do not know whether a change that was in flight is committed")
-	d := &c.discovery
-	d.mutex.Lock()
-	isTimeout := d.outage != nil && d.clock-d.outageStart >= c.config.OutageTimeout
-	d.mutex.Unlock()
 	switch {
-	case isTimeout:
+	case c.isOutageExpired():
 		return err
 	case !c.sleep(ctx, maxProbeInterval):
 		return newContextError(ctx.Err(), err)

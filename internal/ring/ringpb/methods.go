@@ -28,14 +28,15 @@ var (
 
 	MethodCommitAfterReceipts = &rpc.Method{ID: 115, Name: "ring.CommitAfterReceipts", Callers: rpc.RolePeer, MaxRequestSize: MaxBatchSize}
 
-	MethodRead         = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
-	MethodReadAt       = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}
-	MethodReadHistory  = &rpc.Method{ID: 122, Name: "ring.ReadHistory", Callers: anyNode}
-	MethodResolveTime  = &rpc.Method{ID: 123, Name: "ring.ResolveTime", Callers: anyNode}
-	MethodReadRecords  = &rpc.Method{ID: 124, Name: "ring.ReadRecords", Callers: anyNode, MaxRequestSize: maxQuerySize}
-	MethodListRecords  = &rpc.Method{ID: 125, Name: "ring.ListRecords", Callers: anyNode}
-	MethodScanRetained = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
-	MethodReadStandby  = &rpc.Method{ID: 127, Name: "ring.ReadStandby", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
+	MethodRead           = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
+	MethodReadAt         = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}
+	MethodReadHistory    = &rpc.Method{ID: 122, Name: "ring.ReadHistory", Callers: anyNode}
+	MethodResolveTime    = &rpc.Method{ID: 123, Name: "ring.ResolveTime", Callers: anyNode}
+	MethodReadRecords    = &rpc.Method{ID: 124, Name: "ring.ReadRecords", Callers: anyNode, MaxRequestSize: maxQuerySize}
+	MethodListRecords    = &rpc.Method{ID: 125, Name: "ring.ListRecords", Callers: anyNode}
+	MethodScanRetained   = &rpc.Method{ID: 126, Name: "ring.ScanRetained", Callers: anyNode, Bulk: true}
+	MethodReadStandby    = &rpc.Method{ID: 127, Name: "ring.ReadStandby", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
+	MethodScanIdentities = &rpc.Method{ID: 128, Name: "ring.ScanIdentities", Callers: anyNode, Bulk: true}
 
 	// MethodRevoke is served by peers.
 	MethodRevoke = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}
@@ -56,6 +57,7 @@ var (
 	MethodProbeWitness  = &rpc.Method{ID: 151, Name: "ring.ProbeWitness", Callers: rpc.RoleRing, Inline: true}
 	MethodGrantStandby  = &rpc.Method{ID: 152, Name: "ring.GrantStandby", Callers: rpc.RoleRing, Inline: true}
 	MethodExcludeMember = &rpc.Method{ID: 153, Name: "ring.ExcludeMember", Callers: rpc.RoleRing}
+	MethodSwapRegister  = &rpc.Method{ID: 155, Name: "ring.SwapRegister", Callers: rpc.RoleRing}
 )
 
 // The values of MemberStatus.State.

@@ -583,6 +583,229 @@ func (x *WitnessRequest) GetLogIndex() uint64 {
 	return 0
 }
 
+// Registrar is a member or an always-on peer that has a register for a ring member. A response has only the value.
+type Registrar struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsPeer        bool                   `protobuf:"varint,3,opt,name=is_peer,json=isPeer,proto3" json:"is_peer,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,4,opt,name=value,proto3" json:"value,omitempty"` // zero: empty or unknown
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Registrar) Reset() {
+	*x = Registrar{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registrar) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registrar) ProtoMessage() {}
+
+func (x *Registrar) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registrar.ProtoReflect.Descriptor instead.
+func (*Registrar) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Registrar) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Registrar) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Registrar) GetIsPeer() bool {
+	if x != nil {
+		return x.IsPeer
+	}
+	return false
+}
+
+func (x *Registrar) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+// RegisterSwap stores new_value if the register has expected_value. With a new_value of zero it only reads.
+type RegisterSwap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // of the registrar
+	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId      uint64                 `protobuf:"varint,3,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	ExpectedValue uint64                 `protobuf:"fixed64,4,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
+	NewValue      uint64                 `protobuf:"fixed64,5,opt,name=new_value,json=newValue,proto3" json:"new_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterSwap) Reset() {
+	*x = RegisterSwap{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterSwap) ProtoMessage() {}
+
+func (x *RegisterSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterSwap.ProtoReflect.Descriptor instead.
+func (*RegisterSwap) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RegisterSwap) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RegisterSwap) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RegisterSwap) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *RegisterSwap) GetExpectedValue() uint64 {
+	if x != nil {
+		return x.ExpectedValue
+	}
+	return 0
+}
+
+func (x *RegisterSwap) GetNewValue() uint64 {
+	if x != nil {
+		return x.NewValue
+	}
+	return 0
+}
+
+// Seal is the record of a member's orderly stop.
+type Seal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId      uint64                 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Mark          []byte                 `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`                           // the high-water mark
+	RunValue      uint64                 `protobuf:"fixed64,4,opt,name=run_value,json=runValue,proto3" json:"run_value,omitempty"` // which the run stored in each register that it reached
+	Registrars    []*Registrar           `protobuf:"bytes,5,rep,name=registrars,proto3" json:"registrars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Seal) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Seal) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Seal) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Seal) GetRunValue() uint64 {
+	if x != nil {
+		return x.RunValue
+	}
+	return 0
+}
+
+func (x *Seal) GetRegistrars() []*Registrar {
+	if x != nil {
+		return x.Registrars
+	}
+	return nil
+}
+
 type ProbeRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	MembershipVersion uint64                 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -592,7 +815,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +827,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[7]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +840,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{7}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeRequest) GetMembershipVersion() uint64 {
@@ -637,7 +860,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +872,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[8]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +885,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{8}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeResponse) GetHeader() *Header {
@@ -694,7 +917,7 @@ type RecordWrite struct {
 
 func (x *RecordWrite) Reset() {
 	*x = RecordWrite{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +929,7 @@ func (x *RecordWrite) String() string {
 func (*RecordWrite) ProtoMessage() {}
 
 func (x *RecordWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[9]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +942,7 @@ func (x *RecordWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWrite.ProtoReflect.Descriptor instead.
 func (*RecordWrite) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{9}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordWrite) GetAction() uint32 {
@@ -785,7 +1008,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1020,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[10]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1033,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{10}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operation) GetSession() []byte {
@@ -866,7 +1089,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1101,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[11]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1114,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{11}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transaction) GetSwaps() []byte {
@@ -975,7 +1198,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1210,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[12]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1223,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{12}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -1033,7 +1256,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1268,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[13]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1281,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{13}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Batch) GetSession() []byte {
@@ -1126,7 +1349,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1361,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[14]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1374,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{14}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetTransactionIndex() uint32 {
@@ -1223,7 +1446,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1458,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1471,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchResult) GetSequence() uint64 {
@@ -1289,7 +1512,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1524,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1537,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitResponse) GetHeader() *Header {
@@ -1351,7 +1574,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1586,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1599,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Query) GetMinimumIndex() uint64 {
@@ -1471,7 +1694,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1706,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1719,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1559,6 +1782,7 @@ type Answer struct {
 	NextCursor       []byte                 `protobuf:"bytes,6,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	HasUndecided     bool                   `protobuf:"varint,7,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"`                    // the member does not know whether some transactions are committed; index is then zero
 	UndecidedIndexes []uint32               `protobuf:"varint,8,rep,packed,name=undecided_indexes,json=undecidedIndexes,proto3" json:"undecided_indexes,omitempty"` // ascending; these pointers may be outdated
+	Identities       []byte                 `protobuf:"bytes,9,opt,name=identities,proto3" json:"identities,omitempty"`                                             // packed
 	Lease            *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1566,7 +1790,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1802,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1815,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answer) GetHeader() *Header {
@@ -1650,6 +1874,13 @@ func (x *Answer) GetUndecidedIndexes() []uint32 {
 	return nil
 }
 
+func (x *Answer) GetIdentities() []byte {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
 func (x *Answer) GetLease() *LeaseGrant {
 	if x != nil {
 		return x.Lease
@@ -1671,7 +1902,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1914,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1927,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseRequest) GetToken() uint64 {
@@ -1747,7 +1978,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1990,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2003,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseGrant) GetRevocations() *Revocations {
@@ -1817,7 +2048,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2060,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2073,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Revocations) GetToken() uint64 {
@@ -1898,7 +2129,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2141,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2154,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -2007,7 +2238,7 @@ type WitnessStatus struct {
 
 func (x *WitnessStatus) Reset() {
 	*x = WitnessStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2250,7 @@ func (x *WitnessStatus) String() string {
 func (*WitnessStatus) ProtoMessage() {}
 
 func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2263,7 @@ func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
 func (*WitnessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessStatus) GetName() string {
@@ -2076,7 +2307,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2319,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2332,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -2191,7 +2422,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2434,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2447,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -2255,7 +2486,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2498,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2511,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -2391,7 +2622,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2634,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2647,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2443,7 +2674,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2686,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2699,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2496,7 +2727,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2739,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2752,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -2554,7 +2785,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2797,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2810,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2647,7 +2878,28 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tmember_id\x18\x04 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"=\n" +
+	"\tlog_index\x18\x06 \x01(\x04R\blogIndex\"h\n" +
+	"\tRegistrar\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
+	"\ais_peer\x18\x03 \x01(\bR\x06isPeer\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\x06R\x05value\"\xa2\x01\n" +
+	"\fRegisterSwap\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tmember_id\x18\x03 \x01(\x04R\bmemberId\x12%\n" +
+	"\x0eexpected_value\x18\x04 \x01(\x06R\rexpectedValue\x12\x1b\n" +
+	"\tnew_value\x18\x05 \x01(\x06R\bnewValue\"\xab\x01\n" +
+	"\x04Seal\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\fR\x04mark\x12\x1b\n" +
+	"\trun_value\x18\x04 \x01(\x06R\brunValue\x126\n" +
+	"\n" +
+	"registrars\x18\x05 \x03(\v2\x16.pumalo.ring.RegistrarR\n" +
+	"registrars\"=\n" +
 	"\fProbeRequest\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\"u\n" +
 	"\rProbeResponse\x12+\n" +
@@ -2737,7 +2989,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xd4\x02\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xf4\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -2747,7 +2999,10 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x06 \x01(\fR\n" +
 	"nextCursor\x12#\n" +
 	"\rhas_undecided\x18\a \x01(\bR\fhasUndecided\x12+\n" +
-	"\x11undecided_indexes\x18\b \x03(\rR\x10undecidedIndexes\x12-\n" +
+	"\x11undecided_indexes\x18\b \x03(\rR\x10undecidedIndexes\x12\x1e\n" +
+	"\n" +
+	"identities\x18\t \x01(\fR\n" +
+	"identities\x12-\n" +
 	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
@@ -2858,7 +3113,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -2867,62 +3122,66 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Participant)(nil),    // 4: pumalo.ring.Participant
 	(*InSyncSet)(nil),      // 5: pumalo.ring.InSyncSet
 	(*WitnessRequest)(nil), // 6: pumalo.ring.WitnessRequest
-	(*ProbeRequest)(nil),   // 7: pumalo.ring.ProbeRequest
-	(*ProbeResponse)(nil),  // 8: pumalo.ring.ProbeResponse
-	(*RecordWrite)(nil),    // 9: pumalo.ring.RecordWrite
-	(*Operation)(nil),      // 10: pumalo.ring.Operation
-	(*Transaction)(nil),    // 11: pumalo.ring.Transaction
-	(*Window)(nil),         // 12: pumalo.ring.Window
-	(*Batch)(nil),          // 13: pumalo.ring.Batch
-	(*Refusal)(nil),        // 14: pumalo.ring.Refusal
-	(*BatchResult)(nil),    // 15: pumalo.ring.BatchResult
-	(*CommitResponse)(nil), // 16: pumalo.ring.CommitResponse
-	(*Query)(nil),          // 17: pumalo.ring.Query
-	(*Record)(nil),         // 18: pumalo.ring.Record
-	(*Answer)(nil),         // 19: pumalo.ring.Answer
-	(*LeaseRequest)(nil),   // 20: pumalo.ring.LeaseRequest
-	(*LeaseGrant)(nil),     // 21: pumalo.ring.LeaseGrant
-	(*Revocations)(nil),    // 22: pumalo.ring.Revocations
-	(*MemberStatus)(nil),   // 23: pumalo.ring.MemberStatus
-	(*WitnessStatus)(nil),  // 24: pumalo.ring.WitnessStatus
-	(*RaftEnvelope)(nil),   // 25: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 26: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 27: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 28: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 29: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 30: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 31: pumalo.ring.Chunk
+	(*Registrar)(nil),      // 7: pumalo.ring.Registrar
+	(*RegisterSwap)(nil),   // 8: pumalo.ring.RegisterSwap
+	(*Seal)(nil),           // 9: pumalo.ring.Seal
+	(*ProbeRequest)(nil),   // 10: pumalo.ring.ProbeRequest
+	(*ProbeResponse)(nil),  // 11: pumalo.ring.ProbeResponse
+	(*RecordWrite)(nil),    // 12: pumalo.ring.RecordWrite
+	(*Operation)(nil),      // 13: pumalo.ring.Operation
+	(*Transaction)(nil),    // 14: pumalo.ring.Transaction
+	(*Window)(nil),         // 15: pumalo.ring.Window
+	(*Batch)(nil),          // 16: pumalo.ring.Batch
+	(*Refusal)(nil),        // 17: pumalo.ring.Refusal
+	(*BatchResult)(nil),    // 18: pumalo.ring.BatchResult
+	(*CommitResponse)(nil), // 19: pumalo.ring.CommitResponse
+	(*Query)(nil),          // 20: pumalo.ring.Query
+	(*Record)(nil),         // 21: pumalo.ring.Record
+	(*Answer)(nil),         // 22: pumalo.ring.Answer
+	(*LeaseRequest)(nil),   // 23: pumalo.ring.LeaseRequest
+	(*LeaseGrant)(nil),     // 24: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 25: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 26: pumalo.ring.MemberStatus
+	(*WitnessStatus)(nil),  // 27: pumalo.ring.WitnessStatus
+	(*RaftEnvelope)(nil),   // 28: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 29: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 30: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 31: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 32: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 33: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 34: pumalo.ring.Chunk
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
 	4,  // 1: pumalo.ring.InSyncSet.members:type_name -> pumalo.ring.Participant
 	4,  // 2: pumalo.ring.InSyncSet.witnesses:type_name -> pumalo.ring.Participant
-	1,  // 3: pumalo.ring.ProbeResponse.header:type_name -> pumalo.ring.Header
-	3,  // 4: pumalo.ring.ProbeResponse.membership:type_name -> pumalo.ring.Membership
-	9,  // 5: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
-	10, // 6: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
-	12, // 7: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
-	12, // 8: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
-	11, // 9: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
-	10, // 10: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	14, // 11: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
-	1,  // 12: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	15, // 13: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	20, // 14: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 15: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	18, // 16: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	21, // 17: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	22, // 18: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	1,  // 19: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 20: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	24, // 21: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 22: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	28, // 23: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 3: pumalo.ring.Seal.registrars:type_name -> pumalo.ring.Registrar
+	1,  // 4: pumalo.ring.ProbeResponse.header:type_name -> pumalo.ring.Header
+	3,  // 5: pumalo.ring.ProbeResponse.membership:type_name -> pumalo.ring.Membership
+	12, // 6: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
+	13, // 7: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
+	15, // 8: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
+	15, // 9: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
+	14, // 10: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
+	13, // 11: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
+	17, // 12: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	1,  // 13: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
+	18, // 14: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	23, // 15: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 16: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	21, // 17: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	24, // 18: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	25, // 19: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	1,  // 20: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 21: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	27, // 22: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 23: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	31, // 24: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -2936,7 +3195,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

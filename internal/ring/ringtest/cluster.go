@@ -163,6 +163,14 @@ func (m *Member) Kill() {
 	}
 }
 
+// Stop stops the member like SIGTERM.
+func (m *Member) Stop() {
+	if m.IsRunning() {
+		require.NoError(m.cluster.t, m.server.Shutdown())
+		m.Kill()
+	}
+}
+
 // CutPower stops the member, and drops its high-water mark and the unsynced writes that crash does not keep.
 func (m *Member) CutPower(crash vfs.CrashCloneCfg) {
 	if m.IsRunning() {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pumalo/pumalo/internal/ring/seal"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -16,6 +19,8 @@ type Witness struct {
 	Zone       string
 	IsAlwaysOn bool
 
+	Disk *vfs.MemFS
+
 	cluster *Cluster
 	service *witness.Service
 	stop    func()
@@ -23,7 +28,7 @@ type Witness struct {
 
 // AddWitness adds a stopped peer.
 func (c *Cluster) AddWitness() *Witness {
-	added := &Witness{Name: fmt.Sprintf("witness%d", len(c.Witnesses)+1), cluster: c}
+	added := &Witness{Name: fmt.Sprintf("witness%d", len(c.Witnesses)+1), Disk: vfs.NewMem(), cluster: c}
 	c.Witnesses = append(c.Witnesses, added)
 	c.t.Cleanup(added.Kill)
 	return added
@@ -37,6 +42,7 @@ func (w *Witness) Start() {
 	endpoint, isAlwaysOn, addresses := w.cluster.Network.NewEndpoint(w.Name, rpc.RolePeer), w.IsAlwaysOn, w.cluster.GetAddresses()
 	ctx, cancel := context.WithCancel(context.Background())
 	w.service = witness.NewService(w.Name, endpoint)
+	seal.ServeRegisters(w.Name, endpoint, w.Disk, "/registers")
 	go w.service.RunAnnouncements(ctx, witness.Candidacy{
 		Zone: w.Zone, IsAlwaysOn: func() bool { return isAlwaysOn }, GetRingAddresses: func() []string { return addresses },
 	})
@@ -46,9 +52,11 @@ func (w *Witness) Start() {
 	}
 }
 
-// Stop stops the running peer gracefully.
+// Stop stops the peer gracefully, if it is running.
 func (w *Witness) Stop() {
-	w.service.Withdraw(w.cluster.GetAddresses())
+	if w.stop != nil {
+		w.service.Withdraw(w.cluster.GetAddresses())
+	}
 	w.Kill()
 }
 

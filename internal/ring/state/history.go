@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -134,15 +135,32 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 // ScanRetained returns one page of the versions that garbage collection must keep, in packed form. See
 // pointer.Ring.ScanRetained. A cursor is the key that the last row of the previous page has in the base.
 func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (versions, nextCursor []byte, err error) {
+	if len(cursor) == 0 && partition < partitionCount {
+		versions = s.listPinnedVersions(partition, partitionCount)
+	}
+	nextCursor, err = s.scanRetainedRows(partition, partitionCount, cursor, func(row historyRow) { versions = append(versions, row.Version[:]...) })
+	return versions, nextCursor, err
+}
+
+// ScanIdentities is ScanRetained for the identities of the versions, in one partition.
+func (s *Store) ScanIdentities(cursor []byte) (identities, nextCursor []byte, err error) {
+	nextCursor, err = s.scanRetainedRows(0, 1, cursor, func(row historyRow) {
+		if !bytes.HasSuffix(identities, row.identity[:]) {
+			identities = append(identities, row.identity[:]...)
+		}
+	})
+	return identities, nextCursor, err
+}
+
+func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte, visit func(historyRow)) (nextCursor []byte, err error) {
 	if partition >= partitionCount {
-		return nil, nil, errkind.Invalid.Errorf("partition %d is not below the partition count %d", partition, partitionCount)
+		return nil, errkind.Invalid.Errorf("partition %d is not below the partition count %d", partition, partitionCount)
 	}
 	scanned := getPartitionRange(partition, partitionCount)
 	switch {
 	case len(cursor) == 0:
-		versions = s.listPinnedVersions(partition, partitionCount)
 	case len(cursor) != 1+rowKeySize || decodeRowKey(cursor).compare(scanned.start) < 0 || decodeRowKey(cursor).compare(scanned.end) >= 0:
-		return nil, nil, errkind.Invalid.Errorf("cursor %x is not in partition %d of %d", cursor, partition, partitionCount)
+		return nil, errkind.Invalid.Errorf("cursor %x is not in partition %d of %d", cursor, partition, partitionCount)
 	default:
 		scanned.start = decodeRowKey(cursor)
 	}
@@ -154,14 +172,14 @@ func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (v
 		isRepeated := row.getKey() == scanned.start
 		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) &&
 			(replacingIndex == notReplaced || !s.isPurged(row.identity)) {
-			versions = append(versions, row.Version[:]...)
+			visit(row)
 		}
 		if rowCount++; rowCount == scanPageRows {
 			nextCursor = baseGeneration.appendKey(nil, row.getKey())
 		}
 		return nextCursor == nil
 	})
-	return versions, nextCursor, err
+	return nextCursor, err
 }
 
 func (s *Store) listPinnedVersions(partition, partitionCount uint32) []byte {

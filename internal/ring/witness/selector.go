@@ -27,6 +27,8 @@ const (
 	maxMissCount = 2
 
 	candidateLifetime = 5 * announceInterval
+	// absentAlwaysOnLifetime is how long the last always-on peer stays a witness after it has stopped.
+	absentAlwaysOnLifetime = time.Hour
 )
 
 // Selector is a member's list of the peers that can be witnesses. It is safe for concurrent use.
@@ -38,6 +40,8 @@ type Selector struct {
 
 	mutex      sync.Mutex
 	candidates map[string]*candidate // by name
+	// alwaysOnAbsenceTime is since when no always-on witness has answered, or zero.
+	alwaysOnAbsenceTime time.Time
 }
 
 type candidate struct {
@@ -116,10 +120,49 @@ func (s *Selector) SelectWitnesses(ctx context.Context, current []*ringpb.Partic
 	additions := s.proposeAdditions(kept)
 	s.ProbePeers(ctx, additions)
 	selected := slices.Concat(kept, s.listAnswering(additions, 1))
+	selected = append(selected, s.retainLastAlwaysOn(current, selected)...)
 	slices.SortStableFunc(selected, compareAlwaysOn)
-	selected = selected[:min(len(selected), MaxCount)]
+	selected = selected[:min(len(selected), getCountLimit(CountAlwaysOn(selected)))]
 	slices.SortFunc(selected, func(first, second *ringpb.Participant) int { return strings.Compare(first.Name, second.Name) })
 	return selected
+}
+
+// CountAlwaysOn returns the number of always-on peers among witnesses.
+func CountAlwaysOn(witnesses []*ringpb.Participant) (count int) {
+	for _, witness := range witnesses {
+		if witness.IsAlwaysOn {
+			count++
+		}
+	}
+	return count
+}
+
+// getCountLimit returns the most witnesses of which the always-on ones are half, so that they alone can exclude a member
+// that stays away after a shutdown. If there are three or more, one of them may stay away too.
+func getCountLimit(alwaysOnCount int) int {
+	if alwaysOnCount == 0 {
+		return MaxCount
+	}
+	return min(MaxCount, 2*max(alwaysOnCount-1, min(alwaysOnCount, 2)))
+}
+
+// retainLastAlwaysOn returns an absent always-on peer of current if selected has none. Otherwise a shutdown that begins with
+// the always-on peers would leave only witnesses that do not return.
+func (s *Selector) retainLastAlwaysOn(current, selected []*ringpb.Participant) []*ringpb.Participant {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(current, func(witness *ringpb.Participant) bool {
+		return witness.IsAlwaysOn && !slices.ContainsFunc(selected, func(other *ringpb.Participant) bool { return other.Name == witness.Name })
+	})
+	if index < 0 || CountAlwaysOn(selected) > 0 {
+		s.alwaysOnAbsenceTime = time.Time{}
+		return nil
+	}
+	if s.alwaysOnAbsenceTime = cmp.Or(s.alwaysOnAbsenceTime, time.Now()); time.Since(s.alwaysOnAbsenceTime) > absentAlwaysOnLifetime {
+		return nil
+	}
+	s.getCandidateLocked(current[index]).heardTime = time.Now() // so that its missCount is kept
+	return current[index : index+1]
 }
 
 // listAnswering returns the newest descriptions of those of peers that have missed fewer than missLimit probes.
@@ -163,7 +206,7 @@ func (s *Selector) proposeAdditions(kept []*ringpb.Participant) (additions []*ri
 	pool := slices.Collect(maps.Values(remaining))
 	rand.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
 	for alwaysOnCount < MaxCount {
-		if len(kept)+len(additions) >= MaxCount {
+		if len(kept)+len(additions) >= getCountLimit(alwaysOnCount) {
 			pool = slices.DeleteFunc(pool, func(known *candidate) bool { return !known.peer.IsAlwaysOn })
 		}
 		if len(pool) == 0 {

@@ -15,7 +15,10 @@ var EarlyError error
 // Initializing all packages and commands takes longer than the rest of a task's start. This package imports little, so
 // its initializer precedes most others. See journal/task-views.md.
 func init() {
-	if len(os.Args) == 3 && (os.Args[1] == launcherStage || os.Args[1] == userNamespaceStage) {
+	if len(os.Args) == 1 && os.Args[0] == AttacherName {
+		runAttacher()
+	}
+	if len(os.Args) == 3 && (os.Args[1] == afterLauncherStage || os.Args[1] == userNamespaceStage) {
 		exitWithError(runStage(os.Args[1], os.Args[2]), exitFailure, exitPathNotFound)
 	}
 	if options, isParsed := parsePlainForm(os.Args[min(1, len(os.Args)):]); isParsed {

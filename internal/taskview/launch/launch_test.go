@@ -1,14 +1,17 @@
 package launch
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func TestOnlyThePlainFormStartsEarly(t *testing.T) {
@@ -38,6 +41,54 @@ func FuzzDecodeRequest(f *testing.F) {
 			repeated, err := DecodeRequest(request.Encode())
 			require.NoError(t, err)
 			require.Equal(t, request, repeated)
+		}
+	})
+}
+
+func TestRequestRefusesWritePathsOutsideTheCurrentTree(t *testing.T) {
+	for _, path := range []string{"/..", "/a/../..", "a", "/a/", "//a", "/.pumalo", "/.pumalo/at"} {
+		_, err := DecodeRequest(Request{Timeout: time.Second, WritePaths: []string{path}}.Encode())
+		require.ErrorIs(t, err, errkind.Invalid, path)
+	}
+	_, err := DecodeRequest(Request{Timeout: time.Second, WritePaths: make([]string, maxWritePathCount+1)}.Encode())
+	require.ErrorIs(t, err, errkind.TooLarge)
+}
+
+func TestAttacherIgnoresAUsersMountWithThePeersSource(t *testing.T) {
+	newMount := func(mountID int, mountPoint, source, options string) *mountinfo.Info {
+		return &mountinfo.Info{ID: mountID, Minor: mountID, Mountpoint: mountPoint, Root: "/", FSType: mounttable.FileSystemType,
+			Source: source, VFSOptions: options}
+	}
+	table, devices := selectPeerMounts([]*mountinfo.Info{
+		newMount(1, "/home/ann/a", "/a.sock", "rw,user_id=1000,group_id=0"),
+		newMount(2, "/studio", "/a.sock", "rw,user_id=0,group_id=0"),
+		newMount(3, "/other", "/b.sock", "rw,user_id=0,group_id=0"),
+	}, "/a.sock")
+	require.Equal(t, mounttable.Table{"/studio": {SocketPath: "/a.sock"}}, table)
+	require.Equal(t, []uint64{2}, devices)
+}
+
+func TestLayoutOmitsTheStagedViewsOfOtherTasks(t *testing.T) {
+	directory := t.TempDir()
+	socketPath := directory + "/peer.sock"
+	require.NoError(t, os.WriteFile(socketPath, nil, 0o600))
+	for _, mountPoint := range []string{directory + "/a", directory + "/z"} { // before and after the staging directory
+		layout, _ := findLayout(mounttable.Table{
+			mountPoint:                       {SocketPath: socketPath},
+			socketPath + StagingInfix + "17": {SocketPath: socketPath, IsTaskView: true},
+		}, socketPath, "")
+		require.Equal(t, Layout{MountPoint: mountPoint}, layout)
+	}
+}
+
+func FuzzDecodeAttachment(f *testing.F) {
+	f.Add(Attachment{SocketPath: "/s", WritePaths: []string{"/a", ""}, UserID: 1, GroupID: 2, Groups: []uint32{3, 4}}.Encode())
+	f.Add([]byte("\x001"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decodeAttachment(encoded); err == nil {
+			repeated, err := decodeAttachment(decoded.Encode())
+			require.NoError(t, err)
+			require.Equal(t, decoded, repeated)
 		}
 	})
 }

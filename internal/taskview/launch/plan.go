@@ -16,35 +16,41 @@ type Layout struct {
 	WritePaths []string
 	// Aliases are the other mount points of the tree. AliasPaths has what each shows, from the tree's root.
 	Aliases, AliasPaths []string
+	// OtherMounts are the outermost mount points inside those mounts that show something else. The task sees them unchanged.
+	OtherMounts []string
 	// WorkingDirectory is empty unless it is inside one of those mounts.
 	WorkingDirectory string
 }
 
-// plan is all that a later stage needs. It includes the process state that the kernel or the C library resets when
-// they start a program with a capability.
+// plan is all that a later stage needs.
 type plan struct {
 	Layout
+	processState
 	stagingDirectory       string
 	arguments, environment []string
+	timeout                uint64 // in nanoseconds
 
-	// These are descriptors, or -1.
+	// These are descriptors, or -1. program is this program.
 	connection, sentinel, view, program int
-	stackLimit, parentDeathSignal       int
 }
 
 var errMalformedPlan = errors.New("the plan of the task is malformed")
 
-func (p *plan) listFields() ([]*int, []*string, []*[]string) {
-	return []*int{&p.connection, &p.sentinel, &p.view, &p.program, &p.stackLimit, &p.parentDeathSignal},
+func (p *plan) listFields() ([]*int, []*uint64, []*string, []*[]string) {
+	return []*int{&p.connection, &p.sentinel, &p.view, &p.program},
+		[]*uint64{&p.timeout, &p.ignoredSignals, &p.blockedSignals, &p.stackLimit, &p.parentDeathSignal, &p.personality},
 		[]*string{&p.MountPoint, &p.WorkingDirectory, &p.stagingDirectory},
-		[]*[]string{&p.WritePaths, &p.Aliases, &p.AliasPaths, &p.arguments, &p.environment}
+		[]*[]string{&p.WritePaths, &p.Aliases, &p.AliasPaths, &p.OtherMounts, &p.arguments, &p.environment}
 }
 
 func (p *plan) encode() []byte {
 	var fields []string
-	numbers, texts, lists := p.listFields()
+	descriptors, numbers, texts, lists := p.listFields()
+	for _, descriptor := range descriptors {
+		fields = append(fields, strconv.Itoa(*descriptor))
+	}
 	for _, number := range numbers {
-		fields = append(fields, strconv.Itoa(*number))
+		fields = append(fields, strconv.FormatUint(*number, 10))
 	}
 	for _, text := range texts {
 		fields = append(fields, *text)
@@ -57,12 +63,18 @@ func (p *plan) encode() []byte {
 
 func decodePlan(encoded []byte) (p plan, err error) {
 	fields := splitFields(encoded)
-	numbers, texts, lists := p.listFields()
-	if len(fields) < len(numbers)+len(texts) {
+	descriptors, numbers, texts, lists := p.listFields()
+	if len(fields) < len(descriptors)+len(numbers)+len(texts) {
 		return p, errMalformedPlan
 	}
+	for _, descriptor := range descriptors {
+		if *descriptor, err = strconv.Atoi(fields[0]); err != nil {
+			return p, errMalformedPlan
+		}
+		fields = fields[1:]
+	}
 	for _, number := range numbers {
-		if *number, err = strconv.Atoi(fields[0]); err != nil {
+		if *number, err = strconv.ParseUint(fields[0], 10, 64); err != nil {
 			return p, errMalformedPlan
 		}
 		fields = fields[1:]
@@ -80,8 +92,7 @@ func decodePlan(encoded []byte) (p plan, err error) {
 		}
 		*list, fields = fields[1:1+length:1+length], fields[1+length:]
 	}
-	// AT_FDCWD is negative, and would name a mount in the new namespace. Moving that uncovers what is below it.
-	if len(p.arguments) == 0 || len(p.Aliases) != len(p.AliasPaths) || min(p.sentinel, p.view) < -1 {
+	if len(p.arguments) == 0 || len(p.Aliases) != len(p.AliasPaths) {
 		return p, errMalformedPlan
 	}
 	return p, nil

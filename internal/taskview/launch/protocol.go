@@ -6,6 +6,7 @@ package launch
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -17,13 +18,22 @@ import (
 
 // docs/formats/task-socket.md describes the messages.
 const (
-	protocolVersion = "1"
+	// A request of mountsVersion asks for the mounts, and one of launcherVersion also accepts the launcher.
+	mountsVersion, launcherVersion = "1", "2"
+	// These replace the staging directory in a reply.
+	launcherText, attachedText = "launcher", "attached"
+	// finishMessage follows a reply that has the launcher.
+	finishMessage = "finish"
 	// SocketSuffix is appended to the path of a peer's socket.
 	SocketSuffix = ".tasks"
+	// StagingInfix follows the name of a peer's socket in the name of a staging directory.
+	StagingInfix = ".staging-"
 	// MaxMessageBytes bounds a request or reply.
 	MaxMessageBytes = 64 << 10
 	// maxDescriptorCount is the number of descriptors in a Reply.
-	maxDescriptorCount = 3
+	maxDescriptorCount = 2
+	// maxWritePathCount bounds the mounts that the peer creates for one task.
+	maxWritePathCount = 1024
 )
 
 // Request asks a peer for a view.
@@ -32,17 +42,20 @@ type Request struct {
 	// When is empty for the current tree.
 	When string
 	// WritePaths are the directories, from the tree's root, that the caller will mount on.
-	WritePaths []string
+	WritePaths      []string
+	AcceptsLauncher bool
 }
 
-// Reply has either StagingDirectory, or View and Sentinel.
+// Reply has one of: StagingDirectory, View and Sentinel, Launcher, or IsAttached.
 type Reply struct {
 	// StagingDirectory is where the view is mounted until the connection ends.
 	StagingDirectory string
 	// Sentinel and View are detached mounts. The task lasts at least as long as any copy of Sentinel.
 	Sentinel, View *os.File
-	// Launcher, if not nil, is this program with the capability to create a mount namespace.
+	// Launcher is the program of package launcher. Another reply follows the caller's next message.
 	Launcher *os.File
+	// IsAttached means that the peer has mounted the view in the namespace that the launcher created.
+	IsAttached bool
 }
 
 func joinFields(fields ...string) []byte { return []byte(strings.Join(fields, "\x00")) }
@@ -51,20 +64,38 @@ func splitFields(message []byte) []string { return strings.Split(string(message)
 
 // Encode returns the message of r.
 func (r Request) Encode() []byte {
-	return joinFields(append([]string{protocolVersion, r.Timeout.String(), r.When}, r.WritePaths...)...)
+	version := mountsVersion
+	if r.AcceptsLauncher {
+		version = launcherVersion
+	}
+	return joinFields(append([]string{version, r.Timeout.String(), r.When}, r.WritePaths...)...)
 }
 
 // DecodeRequest is the inverse of Request.Encode.
 func DecodeRequest(message []byte) (Request, error) {
 	fields := splitFields(message)
-	if len(message) > MaxMessageBytes || len(fields) < 3 || fields[0] != protocolVersion {
-		return Request{}, errkind.Invalid.Errorf("expected a request of protocol version %s and at most %d bytes; use the peer's release of pumalo", protocolVersion, MaxMessageBytes)
+	if len(message) > MaxMessageBytes || len(fields) < 3 || fields[0] != mountsVersion && fields[0] != launcherVersion {
+		return Request{}, errkind.Invalid.Errorf("expected a request of protocol version %s or %s and at most %d bytes; "+
+			"use the peer's release of pumalo", mountsVersion, launcherVersion, MaxMessageBytes)
 	}
 	timeout, err := time.ParseDuration(fields[1])
 	if err != nil || timeout <= 0 {
 		return Request{}, errkind.Invalid.Errorf("the timeout is %q, expected a positive duration", fields[1])
 	}
-	return Request{Timeout: timeout, When: fields[2], WritePaths: fields[3:]}, nil
+	request := Request{Timeout: timeout, When: fields[2], WritePaths: fields[3:], AcceptsLauncher: fields[0] == launcherVersion}
+	return request, checkWritePaths(request.WritePaths)
+}
+
+func checkWritePaths(paths []string) error {
+	if len(paths) > maxWritePathCount {
+		return errkind.TooLarge.Errorf("there are %d --write directories, and the limit is %d", len(paths), maxWritePathCount)
+	}
+	for _, path := range paths {
+		if path != "" && (path[0] != '/' || filepath.Clean(path) != path) || isWithin(path, controlPath) {
+			return errkind.Invalid.Errorf("the write path is %q, expected a clean path from the root of the current tree", path)
+		}
+	}
+	return nil
 }
 
 // EncodeReply returns the message and the control message of reply, or of err if that is not nil.
@@ -82,7 +113,13 @@ func EncodeReply(reply Reply, err error) (message, control []byte) {
 	if len(descriptors) > 0 {
 		control = unix.UnixRights(descriptors...)
 	}
-	return joinFields(strconv.Itoa(int(errkind.None)), reply.StagingDirectory), control
+	text := reply.StagingDirectory
+	if reply.Launcher != nil {
+		text = launcherText
+	} else if reply.IsAttached {
+		text = attachedText
+	}
+	return joinFields(strconv.Itoa(int(errkind.None)), text), control
 }
 
 func decodeReply(message []byte, files []*os.File) (reply Reply, err error) {
@@ -93,15 +130,16 @@ func decodeReply(message []byte, files []*os.File) (reply Reply, err error) {
 		return reply, errkind.Unavailable.Errorf("the peer closed the connection without a reply")
 	case errkind.Kind(kind) != errkind.None:
 		return reply, errkind.Kind(kind).Errorf("%s", text)
-	case text != "":
-		reply.StagingDirectory = text
-	case len(files) < 2:
+	case text == attachedText:
+		reply.IsAttached = true
+	case text == launcherText && len(files) == 1:
+		reply.Launcher = files[0]
+	case text == "" && len(files) == 2:
+		reply.Sentinel, reply.View = files[0], files[1]
+	case text == launcherText || text == "":
 		return reply, errors.New("the peer's reply lacks its descriptors; the process may have too many open files")
 	default:
-		reply.Sentinel, reply.View, files = files[0], files[1], files[2:]
-	}
-	if len(files) > 0 {
-		reply.Launcher = files[0]
+		reply.StagingDirectory = text
 	}
 	return reply, nil
 }
@@ -114,10 +152,11 @@ func WithTaskSocketAddress(socketPath string, use func(address string) error) er
 		return err
 	}
 	defer unix.Close(directory)
-	return use(getDescriptorPath(directory) + "/" + socketPath[nameIndex:] + SocketSuffix)
+	return use(GetDescriptorPath(directory) + "/" + socketPath[nameIndex:] + SocketSuffix)
 }
 
-func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+// GetDescriptorPath returns the link in /proc to a descriptor of this process.
+func GetDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
 // taskSocket is a connection to a peer's task socket.
 type taskSocket struct{ descriptor int }
@@ -134,17 +173,32 @@ func connect(socketPath string) (taskSocket, error) {
 	return taskSocket{descriptor}, nil
 }
 
-// requestView sends request and waits for the reply.
-func (c taskSocket) requestView(request Request) (Reply, error) {
+// requestView connects to the peer at socketPath, sends request and waits for the reply.
+func requestView(socketPath string, request Request) (taskSocket, Reply, error) {
 	message := request.Encode()
 	if len(message) > MaxMessageBytes {
-		return Reply{}, errkind.TooLarge.Errorf("WHEN and the --write paths have %d bytes, and the limit is %d", len(message), MaxMessageBytes)
+		return taskSocket{}, Reply{}, errkind.TooLarge.Errorf("WHEN and the --write paths have %d bytes, and the limit is %d",
+			len(message), MaxMessageBytes)
 	}
+	connection, err := connect(socketPath)
+	if err != nil {
+		return connection, Reply{}, errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath+SocketSuffix, err)
+	}
+	reply, err := connection.exchangeMessages(message, request.Timeout)
+	if request.AcceptsLauncher && errors.Is(err, errkind.Invalid) { // A peer of 0.2.0 has only mountsVersion.
+		_, request.AcceptsLauncher = unix.Close(connection.descriptor), false
+		return requestView(socketPath, request)
+	}
+	return connection, reply, err
+}
+
+// exchangeMessages sends message and waits for the reply.
+func (c taskSocket) exchangeMessages(message []byte, timeout time.Duration) (Reply, error) {
 	if err := unix.Send(c.descriptor, message, unix.MSG_NOSIGNAL); err != nil {
 		return Reply{}, errkind.Unavailable.Errorf("send the request to the peer: %w", err)
 	}
 	buffer, control := make([]byte, MaxMessageBytes), make([]byte, unix.CmsgSpace(4*maxDescriptorCount))
-	for deadline := time.Now().Add(request.Timeout); time.Until(deadline) > 0; {
+	for deadline := time.Now().Add(timeout); time.Until(deadline) > 0; {
 		// The receive reports any error.
 		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLIN}}, int(min(time.Until(deadline), time.Minute).Milliseconds())+1)
 		length, controlLength, _, _, err := unix.Recvmsg(c.descriptor, buffer, control, unix.MSG_CMSG_CLOEXEC)
@@ -154,7 +208,7 @@ func (c taskSocket) requestView(request Request) (Reply, error) {
 			return Reply{}, errkind.Unavailable.Errorf("receive the peer's reply: %w", err)
 		}
 	}
-	return Reply{}, errkind.Unavailable.Errorf("the peer did not answer within %v", request.Timeout)
+	return Reply{}, errkind.Unavailable.Errorf("the peer did not answer within %v", timeout)
 }
 
 // ParseFiles returns the descriptors of a control message.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,9 @@ type Options struct {
 
 // Run returns only if the command was not started.
 func Run(options Options) error {
+	runtime.LockOSThread() // The namespace and the state of the process belong to a thread until the exec.
+	callerState := readProcessState()
+	callerState.restoreSignalActions()
 	table, err := mounttable.Load()
 	if err != nil {
 		return err
@@ -51,15 +55,21 @@ func Run(options Options) error {
 	if layout.WritePaths, err = resolveWritePaths(layout.MountPoint, treePaths); err != nil {
 		return err
 	}
-	connection, err := connect(socketPath)
-	if err != nil {
-		return errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath+SocketSuffix, err)
+	if err := checkLive(table, layout); err != nil {
+		return err
 	}
-	reply, err := connection.requestView(Request{Timeout: options.Timeout, When: options.When, WritePaths: layout.WritePaths})
+	p := plan{processState: callerState, arguments: options.Arguments, environment: os.Environ(),
+		timeout: uint64(options.Timeout), program: -1}
+	if options.When == "" && table[layout.MountPoint].IsTaskView { // A nested task stays in the outer one's namespace.
+		return p.executeCommand()
+	}
+	request := Request{Timeout: options.Timeout, When: options.When, WritePaths: layout.WritePaths, AcceptsLauncher: isLauncherUseful()}
+	connection, reply, err := requestView(socketPath, request)
 	if err != nil {
 		return err
 	}
-	return connection.execute(reply, layout, options.Arguments)
+	p.Layout, p.connection = layout, connection.descriptor
+	return p.execute(reply)
 }
 
 // findLayout returns the mounts of the current tree whose peer listens at socketPath, and that peer's own name for it.
@@ -68,9 +78,18 @@ func findLayout(t mounttable.Table, socketPath, workingDirectory string) (layout
 	var mountPoints []string
 	for _, mountPoint := range slices.Sorted(maps.Keys(t)) {
 		entry := t[mountPoint]
+		if entry.IsTaskView && strings.HasPrefix(filepath.Base(mountPoint), filepath.Base(entry.SocketPath)+StagingInfix) {
+			continue // It is the staged view of a task that is starting.
+		}
 		other, err := os.Stat(entry.SocketPath)
-		if err != nil || !os.SameFile(socket, other) || isWithin(entry.TreePath, controlPath) || isWithinAny(mountPoint, mountPoints) {
+		if err != nil || !os.SameFile(socket, other) || isWithin(entry.TreePath, controlPath) {
+			if isWithinAny(mountPoint, mountPoints) && !isWithinAny(mountPoint, layout.OtherMounts) {
+				layout.OtherMounts = append(layout.OtherMounts, mountPoint)
+			}
 			continue
+		}
+		if isWithinAny(mountPoint, mountPoints) && isAtItsOwnPath(t, mountPoint, mountPoints) {
+			continue // It is a write directory of an outer task.
 		}
 		if mountPoints = append(mountPoints, mountPoint); layout.MountPoint == "" && entry.TreePath == "" {
 			layout.MountPoint, socketPath = mountPoint, entry.SocketPath
@@ -82,6 +101,13 @@ func findLayout(t mounttable.Table, socketPath, workingDirectory string) (layout
 		layout.WorkingDirectory = workingDirectory
 	}
 	return layout, socketPath
+}
+
+// isAtItsOwnPath reports whether the mount at mountPoint shows the directory that one of outerMountPoints has at that path.
+func isAtItsOwnPath(t mounttable.Table, mountPoint string, outerMountPoints []string) bool {
+	return slices.ContainsFunc(outerMountPoints, func(outer string) bool {
+		return isWithin(mountPoint, outer) && t[outer].TreePath+mountPoint[len(outer):] == t[mountPoint].TreePath
+	})
 }
 
 // resolveWritePaths returns treePaths without symlinks, and without those that are inside another.
@@ -102,6 +128,16 @@ func resolveWritePaths(mountPoint string, treePaths []string) (outermost []strin
 		}
 	}
 	return outermost, nil
+}
+
+// checkLive refuses a write path that an outer task has made read-only.
+func checkLive(table mounttable.Table, layout Layout) error {
+	for _, treePath := range layout.WritePaths {
+		if mount, _, _ := table.FindMount(layout.MountPoint + treePath); mount.IsTaskView {
+			return errkind.ReadOnly.Errorf("--write %q is read-only in the outer task; give it to the outer `pumalo run` too", treePath)
+		}
+	}
+	return nil
 }
 
 func isWithin(path, directory string) bool { return strings.HasPrefix(path+"/", directory+"/") }

@@ -10,78 +10,74 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"unsafe"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
 )
 
-// Creating a mount namespace needs CAP_SYS_ADMIN. A caller that lacks it executes the peer's launcher, which has it as a
-// file capability. Where there is none, or the kernel ignores it, unshare(1) provides a user namespace, in which other
-// users' files belong to nobody. Either stage ends with no capability, and with no_new_privs.
+// Creating a mount namespace needs CAP_SYS_ADMIN. A caller that lacks it executes the peer's launcher, which creates one
+// for the peer to mount in, and then executes this program again. Where there is no launcher, or it has no effect, unshare(1)
+// provides a user namespace, in which other users' files belong to nobody. The command then has no capability, and no_new_privs.
+// No code of this package runs with a capability that the launcher has given.
 
 const (
 	// The stages are named by their first argument.
-	launcherStage      = "--run-in-launcher"
+	afterLauncherStage = "--run-after-launcher"
 	userNamespaceStage = "--run-in-user-namespace"
 
 	// These are the exit codes of every pumalo command, and then those of a shell.
-	exitFailure, exitPathNotFound          = 1, 5
-	exitNotExecutable, exitCommandNotFound = 126, 127
+	exitFailure, exitUnavailable, exitPathNotFound = 1, 4, 5
+	exitNotExecutable, exitCommandNotFound         = 126, 127
 )
 
-// parentDeathSignal belongs to the main thread, which runs the initializers.
-var parentDeathSignal = func() (number int32) {
-	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&number)), 0)
-	return number
-}()
-
-// execute replaces the process by the command in arguments. It exits if the command cannot be executed. After any other
-// error the calling goroutine may be in the new mount namespace.
-func (c taskSocket) execute(reply Reply, layout Layout, arguments []string) error {
-	runtime.LockOSThread()
+// execute replaces the process by the command. It exits if the command cannot be executed. After any other error the
+// calling goroutine may be in the new mount namespace.
+func (p *plan) execute(reply Reply) error {
 	defer runtime.KeepAlive(reply)
-	var stackLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit); err != nil {
-		return os.NewSyscallError("getrlimit", err)
-	}
-	p := plan{Layout: layout, stagingDirectory: reply.StagingDirectory, arguments: arguments, environment: os.Environ(),
-		connection: c.descriptor, sentinel: int(reply.Sentinel.Fd()), view: int(reply.View.Fd()), program: int(reply.Launcher.Fd()),
-		stackLimit: int(stackLimit.Cur), parentDeathSignal: int(parentDeathSignal)}
+	p.stagingDirectory, p.sentinel, p.view = reply.StagingDirectory, int(reply.Sentinel.Fd()), int(reply.View.Fd())
 	switch {
-	case getCapabilities().Effective&(1<<unix.CAP_SYS_ADMIN) != 0:
+	case reply.IsAttached:
+		return p.executeCommand()
+	case reply.Launcher != nil:
+		// It fails if, for example, the peer's data directory is mounted noexec.
+		_ = p.executeStage(afterLauncherStage, GetDescriptorPath(int(reply.Launcher.Fd())))
+		return p.finishLaunch()
+	case canCreateNamespace():
 		if err := p.enterNamespace(); err != nil {
 			return err
 		}
 		return p.executeCommand()
-	case p.program >= 0:
-		stored, err := p.store()
-		if err != nil {
-			return err
-		}
-		// It fails if, for example, the capability is outside of the caller's bounding set.
-		_ = syscall.Exec(getDescriptorPath(p.program), []string{"pumalo", launcherStage, strconv.Itoa(stored)}, nil)
-		_, _ = unix.Close(stored), reply.Launcher.Close()
 	}
-	var err error
-	if p.program, err = unix.Open("/proc/self/exe", unix.O_PATH, 0); err != nil {
-		return os.NewSyscallError("open", err)
-	}
-	return p.executeInUserNamespace()
+	// A process with several threads cannot enter a user namespace itself.
+	return p.executeStage(userNamespaceStage, "/usr/bin/unshare", "--map-current-user", "--keep-caps")
 }
 
-func (p *plan) executeInUserNamespace() error {
+// finishLaunch waits for the peer to mount the view. If the launcher had no effect, the reply has the mounts instead.
+func (p *plan) finishLaunch() error {
+	reply, err := taskSocket{p.connection}.exchangeMessages([]byte(finishMessage), time.Duration(p.timeout))
+	if err != nil {
+		return err
+	}
+	return p.execute(reply)
+}
+
+// executeStage executes wrapper, which executes a stage of this program.
+func (p *plan) executeStage(stage string, wrapper ...string) (err error) {
+	if p.program < 0 {
+		if p.program, err = unix.Open("/proc/self/exe", unix.O_PATH, 0); err != nil {
+			return os.NewSyscallError("open", err)
+		}
+	}
 	stored, err := p.store()
 	if err != nil {
 		return err
 	}
-	// A process with several threads cannot enter a user namespace itself.
-	const unshare = "/usr/bin/unshare"
-	arguments := []string{unshare, "--map-current-user", "--keep-caps", getDescriptorPath(p.program), userNamespaceStage, strconv.Itoa(stored)}
-	return fmt.Errorf("execute %s: %w", unshare, syscall.Exec(unshare, arguments, nil))
+	err = syscall.Exec(wrapper[0], append(wrapper, GetDescriptorPath(p.program), stage, strconv.Itoa(stored)), nil)
+	return errors.Join(fmt.Errorf("execute %s: %w", wrapper[0], err), unix.Close(stored), p.setInherited(false))
 }
 
-// runStage must be safe for any plan, because any user can execute the launcher. It can mount only what the user could
-// already reach, in a new namespace that propagates nothing, and for a process that can gain no privilege.
 func runStage(stage, planDescriptor string) error {
 	descriptor, err := strconv.Atoi(planDescriptor)
 	if err != nil {
@@ -96,45 +92,49 @@ func runStage(stage, planDescriptor string) error {
 	if err != nil {
 		return err
 	}
-	// The descriptors must precede the namespace, or one could name a mount in it, and uncover what is below that.
+	p.restoreSignalActions()
 	if err := p.setInherited(false); err != nil {
 		return err
 	}
-	capabilities := getCapabilities()
-	if capabilities.Permitted&(1<<unix.CAP_SYS_ADMIN) == 0 && stage == launcherStage {
-		return p.executeInUserNamespace()
+	if stage == afterLauncherStage {
+		return p.finishLaunch()
 	}
-	capabilities.Effective = capabilities.Permitted & (1 << unix.CAP_SYS_ADMIN)
-	if err := cmp.Or(os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)), setCapabilities(capabilities)); err != nil {
-		return err
-	}
-	if err := cmp.Or(p.enterNamespace(), setCapabilities(unix.CapUserData{})); err != nil {
+	var noCapabilities [2]unix.CapUserData
+	err = cmp.Or(os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)), p.enterNamespace(),
+		os.NewSyscallError("capset", unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0])))
+	if err != nil {
 		return err
 	}
 	return p.executeCommand()
 }
 
-// getCapabilities returns the first 32 capabilities of the thread.
-func getCapabilities() unix.CapUserData {
+func canCreateNamespace() bool {
 	var sets [2]unix.CapUserData
 	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]) // A failure gives none.
-	return sets[0]
+	return sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0
 }
 
-// setCapabilities sets the first 32 capabilities of the thread, and clears the others.
-func setCapabilities(capabilities unix.CapUserData) error {
-	sets := [2]unix.CapUserData{capabilities}
-	return os.NewSyscallError("capset", unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))
+// isLauncherUseful is false under no_new_privs, where the kernel ignores the launcher's capability.
+func isLauncherUseful() bool {
+	noNewPrivileges, _ := unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0)
+	return noNewPrivileges == 0 && !canCreateNamespace()
 }
 
-// executeCommand searches PATH as execvp does, in the view.
+// executeCommand restores the caller's process state, and calls searchAndExecute.
 func (p *plan) executeCommand() error {
-	var stackLimit unix.Rlimit
-	err := unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit)
-	stackLimit.Cur = uint64(p.stackLimit)
-	if err := cmp.Or(err, unix.Setrlimit(unix.RLIMIT_STACK, &stackLimit), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(p.parentDeathSignal), 0, 0, 0)); err != nil {
-		return fmt.Errorf("restore the stack limit and the parent-death signal: %w", err)
+	if p.WorkingDirectory != "" {
+		if err := unix.Chdir(p.WorkingDirectory); err != nil {
+			return fmt.Errorf("enter the working directory %q in the pinned tree: %w", p.WorkingDirectory, err)
+		}
 	}
+	if err := p.restore(); err != nil {
+		return fmt.Errorf("restore the state of the process: %w", err)
+	}
+	return p.searchAndExecute()
+}
+
+// searchAndExecute searches PATH as execvp does, in the view.
+func (p *plan) searchAndExecute() error {
 	var failure error = unix.ENOENT
 	for _, path := range p.listCandidates() {
 		err := syscall.Exec(path, p.arguments, p.environment)
@@ -153,8 +153,10 @@ func (p *plan) executeCommand() error {
 }
 
 func exitWithError(err error, exitCode, notFoundExitCode int) {
-	if fmt.Fprintln(os.Stderr, "pumalo run:", err); errors.Is(err, unix.ENOENT) {
+	if fmt.Fprintln(os.Stderr, "pumalo run:", err); errors.Is(err, unix.ENOENT) || errors.Is(err, errkind.NotFound) {
 		exitCode = notFoundExitCode
+	} else if errors.Is(err, errkind.Unavailable) {
+		exitCode = exitUnavailable
 	}
 	os.Exit(exitCode)
 }

@@ -40,6 +40,9 @@ func (i *Injector) findArchivedHolders(peer *localcluster.Node) ([]string, error
 	if err != nil {
 		return nil, err
 	}
+	if len(blocks) == 0 {
+		return nil, errors.New("the root directory has never been saved")
+	}
 	status, err := connection.GetStatus(i.ctx)
 	if err != nil {
 		return nil, err

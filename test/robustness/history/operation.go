@@ -54,7 +54,8 @@ const (
 	ReadRefused     Kind = "read-refused"      // the conflicts have Value for the save of Expected, which began at Call
 
 	StartTask Kind = "start-task" // `pumalo run` started its command
-	// ReadInTask found that Key has Value in the task that Client started at Since, with --at @CommitIndex unless that is zero.
+	// ReadInTask found that Key has Value in the task that Client started at Since. Until is when that start had returned,
+	// or zero with --at. The task's tree had CommitIndex at its start and SeenIndex after the read, unless they are zero.
 	ReadInTask Kind = "read-in-task"
 
 	Audit Kind = "audit" // Client has read every key that exists
@@ -102,6 +103,7 @@ type Operation struct {
 	SeenIndex   uint64 `json:"seen_index,omitempty"`
 
 	Since time.Duration `json:"since,omitempty"`
+	Until time.Duration `json:"until,omitempty"`
 	// RetainedUntil is the earliest time at which the version that is read may expire.
 	RetainedUntil time.Duration `json:"retained_until,omitempty"`
 	// Retention is the cluster's retention period, for a read that depends on a pin.

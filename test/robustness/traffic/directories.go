@@ -27,8 +27,7 @@ const (
 	burstNameInterval = 20 * time.Millisecond
 )
 
-// stepEntry creates, removes and lists empty files in a directory that all clients share. Other processes of a
-// mount would see its new files before their commit, which may fail.
+// stepEntry creates, removes and lists empty files in a directory that all clients share.
 func (w *worker) stepEntry(directory string) {
 	key := history.FormatEntryKey(directory, mathrand.N(history.ListedEntryCount))
 	switch mathrand.N(5) {
@@ -41,14 +40,13 @@ func (w *worker) stepEntry(directory string) {
 	case 1:
 		w.removeFile(key, w.WritesMount)
 	case 2:
-		w.listEntries(directory, w.WritesMount && drawPercent(75))
+		w.listEntries(directory, w.Mount != "" && drawPercent(75))
 	default:
-		w.observeFile(key, w.WritesMount)
+		w.observeFile(key, w.Mount != "")
 	}
 }
 
-// stepBurst creates consecutive names, so that its peer comes to reserve them without the ring. The first name depends on
-// the time, and so other peers race for the same ones.
+// stepBurst creates consecutive names. The first depends on the time, so other peers race for the same ones.
 func (w *worker) stepBurst(directory string) {
 	firstIndex := int(w.getTime() / burstNameInterval)
 	for index := firstIndex; index < firstIndex+burstLength; index++ {

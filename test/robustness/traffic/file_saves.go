@@ -3,9 +3,6 @@ package traffic
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"time"
 
@@ -137,30 +134,29 @@ func (w *worker) overwriteDescriptor(method, key string, descriptor int, since t
 	w.readRefusedSave(w.recordCall(swap, func(*history.Operation) error { return save(descriptor, encodeContent(value)) }))
 }
 
-// createExclusively records two changes, because the file may be committed empty first. The close acknowledges both.
 func (w *worker) createExclusively(key string, value history.Value) {
-	w.recordChange(history.Swap, "mount O_EXCL", key, history.Absent, history.Empty, func(create *history.Operation) error {
-		descriptor, err := unix.Open(key, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
-		if err != nil {
-			return err
-		}
-		if value == history.Empty {
-			err = unix.Close(descriptor)
-		} else {
-			swap := history.Operation{Kind: history.Swap, Method: "mount first close", Key: key, Call: create.Call, Expected: history.Empty, Value: value, Size: getSize(value)}
-			w.recordCall(swap, func(*history.Operation) error {
-				err = cmp.Or(writeDescriptor(descriptor, encodeContent(value)), unix.Close(descriptor))
-				return err
-			})
-		}
-		if err == nil || errors.Is(err, unix.ESTALE) { // Only a file that exists can be replaced by someone else.
-			return nil
-		}
-		if errors.Is(err, unix.ENOSPC) { // The empty file may have been committed.
-			return fmt.Errorf("%w: the first close found no space", unix.EIO)
-		} else if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) { // These would count as refusals.
-			return errors.New("the name had another winner, or none: " + err.Error())
-		}
+	w.recordExclusiveCreate(key, value, func(descriptor int, content []byte) error {
+		return cmp.Or(writeDescriptor(descriptor, content), unix.Close(descriptor))
+	})
+}
+
+// recordExclusiveCreate records two changes, because the open commits an empty file whatever becomes of saveAndClose.
+func (w *worker) recordExclusiveCreate(key string, value history.Value, saveAndClose func(descriptor int, content []byte) error) {
+	var descriptor int
+	create := w.recordChange(history.Swap, "mount O_EXCL", key, history.Absent, history.Empty, func(*history.Operation) (err error) {
+		descriptor, err = unix.Open(key, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
 		return err
 	})
+	if create.Outcome != history.Succeeded {
+		return
+	}
+	if value == history.Empty {
+		_ = unix.Close(descriptor) // nothing was written
+		return
+	}
+	swap := history.Operation{
+		Kind: history.Swap, Method: "mount first close", Key: key, Call: create.Call,
+		Expected: history.Empty, Value: value, Size: getSize(value),
+	}
+	w.recordCall(swap, func(*history.Operation) error { return saveAndClose(descriptor, encodeContent(value)) })
 }

@@ -107,7 +107,8 @@ func (w *worker) recordMountSave(kind history.Kind, key string, base history.Val
 	w.renameOntoKey(kind, "mount rename, "+purpose, temporaryPath, key, base, value)
 }
 
-const failedCloseMethod = "mount rename, failed close"
+// failedDeferredCreateMethod is the rename of a file that was created with O_TRUNC alone, and whose close has failed.
+const failedDeferredCreateMethod = "mount rename, failed deferred create"
 
 // errNeverCommitted is a failure without any effect, which says nothing of the key.
 var errNeverCommitted = errors.New("the temporary file disappeared with its failed save")
@@ -115,7 +116,7 @@ var errNeverCommitted = errors.New("the temporary file disappeared with its fail
 func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key string, base, value history.Value) {
 	rename := w.recordChange(kind, method, key, base, value, func(*history.Operation) error {
 		err := unix.Rename(temporaryPath, key)
-		if method == failedCloseMethod && errors.Is(err, unix.ENOENT) {
+		if method == failedDeferredCreateMethod && errors.Is(err, unix.ENOENT) {
 			return errNeverCommitted
 		}
 		return err
@@ -131,14 +132,18 @@ func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key str
 func (w *worker) saveIgnoringClose(key string, base history.Value) {
 	value, temporaryPath := drawValue(multiBlockSize), drawTemporaryPath(key)
 	isWritten, method := false, "mount rename, slow close"
-	err := withDescriptor(temporaryPath, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, func(descriptor int) error {
+	flags, failureMethod := unix.O_TRUNC, failedDeferredCreateMethod
+	if drawPercent(50) {
+		flags, failureMethod = unix.O_EXCL, "mount rename, failed close"
+	}
+	err := withDescriptor(temporaryPath, unix.O_WRONLY|unix.O_CREAT|flags, func(descriptor int) error {
 		err := writeDescriptor(descriptor, encodeContent(value))
 		isWritten = err == nil
 		time.Sleep(rand.N(maxOpenDuration))
 		return err
 	})
 	if err != nil {
-		method = failedCloseMethod
+		method = failureMethod
 	}
 	if w.recoverMount(err); isWritten && w.waitUntilWritable(path.Dir(key)) {
 		w.renameOntoKey(history.Swap, method, temporaryPath, key, base, value)

@@ -9,7 +9,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os/exec"
+	"strconv"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/test/robustness/history"
@@ -26,9 +29,11 @@ var errTaskStart = errors.New("the task did not start")
 
 // task is a command in `pumalo run` that only waits. The worker reads its view through /proc.
 type task struct {
-	command   *exec.Cmd
-	input     io.Closer
-	startTime time.Duration
+	command *exec.Cmd
+	input   io.Closer
+	// startTime and readyTime are the call and the return of the start.
+	startTime, readyTime time.Duration
+	commitIndex          uint64
 	// publish is set if the task has chosen the tree of that publish.
 	publish *observedPublish
 }
@@ -43,9 +48,10 @@ func (w *worker) stepTaskStart(directory string) {
 		}
 	}
 	start := w.recordCall(operation, func(*history.Operation) error { return started.start() })
-	if started.startTime = start.Call; start.Outcome != history.Succeeded {
+	if started.startTime, started.readyTime = start.Call, start.Return; start.Outcome != history.Succeeded {
 		return
 	}
+	started.commitIndex = readCommitIndex(w.getTaskRoot(started))
 	duration := rand.N(maxShortTaskDuration)
 	if drawPercent(longTaskPercent) {
 		duration = rand.N(min(3*w.Retention, maxCatalogAge))
@@ -86,6 +92,19 @@ func (t *task) finish() {
 	_ = t.command.Wait() // read fails at the end of its input
 }
 
+func (w *worker) getTaskRoot(t task) string {
+	return fmt.Sprintf("/proc/%d/root%s/", t.command.Process.Pid, w.Mount)
+}
+
+// readCommitIndex returns zero if the peer of the view at root has ended.
+func readCommitIndex(root string) (commitIndex uint64) {
+	buffer := make([]byte, 32)
+	if length, err := unix.Getxattr(root, "system.pumalo.commit_index", buffer); err == nil {
+		commitIndex, _ = strconv.ParseUint(string(buffer[:length]), 10, 64)
+	}
+	return commitIndex
+}
+
 // stepTaskRead reads in one task, and in each of those that end. What only a task's pin retains is often first read then.
 func (w *worker) stepTaskRead(string) {
 	drawn, expired := w.tasks.drawItem(w.getTime())
@@ -100,7 +119,7 @@ func (w *worker) stepTaskRead(string) {
 
 // readInTask reads a shot, or a file that other users save. Both are in use at the task's start or now.
 func (w *worker) readInTask(t task, loadsShot bool) {
-	root, useTime := fmt.Sprintf("/proc/%d/root%s/", t.command.Process.Pid, w.Mount), t.startTime
+	root, useTime := w.getTaskRoot(t), t.startTime
 	if drawPercent(20) {
 		useTime = w.getTime()
 	}
@@ -108,8 +127,8 @@ func (w *worker) readInTask(t task, loadsShot bool) {
 	operation.Key = drawKey(w.formatDirectory(sharedDirectory, useTime)) + []string{"", ".blend"}[rand.N(2)]
 	if t.publish != nil {
 		loadsShot, operation.Method, operation.Key, operation.CommitIndex = true, "shot load at index", t.publish.key, t.publish.commitIndex
-	} else if loadsShot {
-		operation.Method, operation.Key = "shot load", drawKey(w.formatDirectory(shotsDirectory, useTime))
+	} else if operation.Until = t.readyTime; loadsShot { // Only a publish records its commit index.
+		operation.Method, operation.Key, operation.CommitIndex = "shot load", drawKey(w.formatDirectory(shotsDirectory, useTime)), t.commitIndex
 	}
 	w.recordCall(operation, func(operation *history.Operation) (err error) {
 		if loadsShot {
@@ -117,7 +136,7 @@ func (w *worker) readInTask(t task, loadsShot bool) {
 		} else {
 			operation.Value, err = decodeContent(readFile(root + operation.Key))
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if operation.SeenIndex = readCommitIndex(root); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		return err

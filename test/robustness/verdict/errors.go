@@ -23,7 +23,7 @@ func checkErrors(operations []*history.Operation) (details []string) {
 		switch {
 		case code == "", operation.Outcome == history.Refused, slices.Contains(outageCodes, code):
 		case code == "not started": // see checkTaskStarts
-		case code == "never committed": // the rename of a new file whose close has failed
+		case code == "never committed": // the rename of a file that was created with O_TRUNC alone, and whose close has failed
 		case operation.Kind == history.Write && code == "ErrStale": // a publish or restore that overlaps another
 		case operation.RetainedUntil != 0 && operation.Return >= operation.RetainedUntil && code == "ErrExpired":
 		case slices.Contains(pastReadKinds, operation.Kind) && (isNotFound(operation) || code == "ErrExpired" || code == "EFAULT" || code == "not mounted"): // see checkRetainedReads

@@ -13,13 +13,41 @@ import (
 // lifetime bounds the time in which a key had one value.
 type lifetime struct{ start, end time.Duration }
 
-// checkTaskViews requires that all reads of a task are explained by the tree of one moment, which is not before the
-// task's start. checkPinnedReads judges the tasks that chose a commit index.
-func checkTaskViews(operations []*history.Operation) (details []string) {
-	type taskID struct {
-		client    string
-		startTime time.Duration
+type taskID struct {
+	client    string
+	startTime time.Duration
+}
+
+// checkTaskIndexes requires exactly one commit index for each task. Without --at, it has every publish that returned before
+// the task's start, and none that was called after it. checkPinnedReads compares the task's shots with that index.
+func checkTaskIndexes(operations []*history.Operation) (details []string) {
+	publishes := slices.DeleteFunc(selectKinds(operations, history.Write), func(publish *history.Operation) bool {
+		return publish.Outcome != history.Succeeded || publish.CommitIndex == 0
+	})
+	indexes := map[taskID]uint64{}
+	for _, read := range selectKinds(operations, history.ReadInTask) {
+		task := taskID{read.Client, read.Since}
+		for _, index := range []uint64{read.CommitIndex, read.SeenIndex} {
+			if index == 0 || index == indexes[task] {
+				continue
+			}
+			contradicts := func(publish *history.Operation) bool {
+				return publish.Return < read.Since && publish.CommitIndex > index || publish.Call > read.Until && publish.CommitIndex <= index
+			}
+			if indexes[task] != 0 {
+				details = append(details, fmt.Sprintf("one task had the commit indexes %d and %d: %s", indexes[task], index, read))
+			} else if position := slices.IndexFunc(publishes, contradicts); position >= 0 && read.Until != 0 {
+				details = append(details, fmt.Sprintf("commit index %d was not current at the task's start: %s; %s", index, read, publishes[position]))
+			}
+			indexes[task] = index
+		}
 	}
+	return details
+}
+
+// checkTaskViews requires that all reads of a task without --at are explained by the tree of one moment of its start. It
+// does not rely on the commit index that the task reports.
+func checkTaskViews(operations []*history.Operation) (details []string) {
 	// latestStart and earliestEnd are the reads that bound the moment of a task's tree.
 	type bounds struct {
 		lifetime
@@ -28,7 +56,7 @@ func checkTaskViews(operations []*history.Operation) (details []string) {
 	tasks, registers := map[taskID]*bounds{}, groupByKey(operations, history.Read, history.Swap, history.Write)
 	lifetimesByKey := map[string]map[history.Value]lifetime{}
 	for _, read := range selectKinds(operations, history.ReadInTask) {
-		if read.Outcome != history.Succeeded || read.CommitIndex != 0 {
+		if read.Outcome != history.Succeeded || read.Until == 0 {
 			continue
 		}
 		if lifetimesByKey[read.Key] == nil {
@@ -45,6 +73,9 @@ func checkTaskViews(operations []*history.Operation) (details []string) {
 			details = append(details, "no save that may have succeeded wrote the result of "+read.String())
 		case current.end < read.Since:
 			details = append(details, fmt.Sprintf("the value was replaced by %.6f, and the task started at %.6f: %s", current.end.Seconds(), read.Since.Seconds(), read))
+		case current.start > read.Until:
+			details = append(details, fmt.Sprintf("the save began at %.6f, and the task had started by %.6f: %s",
+				current.start.Seconds(), read.Until.Seconds(), read))
 		case current.end < task.start:
 			details = append(details, fmt.Sprintf("one task saw two trees: %s; %s", task.latestStart, read))
 		case current.start > task.end:

@@ -55,7 +55,18 @@ func withKey(o operation, key string) operation {
 
 // newTaskRead reads in a task that started at startMilliseconds. The operation at index i of a sequence starts at 2i ms, and takes 1 ms.
 func newTaskRead(key string, value history.Value, startMilliseconds int) operation {
-	return operation{Kind: history.ReadInTask, Key: key, Value: value, Since: time.Duration(startMilliseconds) * time.Millisecond}
+	startTime := time.Duration(startMilliseconds) * time.Millisecond
+	return operation{Kind: history.ReadInTask, Key: key, Value: value, Since: startTime, Until: time.Minute}
+}
+
+// newIndexRead reads an unused key in a task whose start lasted from 1.5 ms to readyTime.
+func newIndexRead(seenIndex uint64, readyTime time.Duration) operation {
+	return operation{Kind: history.ReadInTask, Key: "unused", SeenIndex: seenIndex, Since: 1500 * time.Microsecond, Until: readyTime}
+}
+
+func withUntil(o operation, until time.Duration) operation {
+	o.Until = until
+	return o
 }
 
 func newFault(nodes ...string) operation {
@@ -134,6 +145,15 @@ var violationCases = []struct {
 	{"task that sees a later save but not an earlier one", "a task sees", []operation{create, replace, withKey(create, "b"), newTaskRead("b", first, 2), newTaskRead("", second, 2)}, 4, newTaskRead("", first, 2)},
 	{"task that misses a save and then sees a later one", "a task sees", []operation{create, replace, withKey(create, "b"), newTaskRead("", first, 2), newTaskRead("b", history.Absent, 2)}, 4, newTaskRead("b", first, 2)},
 	{"task whose file changes", "a task sees", []operation{create, withLateReturn(replace), newTaskRead("", first, 4), newTaskRead("", first, 4)}, 3, newTaskRead("", second, 4)},
+	{"task that sees a save after its start", "a task sees",
+		[]operation{create, replace, withUntil(newTaskRead("", first, 1), time.Millisecond)},
+		2, withUntil(newTaskRead("", second, 1), time.Millisecond)},
+	{"task whose commit index advances", "one commit index", []operation{newIndexRead(10, time.Minute), newIndexRead(10, time.Minute)},
+		1, newIndexRead(11, time.Minute)},
+	{"task at an index before its start", "one commit index", []operation{publishFirst, newIndexRead(10, time.Minute)},
+		1, newIndexRead(9, time.Minute)},
+	{"task at an index after its start", "one commit index", []operation{publishFirst, publishSecond, newIndexRead(19, 1600*time.Microsecond)},
+		2, newIndexRead(20, 1600*time.Microsecond)},
 	{"task at another index", "pinned reads", []operation{publishFirst, publishSecond, {Kind: history.ReadInTask, Value: first, CommitIndex: 19}}, 2, operation{Kind: history.ReadInTask, Value: second, CommitIndex: 19}},
 	{"task that cannot read", "P4", []operation{newFault("peer1"), {Kind: history.ReadInTask, Outcome: history.Failed, ErrorCode: "EIO", RetainedUntil: history.Infinity}}, 0, newFault("peer2")},
 	{"task that does not start", "tasks start", []operation{newFault("peer1"), {Kind: history.StartTask, Outcome: history.Failed, ErrorCode: "not started"}}, 0, newFault("peer2")},

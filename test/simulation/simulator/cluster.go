@@ -44,8 +44,11 @@ type cluster struct {
 	inspector     rpc.Transport      // nor this peer endpoint
 	startClients  func(*peer)        // runs in the peer's process
 	leader        *machine           // the last known one, which faults prefer
+	// onNeighborRequest, if not nil, runs before a peer handles a request for blocks that it has offered.
+	onNeighborRequest func(*machine) (responseDelay time.Duration)
 
 	machineCount, processCount int
+	peakPeerCount              int
 	cutCounts                  map[[2]*machine]int // the faults in progress that cut each link
 	damage                     *damage
 }
@@ -83,6 +86,7 @@ func (c *cluster) addMachine(role rpc.Role) *machine {
 	c.machineCount++
 	added := &machine{cluster: c, name: fmt.Sprintf("%s%d", role, c.machineCount), role: role, disk: newDisk(), tmpfs: vfs.NewMem()}
 	c.machines = append(c.machines, added)
+	c.peakPeerCount = max(c.peakPeerCount, len(c.listMachines(rpc.RolePeer)))
 	return added
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -17,6 +20,9 @@ import (
 const (
 	recoveryTimeout = 2 * time.Minute
 	repairTimeout   = 5 * time.Minute
+
+	// concurrentWalkCount versions are walked at once. In series, their fetches can exceed the timeout of an operation.
+	concurrentWalkCount = 32
 )
 
 func (c *cluster) waitForPeers() (peers []*peer) {
@@ -95,8 +101,11 @@ func listRetainedBlocks(ctx context.Context, p *peer) (map[id.Hash]bool, error) 
 	if err != nil {
 		return nil, err
 	}
+	var mu sync.Mutex
 	hashes := map[id.Hash]bool{}
 	addHash := func(hash id.Hash, _ bool) (isNew bool) {
+		mu.Lock()
+		defer mu.Unlock()
 		isNew, hashes[hash] = !hashes[hash], true
 		return isNew
 	}
@@ -105,10 +114,15 @@ func listRetainedBlocks(ctx context.Context, p *peer) (map[id.Hash]bool, error) 
 		if err == nil {
 			_, err = p.Tree.Versions.LoadRoots(ctx, page.Versions) // one batch instead of a fetch in each walk
 		}
-		for index := 0; err == nil && index < len(page.Versions); index++ {
-			err = p.Tree.Versions.WalkBlocks(ctx, page.Versions[index], addHash)
-		}
 		if err != nil {
+			return nil, err
+		}
+		var walks errgroup.Group
+		walks.SetLimit(concurrentWalkCount)
+		for _, retained := range page.Versions {
+			walks.Go(func() error { return p.Tree.Versions.WalkBlocks(ctx, retained, addHash) })
+		}
+		if err := walks.Wait(); err != nil {
 			return nil, err
 		}
 		if cursor = page.Next; cursor == nil {

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/blockstore"
+	"github.com/pumalo/pumalo/internal/ring"
+	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -23,6 +25,7 @@ type machine struct {
 	tmpfs       *vfs.MemFS
 	clockOffset time.Duration
 	isReserved  bool // by a fault in progress
+	isAlwaysOn  bool // as a witness
 
 	process *process          // nil while the machine is down
 	store   *blockstore.Store // of a peer's latest process, also after that has been killed
@@ -33,7 +36,9 @@ type process struct {
 	transport    *transport
 	pauseTime    time.Time // zero unless paused
 	isTerminated bool
-	peer         *peer // set once a peer has started
+	peer         *peer            // set once a peer has started
+	witness      *witness.Service // likewise
+	member       *ring.Server     // set once a member has started
 }
 
 func (m *machine) String() string { return m.name }
@@ -99,6 +104,21 @@ func (m *machine) killProcess() {
 		m.process.terminate()
 		m.process = nil
 	}
+}
+
+// shutDown acts as SIGTERM, and then as the end of the machine's power.
+func (m *machine) shutDown() {
+	if running := m.process; running != nil {
+		trace.recordf(faultLevel, "stop %s", m)
+		scheduler.enterProcess(running.transport.processID)
+		if running.member != nil {
+			requireNoError(running.member.Shutdown(), "stop "+m.name)
+		} else if running.witness != nil {
+			running.witness.Withdraw(m.cluster.listAddresses(rpc.RoleRing))
+		}
+		scheduler.enterProcess(simulatorProcess)
+	}
+	m.cutPower()
 }
 
 func (m *machine) cutPower() {

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockcache"
@@ -19,6 +22,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/seal"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -34,6 +38,8 @@ type peer struct {
 	processID int
 	ring      *ringclient.Client
 	blocks    *replication.Service
+	cache     *blockcache.Cache
+	metrics   *prometheus.Registry // of blocks
 	history   *history.History
 	archive   *archive.Service
 	collector *gc.Collector
@@ -54,9 +60,21 @@ func (m *machine) getMemberConfig() ring.Config {
 func (m *machine) runMember() error {
 	config := m.getMemberConfig()
 	config.Transport = m.process.transport
-	_, err := ring.Start(config)
+	started := m.process
+	server, err := ring.Start(config)
+	started.member = server
 	return err
 }
+
+// peerRegistry is a replication.PeerRegistry in which a removed machine counts as revoked. No scenario accepts a loss.
+type peerRegistry struct{ cluster *cluster }
+
+func (r peerRegistry) ListPeerNames(context.Context) ([]string, error) {
+	return r.cluster.listAddresses(rpc.RolePeer), nil
+}
+
+func (peerRegistry) MarkLost(context.Context, []string) error { return errors.ErrUnsupported }
+func (peerRegistry) UnmarkLost(context.Context, string) error { return nil }
 
 const archiveDelay = 5 * time.Second
 
@@ -64,6 +82,7 @@ const archiveDelay = 5 * time.Second
 func (m *machine) startPeer() error {
 	c, transport, logger := m.cluster, m.process.transport, trace.newLogger(m.name)
 	witnessService := witness.NewService(m.name, transport)
+	seal.ServeRegisters(m.name, transport, m.disk, "registers")
 	store, err := blockstore.Open(blockstore.Config{FS: m.disk, Directory: storeDirectory, Capacity: 256 << 20, ScrubInterval: time.Minute, Logger: logger})
 	if err != nil {
 		return err
@@ -77,14 +96,15 @@ func (m *machine) startPeer() error {
 		Self: overlay.Contact{ID: overlay.HashID(fmt.Append(nil, m.name, trace.seed)), Name: m.name, Machine: m.name}, Transport: transport, Logger: logger,
 		Seeds: func() []string { return c.listAddresses(rpc.RolePeer) }, MayBootstrap: func(context.Context) bool { return true },
 	})
+	metrics := prometheus.NewRegistry()
 	blocks, err := replication.New(replication.Config{
 		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", Logger: logger,
-		BucketBits: c.bucketBits, PreloadLocations: drawBoolean(0.5),
+		BucketBits: c.bucketBits, PreloadLocations: drawBoolean(0.5), Metrics: metrics, Registry: peerRegistry{c},
 	})
 	if err != nil {
 		return err
 	}
-	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, ring: ringclient.New(ringclient.Config{
+	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, cache: cache, metrics: metrics, ring: ringclient.New(ringclient.Config{
 		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), OutageTimeout: namespace.DefaultTimeout, Logger: logger,
 	})}
 	p.archive, err = archive.New(archive.Config{
@@ -112,9 +132,9 @@ func (m *machine) startPeer() error {
 	p.archive.Start()
 	p.collector.Start()
 	go witnessService.RunAnnouncements(context.Background(), witness.Candidacy{
-		IsAlwaysOn: blocks.IsAlwaysOn, GetRingAddresses: func() []string { return c.listAddresses(rpc.RoleRing) },
+		IsAlwaysOn: func() bool { return m.isAlwaysOn }, GetRingAddresses: func() []string { return c.listAddresses(rpc.RoleRing) },
 	})
-	m.process.peer = p
+	m.process.peer, m.process.witness = p, witnessService
 	c.startClients(p)
 	return nil
 }
@@ -139,6 +159,17 @@ func (p *peer) readCurrent(ctx context.Context, identities []id.Identity) ([]poi
 		trace.counts["leased reads"]++
 	}
 	return pointers, index, err
+}
+
+func (p *peer) countNeighborHits() int {
+	families, err := p.metrics.Gather()
+	requireNoError(err, "gather the metrics of "+p.name)
+	for _, family := range families {
+		if family.GetName() == "pumalo_replication_neighbor_hits_total" {
+			return int(family.GetMetric()[0].GetCounter().GetValue())
+		}
+	}
+	panic("the metric of neighbor hits does not exist")
 }
 
 // runWithTimeout calls run as part of the peer's process, which must not be killed meanwhile.

@@ -1,0 +1,257 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// A detached change goes on while its caller waits without a kernel lock (journal/waiting-saves.md):
+//
+//  1. Its request is answered with ESTALE, upon which the kernel unlocks the directory and repeats the system call.
+//  2. That path walk checks search permission on the directory. Its GETATTR waits for the change, and reports a failure.
+//  3. The thread's lookups of the changed names get the answers from before the change, with no timeouts.
+//  4. The repeated request gets the result.
+
+// detach reports whether the kernel will repeat the caller's system call after ESTALE, and prepares for that.
+func (c *runningChange) detach() bool {
+	fs, threadID := c.request.fs, c.request.caller.Pid
+	t := &fs.changes
+	c.systemCall = process.ReadSystemCall(threadID)
+	if repeated, _ := t.repeatedCalls.GetIfPresent(threadID); repeated == c.systemCall || !process.IsRepeatedIfStale(c.systemCall) {
+		return false
+	}
+	for index, entry := range c.entries {
+		if entry.child != nil && !fs.inodes.retain(entry.child) {
+			fs.releaseChildren(c.entries[:index])
+			return false
+		}
+	}
+	c.request.isDetached.Store(true)
+	c.countDetachedOpen(1)
+	t.mu.Lock()
+	t.detached[threadID] = c
+	t.detachedCount.Add(1)
+	t.mu.Unlock()
+	fs.kernel.InodeNotify(c.request.inode.nodeID, -1, 0)
+	go func() {
+		for t.findDetached(threadID) == c && !process.HasLeftSystemCall(threadID, c.systemCall) {
+			if !goroutine.Sleep(fs.lifetime, interruptPollInterval) {
+				return
+			}
+		}
+		c.abandon()
+	}()
+	return true
+}
+
+func (fs *fileSystem) releaseChildren(entries []changedEntry) {
+	for _, entry := range entries {
+		if entry.child != nil {
+			fs.Forget(entry.child.nodeID, 1)
+		}
+	}
+}
+
+// remove takes a detached change from the table, and reports whether it was there.
+func (c *runningChange) remove() bool {
+	t, threadID := &c.request.fs.changes, c.request.caller.Pid
+	t.mu.Lock()
+	isPresent := t.detached[threadID] == c
+	if isPresent {
+		delete(t.detached, threadID)
+		t.detachedCount.Add(-1)
+	}
+	t.mu.Unlock()
+	if isPresent {
+		c.request.fs.releaseChildren(c.entries)
+		go func() {
+			if <-c.done; c.err == nil {
+				time.Sleep(replyDelay)
+			}
+			c.countDetachedOpen(-1)
+		}()
+	}
+	return isPresent
+}
+
+func (c *runningChange) countDetachedOpen(difference int) {
+	if c.request.operation != createAndOpenOperation {
+		return
+	}
+	t, entry := &c.request.fs.changes, c.entries[0].dentry
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.detachedOpens[entry] += difference; t.detachedOpens[entry] == 0 {
+		delete(t.detachedOpens, entry)
+	}
+}
+
+func (t *changeTable) hasDetachedOpen(entry dentry) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.detachedOpens[entry] > 0
+}
+
+// waitForDetachedOpens precedes an OPEN for writing. The kernel takes the size in the answer to a CREATE even if it has
+// seen later writes, and would then append at the wrong offset.
+func (r *request) waitForDetachedOpens() error {
+	for r.fs.changes.hasDetachedOpen(r.fs.inodes.getDentry(r.inode)) {
+		if !goroutine.Sleep(r, expiryPollInterval) {
+			return errkind.NewContextError(r, "wait for the creation of the file")
+		}
+	}
+	return nil
+}
+
+// abandon ends a detached change whose caller no longer waits for it.
+func (c *runningChange) abandon() {
+	if !c.remove() {
+		return
+	}
+	if c.cancel(); c.discard != nil {
+		c.discard()
+	}
+}
+
+func (t *changeTable) findDetached(threadID uint32) *runningChange {
+	if t.detachedCount.Load() == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.detached[threadID]
+}
+
+// hasDetached reports whether a caller relies on the GETATTR of directory, whose attributes then must not be cached.
+func (t *changeTable) hasDetached(directory *inode) bool {
+	if t.detachedCount.Load() == 0 {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, change := range t.detached {
+		if change.request.inode == directory {
+			return true
+		}
+	}
+	return false
+}
+
+// findOwnChange returns the detached change of the system call that the thread is in, or nil.
+func (t *changeTable) findOwnChange(threadID uint32) *runningChange {
+	change := t.findDetached(threadID)
+	if change != nil && process.HasLeftSystemCall(threadID, change.systemCall) {
+		change.abandon()
+		return nil
+	}
+	return change
+}
+
+// waitForOwnChange precedes a thread's GETATTR of a directory. It returns the failure of its detached change there.
+func (fs *fileSystem) waitForOwnChange(interrupt <-chan struct{}, header *fuse.InHeader) fuse.Status {
+	change := fs.changes.findOwnChange(header.Pid)
+	if change == nil || change.request.inode.nodeID != header.NodeId {
+		return fuse.OK
+	}
+	return fs.serve(interrupt, header, change.request.operation, func(r *request) error {
+		err := change.wait(r)
+		if err == nil || !change.remove() || isStale(err) { // ESTALE asks for the second attempt, which this call is.
+			return nil
+		}
+		fs.changes.repeatedCalls.Invalidate(header.Pid)
+		return err
+	})
+}
+
+// repeatLookup answers a LOOKUP that leads to the thread's detached change, and reports whether it is one.
+func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool, err error) {
+	change, entry := r.fs.changes.findOwnChange(r.caller.Pid), dentry{r.inode, name}
+	if change == nil {
+		return false, nil
+	}
+	if len(change.entries) == 0 && r.fs.inodes.getDentry(change.request.inode) == entry {
+		// A path that ends at the directory causes no GETATTR of it. An error here would detach its entry.
+		_ = change.wait(r)
+		return true, r.replyWithPreviousEntry(changedEntry{entry, change.request.inode}, out)
+	}
+	index := slices.IndexFunc(change.entries, func(changed changedEntry) bool { return changed.dentry == entry })
+	if index < 0 {
+		return false, nil
+	}
+	return true, r.replyWithPreviousEntry(change.entries[index], out)
+}
+
+func (r *request) replyWithPreviousEntry(entry changedEntry, out *fuse.EntryOut) error {
+	child, t := entry.child, &r.fs.inodes
+	if child == nil {
+		return errkind.NotFound
+	}
+	var err error
+	if out.Attr, err = r.readChildAttributes(child); err != nil {
+		return err
+	}
+	if child.kind == currentFile && !child.file.Retain() {
+		return errkind.Internal.Errorf("the inode of %q was forgotten during its change", entry.name)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// The kernel cannot move a directory back during a rename, if another thread has found it under its new name.
+	if child.kind == currentDirectory && child.getDentryLocked() != entry.dentry {
+		child = t.addLocked(&inode{kind: currentDirectory, identity: child.identity})
+	}
+	t.attachLocked(entry.dentry, child)
+	out.NodeId = child.nodeID
+	return nil
+}
+
+func (r *request) readChildAttributes(child *inode) (attributes fuse.Attr, err error) {
+	if child.kind == currentFile {
+		state, err := r.getFileState(child)
+		if err != nil {
+			return attributes, err
+		}
+		return newAttributes(state, state.InodeNumber), nil
+	}
+	err = r.fs.tree.Read(r, func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(r, child.identity)
+		// The caller has passed the check of a sticky parent before it removed the directory.
+		attributes = fuse.Attr{Ino: child.identity.InodeNumber(), Mode: syscall.S_IFDIR | 0o777, Nlink: 1, Owner: r.caller.Owner}
+		if directory.Exists() {
+			attributes = newAttributes(openfile.NewState(directory), attributes.Ino)
+		}
+		return err
+	})
+	return attributes, err
+}
+
+// resumeChange returns the detached change that the request repeats, or nil.
+func (r *request) resumeChange(entries []changedEntry) *runningChange {
+	change := r.fs.changes.findOwnChange(r.caller.Pid)
+	if change == nil {
+		return nil
+	}
+	isSame := change.request.inode == r.inode && change.request.operation == r.operation &&
+		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool { return first.dentry == second.dentry })
+	if isSame && change.remove() {
+		return change
+	}
+	change.abandon()
+	return nil
+}
+
+// recordStaleAnswer notes that the kernel is about to make its last attempt at the caller's system call. Only requests
+// that a path can cause count, because /proc can block during the close of an execve.
+func (r *request) recordStaleAnswer() {
+	if r.changesDirectory || r.operation == "lookup" || r.operation == "getattr" || r.operation == "open" {
+		r.fs.changes.repeatedCalls.Set(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	}
+}

@@ -1,0 +1,29 @@
+package openfile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/checkout"
+	"github.com/pumalo/pumalo/internal/errkind"
+)
+
+// A refusal promises that nothing was committed, so it must not be the result of a repetition.
+func TestRefusedRepetitionOfAnAppendHasAnUnknownOutcome(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		table, caller, storage := tables[0], newCaller(2, newCredentials(1000)), new(storageState)
+		table.tree.Ring = faultyRing{table.tree.Ring, storage}
+		handle := createFile(t, table, caller, "job.log", Intent{Writes: true, IsNew: true, Appends: true})
+		storage.nextFault.Store(uint32(errkind.OutcomeUnknown))
+		require.ErrorIs(t, handle.Sync(t.Context(), caller), errkind.OutcomeUnknown)
+
+		_, err := checkout.New(tables[1].Namespace).CheckOut(t.Context(), superuser, []string{"/job.log"}, "")
+		require.NoError(t, err)
+		_, err = table.Namespace.Policy.Refresh(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, errkind.OutcomeUnknown, errkind.Of(handle.Close(t.Context(), caller, 0)))
+		require.NoError(t, handle.Release(t.Context()))
+		require.Equal(t, "job.log", readCurrentContent(t, tables[1], "job.log"))
+	})
+}

@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+)
+
+// Any peer may have stored a block as a substitute without the knowledge of its bucket's members. A block is therefore
+// nonexistent only if every peer has answered a search for it. See journal/lost-blocks.md.
+
+const (
+	registryTimeout = 2 * time.Second
+
+	// A peer that returns from a partition does not restart, so it checks every unmarkInterval whether it is marked as lost.
+	unmarkInterval, unmarkRetryInterval = time.Minute, 5 * time.Second
+
+	// maxNamedPeerCount limits the names in an error message.
+	maxNamedPeerCount = 3
+)
+
+// PeerRegistry is the cluster's durable list of peers, by Contact.Name.
+type PeerRegistry interface {
+	// ListPeerNames returns the enrolled peers that are not marked as lost. The caller owns the slice.
+	ListPeerNames(ctx context.Context) ([]string, error)
+	// MarkLost records that the blocks on the named peers count as lost.
+	MarkLost(ctx context.Context, names []string) error
+	// UnmarkLost removes the mark of the named peer, if it has one.
+	UnmarkLost(ctx context.Context, name string) error
+}
+
+// listAbsentPeers returns the peers of the registry that have not answered s.
+func (c *Client) listAbsentPeers(ctx context.Context, s *search) ([]string, error) {
+	names, err := c.Registry.ListPeerNames(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the enrolled peers: %w", err)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return s.hasAnswered[name] }), nil
+}
+
+// checkAbsence fails with errkind.Unavailable unless s proves that no peer has the block of f.
+func (f *fetch) checkAbsence(s *search) error {
+	locations := s.locations[f.Hash]
+	if index := slices.IndexFunc(locations, func(holder locator.Location) bool { return !f.isDeniedBy(holder.Peer) }); index >= 0 {
+		return errkind.Unavailable.Errorf("block %s is on peer %s, which did not send it", f.Hash, locations[index].Name)
+	}
+	if err := s.checkAllAnswered(); err != nil {
+		return fmt.Errorf("block %s is on no reachable peer, and %w", f.Hash, err)
+	}
+	return nil
+}
+
+// checkAllAnswered fails with errkind.Unavailable unless every peer of the registry has answered s.
+func (s *search) checkAllAnswered() error {
+	absentNames, err := s.getAbsentPeers()
+	if err != nil {
+		return errkind.Unavailable.Errorf("may be on an absent one: %w", err)
+	}
+	if count := len(absentNames); count > 0 {
+		return errkind.Unavailable.Errorf("may be on an absent one (%d in all, including %s); "+
+			"start or upgrade them, and run `pumalo peer accept-loss` only if disks are lost",
+			count, strings.Join(absentNames[:min(count, maxNamedPeerCount)], ", "))
+	}
+	return nil
+}
+
+// CheckPeersArePresent fails unless every peer of the registry answers a search. The message of an errkind.Unavailable
+// completes "the block is on no reachable peer, and".
+func (c *Client) CheckPeersArePresent(ctx context.Context) error {
+	if s := c.searchBlocks(ctx, nil, searchTimeout); s != nil {
+		return s.checkAllAnswered()
+	}
+	return errkind.NewContextError(ctx, "find the absent peers")
+}
+
+// MarkAbsentPeersLost marks the peers that do not answer a search, so that they no longer prevent errkind.NotFound.
+func (c *Client) MarkAbsentPeersLost(ctx context.Context) error {
+	s := c.searchBlocks(ctx, nil, searchTimeout)
+	if s == nil || !s.hasAnswered[c.Peers.Self.Name] {
+		return errkind.Unavailable.Errorf("the multicast that finds the absent peers did not complete")
+	}
+	absentNames, err := c.listAbsentPeers(ctx, s)
+	if len(absentNames) == 0 {
+		return err
+	}
+	return c.Registry.MarkLost(ctx, absentNames)
+}
+
+// RunUnmarkLoop keeps this peer from being marked as lost, until Lifetime ends.
+func (c *Client) RunUnmarkLoop() {
+	for delay := time.Duration(0); goroutine.Sleep(c.Lifetime, delay); {
+		ctx, cancel := context.WithTimeout(c.Lifetime, registryTimeout)
+		if delay = unmarkInterval; c.Registry.UnmarkLost(ctx, c.Peers.Self.Name) != nil {
+			delay = unmarkRetryInterval
+		}
+		cancel()
+	}
+}

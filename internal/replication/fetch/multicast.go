@@ -1,0 +1,94 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+	"github.com/pumalo/pumalo/internal/replication/locator"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+// searchesPerSecond limits the multicasts of one peer, each of which reaches every other.
+const searchesPerSecond = 10
+
+// searchTerminator ends each reply to a search, because the overlay drops an empty reply. A peer of an earlier release
+// omits it, and so counts as absent unless it has one of the blocks.
+var searchTerminator id.Hash
+
+// search is one multicast, which the fetches that wait for the rate limit share.
+type search struct {
+	hashes []id.Hash
+	done   chan struct{}
+
+	// The results are immutable, and valid once done is closed.
+	locations      map[id.Hash][]locator.Location
+	hasAnswered    map[string]bool          // by peer name
+	getAbsentPeers func() ([]string, error) // reads the registry at its first call
+}
+
+// searchQueue has the searches that have not been sent, and so can take further hashes.
+type searchQueue struct {
+	mu        sync.Mutex
+	byTimeout map[time.Duration]*search
+}
+
+// searchBlocks returns the replies that a multicast for the blocks gets within timeout, or nil once ctx has ended. The
+// multicast starts after the call.
+func (c *Client) searchBlocks(ctx context.Context, fetches []*fetch, timeout time.Duration) *search {
+	if ctx.Err() != nil {
+		return nil
+	}
+	q := &c.searches
+	q.mu.Lock()
+	s := q.byTimeout[timeout]
+	if s == nil || len(s.hashes)+len(fetches) > replicationpb.MaxHashesPerRequest {
+		s = &search{done: make(chan struct{}), locations: map[id.Hash][]locator.Location{}, hasAnswered: map[string]bool{}}
+		q.byTimeout[timeout] = s
+		go c.runSearch(s, timeout)
+	}
+	s.hashes = append(s.hashes, listHashes(fetches)...)
+	q.mu.Unlock()
+	select {
+	case <-s.done:
+		return s
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (c *Client) runSearch(s *search, timeout time.Duration) {
+	defer close(s.done)
+	s.getAbsentPeers = sync.OnceValues(func() ([]string, error) {
+		ctx, cancel := context.WithTimeout(c.Lifetime, registryTimeout)
+		defer cancel()
+		return c.listAbsentPeers(ctx, s)
+	})
+	isRunning := goroutine.WaitForTokens(c.Lifetime, c.searchLimiter, 1)
+	c.searches.mu.Lock()
+	if c.searches.byTimeout[timeout] == s {
+		delete(c.searches.byTimeout, timeout)
+	}
+	c.searches.mu.Unlock()
+	if !isRunning {
+		return
+	}
+	c.metrics.searches.Inc()
+	ctx, cancel := context.WithTimeout(c.Lifetime, timeout)
+	defer cancel()
+	result, err := c.Overlay.Multicast(ctx, replicationpb.SearchTopic, replicationpb.EncodeHashes(s.hashes))
+	if err != nil {
+		c.Logger.Debug("cannot search for blocks", "error", err)
+	}
+	for _, reply := range result.Replies {
+		hashes, err := replicationpb.DecodeHashes(reply.Payload)
+		s.hasAnswered[reply.Contact.Name] = err == nil
+		for _, hash := range slices.DeleteFunc(hashes, func(hash id.Hash) bool { return hash == searchTerminator }) {
+			s.locations[hash] = append(s.locations[hash], locator.Location{Peer: c.Peers.GetPeer(reply.Contact), State: bucket.Partial})
+		}
+	}
+}
