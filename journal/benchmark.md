@@ -11,26 +11,6 @@ comparison with the acknowledged saves runs afterwards, so loaders share no stat
 A half-written file during an in-place save is counted apart. On the saving mount POSIX requires it. On another mount it is a wrong
 answer for Pumalo, but is not held against the other systems, which do not promise atomic saves.
 
-## The production shot
-
-`shot-load --shot-size` reuses the small shot's loader, tasks and history. The decisions:
-
-| Question | Choice | Rejected, and why |
-|---|---|---|
-| Checking 1 GiB on two cores | The existing pattern, on each 1 MiB read. `BenchmarkVerify` gave 7.9 GB/s on a shared machine, or 0.14 CPU-seconds per GiB | A checksum per chunk: readers would need the writer's list, or to generate the shot first |
-| Barriers and results | One TCP connection from each machine to machine 0, whose address is a file in the run's directory. A waiting machine sends nothing | The file barriers of the other workloads: 500 machines that poll every 20 ms make 25,000 `stat` calls a second while the slowest readers are timed, and a machine whose mount hangs cannot report |
-| The common start | 250 ms after a barrier's release arrives | A time of day: it depends on the clocks, and the release takes only a round trip |
-| Threads | Each takes the next unread file | The small shot's fixed parts: one thread would get all the caches |
-| Variants | Of the layers only, unless `--vary-tasks` is given | Of all files: it doubles the bytes to write, and the tasks no longer share one shot's bytes |
-| When TCP is measured | First, once | After the shot is written: replication would compete with it, and flatter the ratios |
-| TCP's sources | Eight machines at even distances by index, so each sends as much as it receives. Between two zones, half of the bytes cross | Random ones: the busiest sender would set the limit |
-| Interface counters | The interface that has the address of the connection to machine 0 | The sum of all: a tunnel's bytes would count twice |
-| The farm's rate | A fraction of one task per median TCP time, for each mount | A fixed rate, which is a different load on each network. `--rate` keeps it for one machine, where TCP has no link to fill |
-
-A machine that does not report counts as a timeout, unless it is in `--exclude-machines`. Its records of earlier rounds are lost
-with it. So are its saves in a farm, so the versions of files without recorded saves are then not compared; their bytes still are.
-The writer holds each file in memory, which with `--pack` is the whole shot.
-
 ## Mistakes found
 
 | Mistake | Symptom | Change |

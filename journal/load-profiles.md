@@ -67,10 +67,6 @@ Medians of each run, with a switch for each mechanism in one build (27c1707). Th
 Profiles take a third off a cold load. Live sharing takes about 8% off a just-published one, which is close to the noise: the
 first reader cannot gain, and the others are bound by FUSE. The last two rows gained nothing, and were never committed.
 
-Live sharing was compared again with the swarm, on 32 machines, as p50/p99 of a just-published small shot. Through the mount it took 340/695
-with it and 393/861 without, and through `pumalo run` 463/624 and 466/1162. So it stays. Whole large files, merged ranges and the
-windows are in [readahead.md](readahead.md).
-
 ## A second timeline: the profile was in the way
 
 A trace of every wait in 192 just-published loads (`--publish-interval 2s --duration 12s`) showed some machines waiting at each
@@ -124,24 +120,4 @@ unpredicted reads, the profile's files of up to 1 MiB are now loaded whole. That
 On other machines it took 673, 626 and 670 against 717, 720 and 688, so the gain is small. The smaller first window was not timed by itself.
 
 The ranges no longer wait for the names: that delayed a right profile past its test's bound of 20 round trips. The figures for wrong profiles predate this.
-That was a wrong guess: the smaller first window of f13412e was the delay, and is removed too.
-
-## Scans and replaced directories
-
-A scan also voted: four runs of `find | head` removed every range but the header from a right profile. And a profile of a replaced
-directory fetched the old files' ranges ahead of the new ones. Now a task that reads no large file beyond 128 KiB neither reports nor shares,
-and ranges wait for their names once the task has found another identity for one of the profile's directories.
-
-The model is `interference_test.go` in the commit "Take no votes from a scan, and fetch no ranges of a replaced directory's old files": all
-predictors on a fake clock, 12 peers, 2 ms, 1 Gbit/s, shots of 200 files, and 0.5 ms of FUSE requests for each file. Mean cold load in ms, five runs:
-
-| | Before | After |
-|---|---|---|
-| No profile | 150, 149, 153, 150, 154 | 151, 158, 141, 149, 153 |
-| No profile, after four scans | 143, 142, 139, 161, 144 (-4%) | 155, 157, 160, 157, 173 (+6%) |
-| A right profile | 123, 128, 131, 123, 128 | 124, 127, 124, 130, 125 |
-| A right profile, after four scans | 146, 146, 149, 147, 140 (+15%) | 129, 131, 131, 128, 129 (+3%) |
-| A wrong profile | 182, 170, 173, 171, 179 (+16%) | 152, 164, 163, 151, 162 (+5%) |
-
-Single runs exceed 10% with the random placement of blocks, so the tests count bytes instead. The scans end before the loads, so their own
-traffic is not in these figures. A scan that reads whole files, such as `tar`, still votes; its cost was not measured.
+That was a wrong guess: the smaller first window of f13412e was the delay, and is removed too. A scan's profile therefore still slows cold loads.

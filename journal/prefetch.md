@@ -11,15 +11,13 @@ wake-ups, and a cold load of 300 files had about 450 of them.
 Prefetching only fills caches. Every answer is still confirmed by the ring or a lease.
 
 1. **Neighbors.** A lookup that lacks a lease or a root loads up to 32 neighboring entries in the background: one ring read, one batch of fetches.
-2. **First blocks.** It then reports those files to the predictor of [readahead.md](readahead.md), as does entering a directory.
-   In the measurements below the tree itself fetched the first block of each.
+2. **First blocks.** It then fetches the first block of each of those files, as does entering a directory.
 3. **Small subtrees.** A lookup of a directory loads whole levels below it, up to 512 entries, at most once a second.
 4. **Small files into the page cache.** The first OPEN of an inline file stores its bytes in the kernel, which saves its READ.
 
 `shot-load` reads every file of each directory that it enters, which is the best case. Random access to a large tree is the worst, where
-each miss would cost 32 fetches. So each prefetched root takes a token of its task's budget. At first a use added four, so prefetching
-continued while a quarter of it was used. That remains for directories. A file's root can hold 16 KiB, so its use now adds 1.1, and a miss
-0.1, to at most 1,024 ([readahead.md](readahead.md)).
+each miss would cost 32 fetches. So each prefetched item takes a token, and its use adds four. Prefetching continues while a quarter
+of it is used. Otherwise it is limited to 2,048 roots and 128 blocks in 10 s.
 
 ## Measurements
 

@@ -25,7 +25,7 @@ compares with a plain TCP echo through package `net`, the limit for Go code that
 two context switches per call. Plain TCP took 4.3 to 4.7.
 
 The cause is that `syscall.Syscall` wakes the runtime's monitor thread whenever it sleeps, and it sleeps whenever the
-process is idle. A read or write on a non-blocking socket never needs it, so transfers now use
+process is idle. A read or write on a non-blocking socket never needs it, so transfers of up to 64 KiB now use
 `syscall.RawSyscall`. Three alternating runs of 3 s each:
 
 | Case | Context switches before | After | CPU µs before | After |

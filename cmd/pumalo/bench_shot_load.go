@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/shotload"
@@ -31,12 +29,8 @@ Every byte is checked, and every version against the saves that were acknowledge
 mounts a further phase loads pinned trees.
 
 With --tasks each load is a new process, whose start counts. On Pumalo it is started by "pumalo run", and must see
-one tree. A further phase then repeats a shot on each mount once a second, in turn with a copy in TMPDIR.
-
-` + productionHelp,
-		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b --rate 10 --duration 30s\n" +
-			"  pumalo bench shot-load --mounts /mnt/a,/mnt/b --shot-size 1GiB --rounds 3\n" +
-			"  pumalo bench shot-load --mounts /mnt/a --farm --run-name farm1 --machine-count 32 --machine-index 7 --address ws7:7420",
+one tree. A further phase then repeats a shot on each mount once a second, in turn with a copy in TMPDIR.`,
+		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b --rate 10 --duration 30s",
 	}
 	config := shotload.NewConfig()
 	flags := command.Flags()
@@ -50,25 +44,22 @@ one tree. A further phase then repeats a shot on each mount once a second, in tu
 	flags.BoolVar(&config.VariesTasks, "vary-tasks", false, "make the loads of a shot read different ranges, and differ in a fifth of their files")
 	flags.DurationVar(&config.TargetP99, "target-p99", 0, "search for the highest rate, from --rate, whose p99 is at most this")
 	useHistoryDirectory := flags.Bool("history-directory", false, "load pinned trees under .pumalo/at instead of through pinned mounts")
-	configureTasks := addTaskFlags(flags, &config)
+	usesTasks := flags.Bool("tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
 	addShotFlags(command, &config)
-	production := addProductionFlags(flags, nil)
 	env.preparePOSIXWorkload(command, &config.Options, func(ctx context.Context, mounts []bench.Mount) (*bench.Report, error) {
 		config.Timeout = env.timeout
-		program, err := configureTasks(mounts)
-		if err != nil {
-			return nil, err
-		}
-		if production.isSelected() {
-			return production.runBenchmark(ctx, config, program, mounts)
-		} else if name := production.findChangedFlag(); name != "" {
-			return nil, newUsageError("--%s needs --shot-size", name)
-		}
 		pinned := pinnedMounts{env: env}
 		if isInPumaloMount(mounts[0]) {
 			config.PinMount = func(ctx context.Context, localIndex int) (bench.FileSystem, error) {
 				return pinned.pinMount(ctx, mounts[localIndex], *useHistoryDirectory)
 			}
+		}
+		if *usesTasks {
+			program, err := os.Executable()
+			if err != nil {
+				return nil, err
+			}
+			config.GetTask = func(localIndex int) shotload.Task { return newShotTask(program, mounts, localIndex) }
 		}
 		report, err := shotload.Run(ctx, config, bench.ConvertMounts(mounts))
 		return report, errors.Join(err, pinned.removeAll())
@@ -76,22 +67,8 @@ one tree. A further phase then repeats a shot on each mount once a second, in tu
 	return command
 }
 
-// addTaskFlags returns a function that applies the flags to config, and returns the pumalo program to run.
-func addTaskFlags(flags *pflag.FlagSet, config *shotload.Config) func([]bench.Mount) (string, error) {
-	usesTasks := flags.Bool("tasks", false, "make each load a process, on Pumalo through \"pumalo run\"")
-	pumaloProgram := flags.String("program", "", "`path` of the pumalo program to run, to match an older peer (default this one)")
-	return func(mounts []bench.Mount) (string, error) {
-		ownProgram, err := os.Executable()
-		program := cmp.Or(*pumaloProgram, ownProgram)
-		if *usesTasks {
-			config.GetTask = func(localIndex int) shotload.Task { return newShotTask(program, ownProgram, mounts, localIndex) }
-		}
-		return program, err
-	}
-}
-
-func newShotTask(program, ownProgram string, mounts []bench.Mount, localIndex int) shotload.Task {
-	task := shotload.Task{Arguments: []string{ownProgram, "bench", "shot-task"}}
+func newShotTask(program string, mounts []bench.Mount, localIndex int) shotload.Task {
+	task := shotload.Task{Arguments: []string{program, "bench", "shot-task"}}
 	if localIndex < 0 {
 		return task
 	}

@@ -29,10 +29,6 @@ func TestBenchExitCodeFollowsTheAnswers(t *testing.T) {
 func TestBenchRefusesBadArguments(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"bench", "shot-load"},
-		{"bench", "shot-load", "--mounts", t.TempDir(), "--pack"},
-		{"bench", "shot-load", "--mounts", t.TempDir(), "--shot-size", "1GiB", "--warm-up"},
-		{"bench", "shot-load", "--mounts", t.TempDir(), "--compressible"},
-		{"bench", "republish", "--mounts", t.TempDir(), "--farm"},
 		{"bench", "no-such-workload"},
 		{"bench", "large-file", "--mounts", t.TempDir(), "--size", "large"},
 		{"bench", "create", "--mounts", t.TempDir(), "--machine-count", "2"},

@@ -32,7 +32,7 @@ var counterNames = map[string]string{
 func (r *Run) MeasureCounters(ctx context.Context, traffic func()) error {
 	before := make([]map[string]float64, len(r.MetricsAddresses))
 	err := RunParallel(ctx, SetupThreadCount, len(before), func(index int) (err error) {
-		before[index], err = scrapeCounters(ctx, r.MetricsAddresses[index], counterNames)
+		before[index], err = scrapeCounters(ctx, r.MetricsAddresses[index])
 		return err
 	})
 	if err != nil {
@@ -45,7 +45,7 @@ func (r *Run) MeasureCounters(ctx context.Context, traffic func()) error {
 	periodIndex := r.counterPeriodCount
 	r.counterPeriodCount++
 	return RunParallel(ctx, SetupThreadCount, len(before), func(index int) error {
-		after, err := scrapeCounters(ctx, r.MetricsAddresses[index], counterNames)
+		after, err := scrapeCounters(ctx, r.MetricsAddresses[index])
 		if err != nil {
 			r.PrintProgress("leaving out a peer's counters: %v", err)
 			return nil
@@ -72,8 +72,8 @@ func (r *Report) CompareFetchedBytes(requestedBytes int64) {
 	}
 }
 
-// scrapeCounters returns the values at a Prometheus endpoint of the metrics that names maps to their names in a report.
-func scrapeCounters(ctx context.Context, address string, names map[string]string) (map[string]float64, error) {
+// scrapeCounters returns the values of counterNames at a Prometheus endpoint.
+func scrapeCounters(ctx context.Context, address string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
@@ -92,7 +92,7 @@ func scrapeCounters(ctx context.Context, address string, names map[string]string
 	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
 		metric, value, _ := strings.Cut(lines.Text(), " ")
-		if name, isReported := names[metric]; isReported {
+		if name, isReported := counterNames[metric]; isReported {
 			if counters[name], err = strconv.ParseFloat(value, 64); err != nil {
 				return nil, fmt.Errorf("parse metric %s of %s: %w", metric, address, err)
 			}

@@ -22,24 +22,6 @@ type FileSystem interface {
 	RemoveAll(path string) error
 }
 
-// SaveFile writes data to path, in place or by temporary file and rename.
-func SaveFile(mount FileSystem, path string, data []byte, isInPlace bool) error {
-	if isInPlace {
-		return mount.WriteFile(path, data)
-	}
-	if err := mount.WriteFile(path+"@", data); err != nil {
-		return err
-	}
-	return mount.Rename(path+"@", path)
-}
-
-// RangeReader is a FileSystem that can read a large range through a small buffer.
-type RangeReader interface {
-	// ReadRange opens path once, and passes successive parts of the range to consume, until the range or the file
-	// ends or consume fails.
-	ReadRange(path string, offset, length int64, buffer []byte, useMapping bool, consume func(Extent) error) error
-}
-
 // Extent is a range of a file and the buffer that receives it.
 type Extent struct {
 	Offset int64

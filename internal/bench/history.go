@@ -69,8 +69,6 @@ func (h *History) AddObservations(observations ...Observation) {
 
 // Merge adds another machine's history.
 func (h *History) Merge(other *History) {
-	other.mutex.Lock()
-	defer other.mutex.Unlock()
 	for path, saves := range other.Saves {
 		h.AddSaves(path, saves...)
 	}
@@ -218,10 +216,14 @@ func (f *File) InterpretExtents(extents []Extent) Observation {
 
 // SaveGeneration writes a generation, in place or by temporary file and rename, and adds the
 // attempt to history. The caller serializes the saves of a file.
-func (f *File) SaveGeneration(mount FileSystem, save Save, generation uint64, history *History) error {
+func (f *File) SaveGeneration(mount FileSystem, save Save, generation uint64, history *History) (err error) {
 	data := f.BuildContent(generation)
 	save.Start, save.End = GetTimestamp(), NotAcknowledged
-	err := SaveFile(mount, f.Path, data, save.IsInPlace)
+	if save.IsInPlace {
+		err = mount.WriteFile(f.Path, data)
+	} else if err = mount.WriteFile(f.Path+"@", data); err == nil {
+		err = mount.Rename(f.Path+"@", f.Path)
+	}
 	if err == nil {
 		save.End = GetTimestamp()
 	}

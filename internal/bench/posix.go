@@ -89,32 +89,6 @@ func (m Mount) ReadExtents(path string, extents []Extent, useMapping bool) error
 	return errors.Join(err, os.NewSyscallError("close", unix.Close(descriptor)))
 }
 
-// ReadRange implements RangeReader.
-func (m Mount) ReadRange(path string, offset, length int64, buffer []byte, useMapping bool, consume func(Extent) error) (err error) {
-	descriptor, err := m.Open(path, unix.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.NewSyscallError("close", unix.Close(descriptor))) }()
-	end, read := offset+length, func(extent *Extent) error { return ReadExtent(descriptor, extent) }
-	if useMapping {
-		var mapping Mapping
-		if mapping, err = MapFile(descriptor, end); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, mapping.Close()) }()
-		read = mapping.ReadExtent
-	}
-	for extent := (Extent{Offset: offset}); extent.Offset < end && err == nil; extent.Offset += int64(len(extent.Data)) {
-		extent.Data = buffer[:min(int64(len(buffer)), end-extent.Offset)]
-		if err = read(&extent); err != nil || len(extent.Data) == 0 {
-			break
-		}
-		err = consume(extent)
-	}
-	return err
-}
-
 // ReadExtent makes one pread call and shortens extent.Data to its result.
 func ReadExtent(descriptor int, extent *Extent) error {
 	for {

@@ -41,8 +41,6 @@ type Recorder struct {
 	Examples []string
 	// Counters holds the increase of each counter on each peer.
 	Counters map[CounterKey][]float64
-	// Samples are reported by their minimum, median and maximum, if there are several.
-	Samples map[string][]float64
 }
 
 // CounterKey names a counter during one call of Run.MeasureCounters.
@@ -104,23 +102,8 @@ func (r *Recorder) addFailuresLocked(failure Failure, count int) (total int) {
 	return r.Failures[failure]
 }
 
-// AddSamples appends to the named samples.
-func (r *Recorder) AddSamples(name string, samples ...float64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.Samples == nil {
-		r.Samples = map[string][]float64{}
-	}
-	r.Samples[name] = append(r.Samples[name], samples...)
-}
-
-// Merge adds the records of a concurrent run.
+// Merge adds the records of a concurrent run, which must have ended.
 func (r *Recorder) Merge(other *Recorder) {
-	other.mutex.Lock()
-	defer other.mutex.Unlock()
-	for name, samples := range other.Samples {
-		r.AddSamples(name, samples...)
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, source := range other.Series {
@@ -189,13 +172,6 @@ func (r *Recorder) BuildReport(workload string, options Options, mountCount int)
 		// Each period has another busiest peer, which a ratio of the sums would hide.
 		if key.Name == servedBytesCounter && total > 0 {
 			report.Values[servedBytesRatio] = max(report.Values[servedBytesRatio], slices.Max(increases)*float64(len(increases))/total)
-		}
-	}
-	for name, samples := range r.Samples {
-		if slices.Sort(samples); len(samples) == 1 {
-			report.Values[name] = samples[0]
-		} else {
-			report.Values[name+"_min"], report.Values[name+"_median"], report.Values[name+"_max"] = samples[0], samples[(len(samples)-1)/2], samples[len(samples)-1]
 		}
 	}
 	if options.RequireAtomicSaves {

@@ -22,8 +22,6 @@ type Report struct {
 	Failures         map[Failure]int    `json:"failures"`
 	WrongAnswerCount int                `json:"wrong_answer_count"`
 	ErrorCount       int                `json:"error_count"`
-	// MissingMachines are the indexes of the machines that did not report.
-	MissingMachines []int `json:"missing_machines,omitempty"`
 	// Examples describes the first few failures of each kind.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -80,9 +78,6 @@ func (r *Report) WriteText(output io.Writer) error {
 		if count := r.Failures[failure]; count > 0 {
 			fmt.Fprintf(table, "  %s\t%d\n", failure, count)
 		}
-	}
-	if len(r.MissingMachines) > 0 {
-		fmt.Fprintf(table, "missing machines\t%v\n", r.MissingMachines)
 	}
 	for _, example := range r.Examples {
 		fmt.Fprintln(table, strconv.Quote(example))

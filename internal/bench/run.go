@@ -27,7 +27,7 @@ const (
 )
 
 // Run is the state of one benchmark run on one machine. Mounts are numbered across all machines.
-// Machines coordinate through files in the run's directory, or through a Network.
+// Machines coordinate only through files in the run's directory.
 type Run struct {
 	Options
 	Recorder Recorder
@@ -72,7 +72,11 @@ func (r *Run) getMessagePath(topic string, machineIndex int) string {
 }
 
 func (r *Run) sendMessage(topic string, data []byte) error {
-	return SaveFile(r.mounts[0], r.getMessagePath(topic, r.MachineIndex), data, false)
+	path := r.getMessagePath(topic, r.MachineIndex)
+	if err := r.mounts[0].WriteFile(path+"@", data); err != nil {
+		return err
+	}
+	return r.mounts[0].Rename(path+"@", path)
 }
 
 // WaitForPath polls this machine's first mount until path exists, and returns its size.
@@ -130,7 +134,7 @@ func (r *Run) BuildReport(ctx context.Context, workload string) (*Report, error)
 		return r.Recorder.BuildReport(workload, r.Options, len(r.mounts)), r.sendMessage("result", message.Bytes())
 	}
 	err := RunParallel(ctx, collectorCount, r.MachineCount-1, func(index int) error {
-		if err := r.mergeResult(ctx, index+1); err != nil {
+		if err := r.mergeResult(ctx, r.getMessagePath("result", index+1)); err != nil {
 			return fmt.Errorf("read the result of machine %d: %w", index+1, err)
 		}
 		return nil
@@ -142,24 +146,17 @@ func (r *Run) BuildReport(ctx context.Context, workload string) (*Report, error)
 	return r.Recorder.BuildReport(workload, r.Options, r.GetMountCount()), nil
 }
 
-func (r *Run) receiveMessage(ctx context.Context, topic string, machineIndex int, interval time.Duration) ([]byte, error) {
-	path := r.getMessagePath(topic, machineIndex)
-	size, err := r.WaitForPath(ctx, path, interval)
-	if err != nil {
-		return nil, err
-	}
-	extents := []Extent{{Data: make([]byte, size)}}
-	err = r.mounts[0].ReadExtents(path, extents, false)
-	return extents[0].Data, err
-}
-
-func (r *Run) mergeResult(ctx context.Context, machineIndex int) error {
-	message, err := r.receiveMessage(ctx, "result", machineIndex, barrierInterval)
+func (r *Run) mergeResult(ctx context.Context, path string) error {
+	size, err := r.WaitForPath(ctx, path, barrierInterval)
 	if err != nil {
 		return err
 	}
+	extents := []Extent{{Data: make([]byte, size)}}
+	if err := r.mounts[0].ReadExtents(path, extents, false); err != nil {
+		return err
+	}
 	result := machineResult{&Recorder{}, &History{}}
-	if err := gob.NewDecoder(bytes.NewReader(message)).Decode(&result); err != nil {
+	if err := gob.NewDecoder(bytes.NewReader(extents[0].Data)).Decode(&result); err != nil {
 		return err
 	}
 	r.Recorder.Merge(result.Recorder)

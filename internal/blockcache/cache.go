@@ -137,10 +137,6 @@ func (c *Cache) PutInMemory(hash id.Hash, content blockslice.Slice) blockslice.S
 	return c.memory.put(hash, content)
 }
 
-// IsBacklogged reports, without locking, whether the disk tier's queue is more than half full. A prefetcher that pauses
-// meanwhile, with less than MaxQueuedBytes/2 in flight, loses no block. It stays true while a write to the disk hangs.
-func (c *Cache) IsBacklogged() bool { return c.disk.queuedBytes.Load() > MaxQueuedBytes/2 }
-
 // Flush waits until the disk tier has processed its queue. A caller that fills the cache on purpose loses no block if
 // it calls Flush at least every MaxQueuedBytes.
 func (c *Cache) Flush(ctx context.Context) error { return c.disk.runOnWriter(ctx, func() {}) }

@@ -156,23 +156,8 @@ func TestSlowOrFailingDiskNeverBlocksPut(t *testing.T) {
 		hashes := putBlocks(cache, 1, 80, 1<<20)
 		require.Zero(t, time.Since(start))
 		require.Less(t, countHits(cache.getWhole, hashes), 70, "the queue is bounded")
-		require.True(t, cache.IsBacklogged())
 		require.NoError(t, cache.Flush(t.Context()))
-		require.False(t, cache.IsBacklogged())
 		require.Equal(t, 3, countHits(cache.getWhole, hashes))
-	})
-}
-
-func TestFastStreamLosesNoBlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache := openCache(t, vfs.NewMem(), 1, 0)
-		var hashes []id.Hash
-		for serial := range MaxQueuedBytes>>20 + 16 {
-			hashes = append(hashes, putBlocks(cache, serial, 1, 1<<20)...)
-			time.Sleep(time.Millisecond)
-			require.False(t, cache.IsBacklogged())
-		}
-		require.Equal(t, len(hashes), countHits(cache.getWhole, hashes))
 	})
 }
 

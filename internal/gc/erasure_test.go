@@ -152,11 +152,10 @@ var transfersInFlight = map[string]func(f *fixture) (release func()){
 	"upload": func(f *fixture) func() {
 		return f.delayMessages(&delayRule{methodName: "replication.Store", target: f.Peers[3].Name}, func() { f.storePurgedBlocks() })
 	},
-	"neighbor": delayNeighborResponses,
 	"prefetch": func(f *fixture) func() {
 		hashes := f.storePurgedBlocks()
 		return f.delayMessages(&delayRule{methodName: "replication.Fetch", isResponse: true}, func() {
-			f.findPeer(hashes[0], false).Service.Prefetch(sliceutil.Map(hashes, blockslice.NewWholeRequest), 0)
+			f.findPeer(hashes[0], false).Service.Prefetch(sliceutil.Map(hashes, blockslice.NewWholeRequest))
 		})
 	},
 }

@@ -3,12 +3,10 @@ package localapi
 import (
 	"context"
 
-	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
-	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -76,12 +74,11 @@ func (s *Server) handleLocate(ctx context.Context, caller *rpc.Caller, request *
 	return response, nil
 }
 
-// handleWarm serves the programs that were built with the client of 0.2.0 or earlier.
 func (s *Server) handleWarm(ctx context.Context, caller *rpc.Caller, request *localapipb.BlockPageRequest) (*localapipb.WarmResponse, error) {
 	page, err := s.listBlocks(ctx, caller, request, warmPageSize)
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.Namespace.Tree.Blocks.Warm(ctx, sliceutil.Map(page.hashes, blockslice.NewWholeRequest))
+	err = s.Namespace.Tree.Blocks.Warm(ctx, page.hashes)
 	return &localapipb.WarmResponse{BlockCount: int64(len(page.hashes)), HasMore: page.hasMore}, tree.ClassifyBlockError(err)
 }

@@ -44,8 +44,7 @@ func (r fixedUserRegistry) Register(method *rpc.Method, handler rpc.Handler) {
 // listen returns a socket on which the peer treats every caller as user.
 func (c testCluster) listen(peerIndex int, user rpc.Caller) (socketPath string) {
 	namespace, methods := c.Namespaces[peerIndex], new(rpc.Mux)
-	config := localapi.Config{Namespace: namespace, ResolveWhen: history.New(history.Config{Namespace: namespace}).ResolveWhen,
-		Cache: c.Peers[peerIndex].Cache, IsStored: c.Peers[peerIndex].Store.Contains}
+	config := localapi.Config{Namespace: namespace, ResolveWhen: history.New(history.Config{Namespace: namespace}).ResolveWhen}
 	api := localapi.Register(fixedUserRegistry{methods, user}, config)
 	socketPath = filepath.Join(c.t.TempDir(), "peer.sock")
 	socket, err := rpc.ServeLocal(socketPath, methods)

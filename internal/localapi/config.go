@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"github.com/pumalo/pumalo/internal/activity"
-	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
@@ -13,7 +12,6 @@ import (
 	"github.com/pumalo/pumalo/internal/pinnedmount"
 	"github.com/pumalo/pumalo/internal/purge"
 	"github.com/pumalo/pumalo/internal/quota"
-	"github.com/pumalo/pumalo/internal/taskview"
 )
 
 // Config holds the parts of a peer that the local API exposes.
@@ -27,11 +25,6 @@ type Config struct {
 	Activity *activity.Recorder
 
 	PinnedMounts *pinnedmount.Manager
-	ListTasks    func() []taskview.TaskInfo
-
-	// Cache and IsStored tell which blocks are on the local disk.
-	Cache    *blockcache.Cache
-	IsStored func(id.Hash) bool
 
 	Collector *gc.Collector
 	Checker   *fsck.Checker

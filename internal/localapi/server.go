@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/prefetch"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -19,8 +18,7 @@ const maxReplyMargin = time.Second
 // Server holds what the handlers share.
 type Server struct {
 	Config
-	handles         handleTable
-	prefetchHistory prefetch.History
+	handles handleTable
 }
 
 var registrations []func(*Server, rpc.Registry)

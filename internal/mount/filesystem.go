@@ -20,7 +20,6 @@ import (
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/profile"
-	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -40,10 +39,7 @@ type fileSystem struct {
 	threads   *otter.Cache[fuse.Caller, *thread]
 	openFiles *openfile.Table // nil on a pinned mount
 	accesses  *profile.Recorder
-	predictor *readahead.Predictor
-	// listNeighbors is allocated once, and not by each lookup.
-	listNeighbors func(processGroupID uint32, files []tree.Child)
-	view          *View // only on a pinned mount
+	view      *View // only on a pinned mount
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -73,15 +69,6 @@ func newFileSystem(config Config) *fileSystem {
 		fs.view = newPinnedView(fs)
 		recorderConfig.OnPrefetch = fs.view.startFill
 		root.kind, root.view, registerer = pastDirectory, pastView{moving: fs.view}, nil
-	}
-	fs.predictor = readahead.New(fs.lifetime, readahead.NewSource(fs.tree), config.CacheBytes)
-	fs.listNeighbors = func(processGroupID uint32, files []tree.Child) {
-		fs.predictor.ListNeighbors(fs.getReadaheadTask(processGroupID), files)
-	}
-	recorderConfig.OnFiles = func(processID uint32, files []readahead.ListedFile) {
-		if processGroupID, err := syscall.Getpgid(int(processID)); err == nil {
-			fs.predictor.ListFiles(fs.getReadaheadTask(uint32(processGroupID)), files)
-		}
 	}
 	fs.accesses = config.Profiles.NewRecorder(recorderConfig)
 	fs.inodes.initialize(root)

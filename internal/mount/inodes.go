@@ -55,6 +55,7 @@ type inode struct {
 	directoryState
 	content contentState
 
+	readahead  readahead
 	attributes fileAttributes
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
 	isPolled atomic.Bool

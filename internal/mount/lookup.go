@@ -82,7 +82,7 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 			out.SetEntryTimeout(timeout)
 		}
 	} else if positions := inodes.recordWalkStep(entry); positions != nil {
-		r.fs.tree.PrefetchListedFiles(r.getThread().processGroupID, positions)
+		r.fs.tree.PrefetchListedFiles(positions)
 	}
 	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
 		return err
@@ -115,13 +115,12 @@ func (r *request) findChild(name string) (child, parent tree.Node, err error) {
 	isPredicted := func(found id.Identity) bool {
 		return isFill || isRecorded && r.fs.accesses.IsPredicted(taskID, path, found)
 	}
-	task := tree.PrefetchTask{ID: r.getThread().processGroupID, OnFiles: r.fs.listNeighbors}
 	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parent = directory
-		child, err = snapshot.LookupWithPrefetch(r, directory, name, task, isPredicted)
+		child, err = snapshot.LookupWithPrefetch(r, directory, name, isPredicted)
 		if child.IsLost() && r.inode.kind != currentDirectory { // The kernel would keep its attributes if the block returned.
 			return tree.NewLostError()
 		}

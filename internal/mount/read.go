@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,9 +10,55 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
+
+const (
+	// minContiguousBytes is how much a reader must read without a gap before whole blocks are fetched for it. It exceeds
+	// what the kernel reads ahead for one small read.
+	minContiguousBytes = 96 << 10
+	// minSequentialBytes is how much a reader must read nearly in order before many blocks are fetched ahead of it.
+	minSequentialBytes = 1 << 20
+	maxReadaheadBytes  = 32 << 20
+)
+
+// readahead detects a sequential reader of one file. Sparse readers fetch only the pages that they touch.
+type readahead struct {
+	mu                                      sync.Mutex
+	nextOffset, runLength, contiguousLength int64
+	prefetchedEnd                           int64
+}
+
+// observe records a read of a file of fileSize bytes. It returns the range to prefetch, which is usually empty, and else
+// ends with a block.
+func (a *readahead) observe(offset, length, fileSize int64) (start, end int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	isContiguous := offset == a.nextOffset || offset == 0
+	if offset != a.nextOffset {
+		a.contiguousLength = 0
+	}
+	// The kernel's own readahead requests are concurrent, so they arrive slightly out of order.
+	tolerance := max(2*length, version.BlockSize)
+	if offset < a.nextOffset-tolerance || offset > a.nextOffset+tolerance {
+		a.nextOffset, a.runLength, a.prefetchedEnd = offset, 0, 0
+	}
+	window := a.contiguousLength
+	a.nextOffset, a.runLength, a.contiguousLength = max(a.nextOffset, offset+length), a.runLength+length, a.contiguousLength+length
+	switch {
+	case a.runLength >= minSequentialBytes:
+		window = min(2*a.runLength, maxReadaheadBytes)
+	case !isContiguous || a.contiguousLength < minContiguousBytes && fileSize > version.BlockSize:
+		return 0, 0
+	}
+	if a.prefetchedEnd-a.nextOffset > window*3/4 {
+		return 0, 0
+	}
+	blockEnd := (a.nextOffset + version.BlockSize - 1) / version.BlockSize * version.BlockSize
+	start, a.prefetchedEnd = max(a.prefetchedEnd, offset), max(blockEnd, (a.nextOffset+window)/version.BlockSize*version.BlockSize)
+	return start, a.prefetchedEnd
+}
 
 // Read implements fuse.RawFileSystem.
 func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
@@ -25,7 +72,13 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		}
 		content, offset, length := state.Node.Root.Content, int64(input.Offset), int(input.Size)
 		r.recordRead(offset, int64(length))
-		fs.predictor.RecordRead(readahead.Read{File: state.Node, Offset: offset, Length: int64(length)}, r.locateFile)
+		if offset == 0 {
+			fs.tree.RecordFirstRead(state.Node)
+		}
+		if start, end := r.inode.readahead.observe(offset, int64(length), content.Size); start < end {
+			// The read that needs a block reports the failure to fetch it.
+			_ = fs.tree.Versions.PrefetchRange(r, content, start, end-start)
+		}
 		var slices [][]byte
 		if r.inode.kind == currentFile {
 			slices, err = fs.files.get(input.Fh).Read(r, buffer, offset, length)
@@ -40,27 +93,6 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		return err
 	})
 	return result, status
-}
-
-// getReadaheadTask returns the group of readers that are predicted together. A view's filler reads for its task.
-func (fs *fileSystem) getReadaheadTask(processGroupID uint32) uint32 {
-	if fs.isTaskView() {
-		return 0
-	}
-	return processGroupID
-}
-
-// locateFile returns the caller's readahead task, and the entries through which it has reached the request's file.
-func (r *request) locateFile() (taskID uint32, location readahead.Location) {
-	var view pastView
-	r.fs.inodes.mu.Lock()
-	entry := r.inode.getDentryLocked()
-	for ; entry.parent != nil && !entry.parent.isSynthetic() && len(location.Positions) < maxDepth; entry = entry.parent.getDentryLocked() {
-		location.Positions, view = append(location.Positions, tree.ListingPosition{Directory: entry.parent.identity, Name: entry.name}), entry.parent.view
-	}
-	r.fs.inodes.mu.Unlock()
-	location.Index = view.getIndex()
-	return r.fs.getReadaheadTask(r.getThread().processGroupID), location
 }
 
 // isReadaheadOfReloadEnd reports a READ that would make a program seem to have reloaded a file of which it may read only the

@@ -124,9 +124,9 @@ func (r *request) finish() {
 
 // thread is what /proc said about a calling thread.
 type thread struct {
-	processID, processGroupID uint32 // zero if unknown
-	credentials               namespace.Credentials
-	readTime                  time.Time
+	processID   uint32 // zero if unknown
+	credentials namespace.Credentials
+	readTime    time.Time
 }
 
 func (r *request) getThread() *thread {
@@ -136,7 +136,7 @@ func (r *request) getThread() *thread {
 	}
 	status, _ := process.ReadStatus(r.caller.Pid) // An unknown thread has no supplementary groups.
 	current := &thread{
-		processID: status.ProcessID, processGroupID: status.ProcessGroupID, readTime: time.Now(),
+		processID: status.ProcessID, readTime: time.Now(),
 		credentials: *namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups),
 	}
 	fs.threads.Set(r.caller, current)

@@ -42,8 +42,6 @@ type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
 	Profiles  *profile.Service
-	// CacheBytes is the size of the disk cache, which bounds readahead.
-	CacheBytes int64
 	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
 	// mount appends @ and its index.
 	SocketPath string

@@ -131,7 +131,7 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 		identities[len(entries)+index] = entry.identity
 		if directory := e.accesses[entry.Parent].atPath; directory.IsDirectory() {
 			if e.current != nil && len(entries) == 1 && entry.kind == version.KindFile { // A program that looks up one file will need its neighbors.
-				_, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name, tree.PrefetchTask{}, func(id.Identity) bool { return false })
+				_, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name, func(id.Identity) bool { return false })
 				if err != nil {
 					return nil, nil, err
 				}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +54,6 @@ type peer struct {
 	collector *gc.Collector
 	profiles  *profile.Service
 	capacity  *capacity.Service
-	cache     *blockcache.Cache
 }
 
 // start never waits for a ring majority.
@@ -93,8 +91,6 @@ func (p *peer) start(ctx context.Context) error {
 		Checker:       fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
 		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
 		Quotas:        quotas,
-		Cache:         p.cache,
-		IsStored:      p.store.Contains,
 		CheckUpgraded: p.checkUpgraded,
 		Node:          p,
 		Logger:        p.logger,
@@ -144,7 +140,6 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	if err != nil {
 		return err
 	}
-	p.cache = cache
 	p.addCleanup(cache.Close)
 	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: cache,
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
@@ -172,8 +167,8 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
 	mountConfig := mount.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
-		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, CacheBytes: p.cache.GetDiskCapacity().ConfiguredBytes,
-		IsRelativeTime: history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
+		GetQuotaCapacity: apiConfig.Quotas.GetCapacity,
+		IsRelativeTime:   history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
 		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
 		return err
@@ -185,8 +180,6 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	}
 	// Handlers precede the socket, because a client that waits through a restart connects at once.
 	var methods rpc.Mux
-	var taskServer atomic.Pointer[taskview.Server] // It starts after the socket.
-	apiConfig.ListTasks = func() []taskview.TaskInfo { return taskServer.Load().ListTasks() }
 	api := localapi.Register(&methods, apiConfig)
 	socket, err := rpc.ServeLocal(settings.Socket, &methods)
 	if err != nil {
@@ -202,7 +195,6 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	if err != nil {
 		return err
 	}
-	taskServer.Store(views)
 	p.addCleanup(views.Close)
 	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
 	mountConfig.SpoolDirectory = filepath.Join(p.config.DataDirectory, "unsaved")

@@ -1,15 +1,12 @@
 package profile
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/profile/profilepb"
-	"github.com/pumalo/pumalo/internal/readahead"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
 const (
@@ -35,9 +32,7 @@ type Access struct {
 	// Identity is what the name was, or zero if it was unused. It may be outdated.
 	Identity    id.Identity
 	IsDirectory bool
-	// IsWhole is set, in place of Ranges, for a file of several blocks that the task has read whole.
-	IsWhole bool
-	Ranges  []Range
+	Ranges      []Range
 }
 
 // addRange reports whether added was new, and within the limits.
@@ -54,22 +49,6 @@ func (a *Access) countBytes() (byteCount int64) {
 		byteCount += r.Length
 	}
 	return byteCount
-}
-
-// mergeRanges joins adjacent ranges, because a block that arrives in slices is hashed and copied again. Like readahead, it
-// extends a sequential read from the start of the file to the end of its block.
-func mergeRanges(ranges []Range) (merged []Range) {
-	for _, r := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return cmp.Compare(a.Offset, b.Offset) }) {
-		if last := len(merged) - 1; last >= 0 && r.Offset <= merged[last].Offset+merged[last].Length {
-			merged[last].Length = max(merged[last].Length, r.Offset+r.Length-merged[last].Offset)
-		} else {
-			merged = append(merged, r)
-		}
-		if first := &merged[0]; first.Offset == 0 && first.Length >= readahead.MinContiguousBytes {
-			first.Length = (first.Length + version.BlockSize - 1) / version.BlockSize * version.BlockSize
-		}
-	}
-	return merged
 }
 
 // splitPath returns the directory of path, which is empty for the root, and the last name.
@@ -92,7 +71,6 @@ func encodeAccesses(accesses []Access) []*profilepb.Access {
 			sharedLength++
 		}
 		message.SharedLength, message.Suffix, message.IsDirectory = uint32(sharedLength), []byte(access.Path[sharedLength:]), access.IsDirectory
-		message.IsWhole = access.IsWhole
 		if !access.Identity.IsZero() {
 			message.Identity = access.Identity[:]
 		}
@@ -120,7 +98,6 @@ func decodeAccesses(messages []*profilepb.Access) ([]Access, error) {
 			return nil, errkind.Invalid.Errorf("the path of access %d of a profile is not absolute, or is too long", index)
 		}
 		copy(access.Identity[:], message.Identity)
-		access.IsWhole = message.IsWhole
 		for pair := range slices.Chunk(message.Ranges[:min(len(message.Ranges), 2*maxRangesPerFile)], 2) {
 			if pair[0] < maxOffset/pageSize && pair[1] > 0 && pair[1] <= maxBytesPerFile/pageSize {
 				access.addRange(Range{int64(pair[0]) * pageSize, int64(pair[1]) * pageSize})

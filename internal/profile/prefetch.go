@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -23,12 +21,7 @@ const (
 // prefetcher loads the accesses of one session. It ignores failures, which the call that needs the data reports.
 type prefetcher struct {
 	*Recorder
-	taskID uint32
-	index  id.CommitIndex // zero for the current tree
-	// lastBatchEnd is closed when the batch that was started last has ended.
-	lastBatchEnd chan struct{}
-	// isOutdated is set once a directory is known to have been replaced. Ranges then wait until their names are resolved.
-	isOutdated atomic.Bool
+	index id.CommitIndex // zero for the current tree
 
 	// sparse is guarded by Recorder.mu.
 	sparse sparseState
@@ -38,9 +31,8 @@ type prefetcher struct {
 	directories map[string]tree.Node
 }
 
-func (r *Recorder) newPrefetcher(taskID uint32) *prefetcher {
-	p := &prefetcher{Recorder: r, taskID: taskID, directories: map[string]tree.Node{}, lastBatchEnd: make(chan struct{})}
-	close(p.lastBatchEnd)
+func (r *Recorder) newPrefetcher() *prefetcher {
+	p := &prefetcher{Recorder: r, directories: map[string]tree.Node{}}
 	if r.GetIndex != nil {
 		p.index = r.GetIndex()
 	}
@@ -64,15 +56,7 @@ func (p *prefetcher) start(accesses []Access) {
 			}
 		}
 		batch := slices.Clone(remaining[:count])
-		previousEnd, end := p.lastBatchEnd, make(chan struct{})
-		p.lastBatchEnd = end
-		batches.Go(func() {
-			defer close(end)
-			listed := p.loadBatch(ctx, batch, directoryLoad.Wait)
-			if <-previousEnd; len(listed) > 0 && p.OnFiles != nil {
-				p.OnFiles(p.taskID, listed)
-			}
-		})
+		batches.Go(func() { p.loadBatch(ctx, batch, directoryLoad.Wait) })
 		remaining = remaining[count:]
 	}
 	go func() {
@@ -150,7 +134,7 @@ func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []
 }
 
 // loadBatch loads the recorded files at once, and then those whose names turn out to have other identities.
-func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirectories func()) (listed []readahead.ListedFile) {
+func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirectories func()) {
 	identities, replacements := make([]id.Identity, len(batch)), make([]id.Identity, len(batch))
 	for index, access := range batch {
 		if isFile(access) {
@@ -158,9 +142,8 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirec
 		}
 	}
 	recorded := p.loadNodes(ctx, identities)
-	isOutdated := p.isOutdated.Load()
-	for index := 0; index < len(batch) && !isOutdated; index++ {
-		p.loadRanges(ctx, recorded[index], batch[index])
+	for index, node := range recorded {
+		p.loadRanges(ctx, node, batch[index])
 	}
 	waitForDirectories()
 	for index := range batch {
@@ -173,36 +156,22 @@ func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirec
 	}
 	for index, node := range p.loadNodes(ctx, replacements) {
 		// A file of another size has another layout.
-		previous := recorded[index]
-		isResized := node.Exists() && (!previous.Exists() || previous.Root.Content.Size != node.Root.Content.Size)
-		if isResized {
+		if previous := recorded[index]; node.Exists() && (!previous.Exists() || previous.Root.Content.Size != node.Root.Content.Size) {
 			batch[index].Ranges = nil
+			p.service.Tree.PrefetchFirstBlock(ctx, node)
 		}
-		access := batch[index]
-		isUnchanged := previous.Identity == access.Identity
-		if isUnchanged {
-			node = previous
-		}
-		if isOutdated || !isUnchanged {
-			p.loadRanges(ctx, node, access)
-		}
-		wasRead := access.IsWhole || len(access.Ranges) > 0
-		if node.Exists() && node.Root.Kind == version.KindFile && (isResized || wasRead && node.Root.Content.Size > version.BlockSize) {
-			_, name := splitPath(access.Path)
-			listed = append(listed, readahead.ListedFile{Name: name, Node: node, IsWhole: access.IsWhole, HasRanges: len(access.Ranges) > 0})
-		}
+		p.loadRanges(ctx, node, batch[index])
 	}
 	if p.OnPrefetch != nil && ctx.Err() == nil {
 		p.OnPrefetch(batch)
 	}
-	return listed
 }
 
 func (p *prefetcher) loadRanges(ctx context.Context, node tree.Node, access Access) {
 	if !node.Exists() || node.Root.Kind != version.KindFile {
 		return
 	}
-	for _, r := range mergeRanges(access.Ranges) {
+	for _, r := range access.Ranges {
 		_ = p.service.Tree.Versions.PrefetchRange(ctx, node.Root.Content, r.Offset, r.Length)
 	}
 	p.service.prefetchedBytes.Add(float64(access.countBytes()))

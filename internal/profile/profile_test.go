@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -40,12 +39,9 @@ var superuser = &namespace.Credentials{User: "root"}
 
 type fixture struct {
 	*namespacetest.Cluster
-	offset int64 // of the reads
-	// firstReadDelay lets a profile arrive first. A task rightly gets no prefetch of the files that it has read by then.
-	firstReadDelay time.Duration
-	t              *testing.T
-	recorders      []*profile.Recorder
-	metrics        [peerCount]*prometheus.Registry
+	offset    int64 // of the reads
+	t         *testing.T
+	recorders []*profile.Recorder
 
 	mu       sync.Mutex
 	contents map[string][]byte
@@ -58,10 +54,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, offset: readOffset, contents: map[string][]byte{}}
 		for index, peer := range f.Peers {
-			f.metrics[index] = prometheus.NewRegistry()
-			service := profile.New(profile.Config{
-				Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree, Metrics: f.metrics[index],
-			})
+			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
 			t.Cleanup(func() { _ = service.Close() })
 			f.recorders = append(f.recorders, service.NewRecorder(profile.RecorderConfig{OnPrefetch: func(accesses []profile.Access) {
 				f.mu.Lock()
@@ -74,45 +67,31 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-func (f *fixture) createNode(parent id.Identity, name string, node namespace.NewNode) id.Identity {
-	created, err := f.Namespaces[0].Create(f.t.Context(), superuser, namespace.Entry{Directory: parent, Name: name}, node)
-	require.NoError(f.t, err)
-	return created.Identity
-}
-
-func (f *fixture) createDirectory(parent id.Identity, name string) id.Identity {
-	return f.createNode(parent, name, namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755})
-}
-
-func (f *fixture) createFile(parent id.Identity, name string, data []byte, offset, size int64) {
-	ctx, upload := f.t.Context(), f.Namespaces[0].Tree.NewUpload()
-	defer upload.Close()
-	editor := f.Namespaces[0].Tree.Versions.NewFileEditor(version.Content{}, upload)
-	defer editor.Close()
-	require.NoError(f.t, editor.WriteAt(ctx, data, offset))
-	require.NoError(f.t, editor.Truncate(ctx, size))
-	content, err := editor.Flush(ctx)
-	require.NoError(f.t, err)
-	f.createNode(parent, name, namespace.NewNode{Kind: version.KindFile, Mode: 0o644, Content: content, Upload: upload})
-}
-
-func (f *fixture) renameDirectory(name, newName string) {
-	source, target := namespace.Entry{Directory: id.RootIdentity, Name: name}, namespace.Entry{Directory: id.RootIdentity, Name: newName}
-	_, err := f.Namespaces[0].Rename(f.t.Context(), superuser, source, target, namespace.RenameReplace)
-	require.NoError(f.t, err)
-}
-
 // createFiles creates directory with subdirectories of ten files each, and returns their paths.
 func (f *fixture) createFiles(directory string, fileCount int) (paths []string) {
-	random := rand.NewChaCha8([32]byte{byte(len(f.contents)), byte(len(f.contents) >> 8)})
-	top, layer := f.createDirectory(id.RootIdentity, directory), id.Identity{}
+	ctx, peer, random := f.t.Context(), f.Namespaces[0], rand.NewChaCha8([32]byte{byte(len(f.contents)), byte(len(f.contents) >> 8)})
+	create := func(parent id.Identity, name string, node namespace.NewNode) id.Identity {
+		created, err := peer.Create(ctx, superuser, namespace.Entry{Directory: parent, Name: name}, node)
+		require.NoError(f.t, err)
+		return created.Identity
+	}
+	newDirectory := namespace.NewNode{Kind: version.KindDirectory, Mode: 0o755}
+	top, layer := create(id.RootIdentity, directory, newDirectory), id.Identity{}
 	for index := range fileCount {
 		if index%10 == 0 {
-			layer = f.createDirectory(top, fmt.Sprint(index/10))
+			layer = create(top, fmt.Sprint(index/10), newDirectory)
 		}
 		data := make([]byte, readLength)
 		_, _ = random.Read(data)
-		f.createFile(layer, fmt.Sprint(index), data, readOffset, fileSize)
+		upload := peer.Tree.NewUpload()
+		editor := peer.Tree.Versions.NewFileEditor(version.Content{}, upload)
+		require.NoError(f.t, editor.WriteAt(ctx, data, readOffset))
+		require.NoError(f.t, editor.Truncate(ctx, fileSize))
+		content, err := editor.Flush(ctx)
+		require.NoError(f.t, err)
+		create(layer, fmt.Sprint(index), namespace.NewNode{Kind: version.KindFile, Mode: 0o644, Content: content, Upload: upload})
+		editor.Close()
+		upload.Close()
 		path := fmt.Sprintf("/%s/%d/%d", directory, index/10, index)
 		paths, f.contents[path] = append(paths, path), data
 	}
@@ -122,7 +101,7 @@ func (f *fixture) createFiles(directory string, fileCount int) (paths []string) 
 // load reads paths as a mount would, with thinkTime before each, checks every byte, and returns the time that it waited.
 func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) time.Duration {
 	ctx, peerTree, recorder, startTime := f.t.Context(), f.Namespaces[peerIndex].Tree, f.recorders[peerIndex], time.Now()
-	for index, path := range paths {
+	for _, path := range paths {
 		time.Sleep(thinkTime)
 		node, walked := tree.Node{Identity: id.RootIdentity}, ""
 		for name := range strings.SplitSeq(path[1:], "/") {
@@ -139,9 +118,6 @@ func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) t
 		}
 		if !assert.True(f.t, node.Exists(), path) {
 			break
-		}
-		if index == 0 {
-			time.Sleep(f.firstReadDelay)
 		}
 		recorder.RecordRead(node.Identity, f.offset, readLength)
 		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, f.offset, readLength)
@@ -161,13 +137,6 @@ func (f *fixture) runTask(peerIndex int, paths []string) time.Duration {
 	return f.load(peerIndex, paths, 0)
 }
 
-// runDelayedTask is runTask for a task that is never ahead of its profile.
-func (f *fixture) runDelayedTask(peerIndex int, paths []string) {
-	f.firstReadDelay = 10 * roundTrip
-	f.runTask(peerIndex, paths)
-	f.firstReadDelay = 0
-}
-
 func (f *fixture) listPrefetchedFiles(peerIndex int) (paths []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -184,8 +153,7 @@ func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
 		paths := append(f.createFiles("shot", shotFileCount), f.createFiles("library", 20)...)
 		require.Greater(t, f.runTask(1, paths), unaidedTime)
 		require.Less(t, f.runTask(2, paths), 20*roundTrip)
-		f.runDelayedTask(3, paths)
-		require.ElementsMatch(t, paths, f.listPrefetchedFiles(3))
+		require.ElementsMatch(t, paths, f.listPrefetchedFiles(2))
 	})
 }
 
@@ -210,54 +178,17 @@ func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
 		f.offset = readOffset - 4*readLength
 		f.runTask(1, paths)
 		f.offset = readOffset
-		require.Less(t, f.runTask(2, paths), unaidedTime/2)
+		require.Less(t, f.runTask(2, paths), unaidedTime/3)
 	})
 }
 
 func TestProfileFollowsAReplacedDirectory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.runTask(1, f.createFiles("shot", shotFileCount))
-		f.renameDirectory("shot", "old")
+		_, err := f.Namespaces[0].Rename(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "shot"}, namespace.Entry{Directory: id.RootIdentity, Name: "old"}, namespace.RenameReplace)
+		require.NoError(t, err)
 		f.contents["/unused"] = nil // changes the seed of the content
-		// The reader has learned of peer 1, and asks it for each batch of new blocks before it asks their holders.
-		require.Less(t, f.runTask(2, f.createFiles("shot", shotFileCount)), unaidedTime/3)
-	})
-}
-
-func (f *fixture) getPrefetchedBytes(peerIndex int) (byteCount int) {
-	families, err := f.metrics[peerIndex].Gather()
-	require.NoError(f.t, err)
-	for _, family := range families {
-		if family.GetName() == "pumalo_profile_prefetched_bytes_total" {
-			byteCount = int(family.Metric[0].Counter.GetValue())
-		}
-	}
-	return byteCount
-}
-
-func TestRangesOfAReplacedDirectoryAreLoadedOnlyFromItsNewFiles(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.runTask(1, f.createFiles("shot", shotFileCount))
-		f.renameDirectory("shot", "old")
-		f.runDelayedTask(2, f.createFiles("shot", shotFileCount))
-		require.Equal(t, shotFileCount*readLength, f.getPrefetchedBytes(2))
-	})
-}
-
-func TestScansChangeNoProfileAndCreateNone(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		paths, otherPaths := f.createFiles("shot", shotFileCount), f.createFiles("other", shotFileCount)
-		f.runTask(1, paths)
-		f.offset = 0
-		for range 4 {
-			f.runTask(1, slices.Concat(otherPaths, paths))
-		}
-		f.offset = readOffset
-		f.runDelayedTask(2, paths)
-		require.ElementsMatch(t, paths, f.listPrefetchedFiles(2))
-		require.Equal(t, shotFileCount*readLength, f.getPrefetchedBytes(2))
-		f.load(3, otherPaths[:10], roundTrip)
-		require.Empty(t, f.listPrefetchedFiles(3))
+		require.Less(t, f.runTask(2, f.createFiles("shot", shotFileCount)), 25*roundTrip)
 	})
 }
 
@@ -278,7 +209,7 @@ func TestNamesThatDifferBetweenTasksAreDropped(t *testing.T) {
 		paths := f.createFiles("shot", 2*shotFileCount)
 		common, frames := paths[:shotFileCount], paths[shotFileCount:]
 		for frame := range 6 {
-			f.runDelayedTask(1+frame, slices.Concat(common, frames[20*frame:20*frame+20]))
+			f.runTask(1+frame, slices.Concat(common, frames[20*frame:20*frame+20]))
 		}
 		require.Subset(t, f.listPrefetchedFiles(2), frames[:20], "the second task has only the first one's profile")
 		require.ElementsMatch(t, common, f.listPrefetchedFiles(6))
@@ -294,8 +225,7 @@ func TestWrongProfileCostsABoundedAmountAndIsReplaced(t *testing.T) {
 		require.Less(t, len(f.listPrefetchedFiles(2)), 520)
 		f.runTask(3, right)
 		require.Less(t, f.runTask(4, right), 20*roundTrip)
-		f.runDelayedTask(5, right)
-		require.ElementsMatch(t, right, f.listPrefetchedFiles(5))
+		require.ElementsMatch(t, right, f.listPrefetchedFiles(4))
 	})
 }
 
@@ -310,22 +240,5 @@ func TestProfileSurvivesAnyOnePeer(t *testing.T) {
 			f.runTask(reader, paths)
 			require.Greater(t, len(f.listPrefetchedFiles(reader)), shotFileCount/2, "reader %d", reader)
 		}
-	})
-}
-
-func TestEmptyAnswerOfANewRootDoesNotHideTheOtherCopy(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		paths := f.createFiles("shot", shotFileCount)
-		f.runTask(1, paths)
-		key, reader := profile.GetKey("/shot", 0), f.Peers[2]
-		root, err := reader.Overlay.FindRoot(t.Context(), key)
-		require.NoError(t, err)
-		require.NotEqual(t, reader.Name, root.Name)
-		for _, peer := range f.Peers {
-			f.Network.SetReachable(peer.Name, root.Name, peer.Name == root.Name)
-		}
-		time.Sleep(time.Minute) // The overlay replaces the root.
-		f.runTask(2, paths)
-		require.Greater(t, len(f.listPrefetchedFiles(2)), shotFileCount/2)
 	})
 }

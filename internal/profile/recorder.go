@@ -7,9 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
 
 // Nothing tells a peer which directory is a shot, or where a task begins. So it asks for the profiles of the first
@@ -27,10 +25,6 @@ const (
 	maxSessions    = 4
 	// queriesPerSession bounds the directories for which a trace asks, at first and after each new session.
 	queriesPerSession = 12
-
-	// A task is a scan while it has looked up minScannedFileCount files larger than maxHeaderBytes, and read beyond that in none.
-	minScannedFileCount = 4
-	maxHeaderBytes      = 128 << 10
 )
 
 // RecorderConfig describes the mount whose accesses a Recorder sees.
@@ -40,8 +34,6 @@ type RecorderConfig struct {
 	// OnPrefetch, if not nil, is called with accesses whose roots are cached and whose ranges are on their way. Their
 	// identities are those that the names had a moment ago. Calls may be concurrent.
 	OnPrefetch func([]Access)
-	// OnFiles, if not nil, is called with the large or replaced files that a task will probably read, in their order.
-	OnFiles func(taskID uint32, files []readahead.ListedFile)
 }
 
 // Recorder follows the tasks on one mount. It is safe for concurrent use.
@@ -60,7 +52,6 @@ type Recorder struct {
 
 // trace is the distinct names that one task has used, in order. It is guarded by Recorder.mu.
 type trace struct {
-	taskID   uint32
 	accesses []*tracedAccess
 	byPath   map[string]*tracedAccess
 	files    []*tracedAccess
@@ -71,13 +62,7 @@ type trace struct {
 	queryBudget  int
 	lastNewTime  time.Time
 	isEnded      bool
-	// largeFileCount files are larger than maxHeaderBytes.
-	largeFileCount    int
-	hasReadPastHeader bool
 }
-
-// isScan reports a task such as find, du or file. Its votes would remove the ranges of right profiles, and add other shots to them.
-func (t *trace) isScan() bool { return t.largeFileCount >= minScannedFileCount && !t.hasReadPastHeader }
 
 // prediction is a name that the profile of a session lists.
 type prediction struct {
@@ -88,9 +73,7 @@ type prediction struct {
 
 type tracedAccess struct {
 	Access
-	trace           *trace
-	size, readBytes int64
-	wasPredicted    bool
+	wasPredicted bool
 	// changeCount counts the ranges that were added.
 	changeCount int
 }
@@ -116,7 +99,7 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 	if t == nil || t.byPath[path] != nil || len(t.accesses) >= maxAccessCount || len(path) > maxPathLength {
 		return
 	}
-	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}, trace: t}
+	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}}
 	if predictor := t.predictions[path].session; predictor != nil {
 		access.wasPredicted = true
 		predictor.recordHitLocked()
@@ -136,10 +119,7 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 		return
 	}
 	if access.Identity = node.Identity; !access.IsDirectory {
-		r.files[node.Identity], t.files, access.size = access, append(t.files, access), node.Root.Content.Size
-		if access.size > maxHeaderBytes && r.GetIndex == nil { // The filler of a pinned tree hides reads.
-			t.largeFileCount++
-		}
+		r.files[node.Identity], t.files = access, append(t.files, access)
 		if len(t.files) >= anchorWindow && len(t.files)%anchorInterval == 0 {
 			r.chooseAnchorLocked(t)
 		}
@@ -153,19 +133,8 @@ func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 	if sparse := r.sparseFiles[file]; sparse != nil {
 		sparse.recordReadLocked(offset)
 	}
-	access, start := r.files[file], offset/pageSize*pageSize
-	if access == nil || access.IsWhole || offset >= maxOffset {
-		return
-	}
-	if offset+length > maxHeaderBytes {
-		access.trace.hasReadPastHeader = true
-	}
-	if access.readBytes += length; access.readBytes > maxBytesPerFile {
-		access.trace.lastNewTime = time.Now() // A large file takes longer than traceIdleTimeout.
-	}
-	if access.size > version.BlockSize && 8*access.readBytes >= 7*access.size {
-		access.IsWhole, access.Ranges = true, nil
-	} else if access.addRange(Range{start, (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
+	start := offset / pageSize * pageSize
+	if access := r.files[file]; access != nil && offset < maxOffset && access.addRange(Range{start, (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
 		access.changeCount++
 	}
 }
@@ -177,7 +146,7 @@ func (r *Recorder) findTraceLocked(taskID uint32) *trace {
 			r.traces = map[uint32]*trace{}
 			go r.sweepTraces()
 		}
-		t = &trace{taskID: taskID, byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{}, queryBudget: queriesPerSession}
+		t = &trace{byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{}, queryBudget: queriesPerSession}
 		r.traces[taskID] = t
 	}
 	return t
@@ -212,29 +181,11 @@ func (r *Recorder) queryProfile(t *trace, directory string) {
 		return
 	}
 	r.mu.Lock()
-	var s *session
-	if t.mayFollow(directory, first) {
-		s = r.addSessionLocked(t, at)
-	}
+	s := r.addSessionLocked(t, at)
 	r.mu.Unlock()
 	if s != nil {
 		s.run(first)
 	}
-}
-
-// mayFollow is false if the task has entered only subdirectories of directory that the start of its profile lacks. A scan
-// of many shots leaves such a profile for their parent.
-func (t *trace) mayFollow(directory string, first page) bool {
-	hasEntered := false
-	for entered := range t.firstIndexes {
-		if parent, _ := splitPath(entered); parent == directory && entered != "" {
-			hasEntered = true
-			if slices.ContainsFunc(first.accesses[:min(len(first.accesses), windowFileCount)], func(a Access) bool { return isWithin(a.Path, entered) }) {
-				return true
-			}
-		}
-	}
-	return !hasEntered
 }
 
 func (r *Recorder) chooseAnchorLocked(t *trace) {

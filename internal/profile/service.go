@@ -199,8 +199,7 @@ func (s *Service) exchange(ctx context.Context, at cursor, additions []Access, a
 	return page{accesses, max(response.LastSequence, at.afterSequence), response.HasMore, response.IsEstablished}, err
 }
 
-// findProfile returns the first page of the directory's profile, and the copy that has it. An empty page counts as a
-// failure of that copy, because a root that is new or has restarted has no profiles.
+// findProfile returns the first page of the directory's profile, and the copy that has answered.
 func (s *Service) findProfile(directory string) (first page, at cursor, err error) {
 	type answer struct {
 		page
@@ -224,7 +223,7 @@ func (s *Service) findProfile(directory string) (first page, at cursor, err erro
 				hedge.Reset(hedgeDelay)
 			}
 		case received := <-answers:
-			if err = received.err; err == nil && len(received.accesses) > 0 {
+			if err = received.err; err == nil {
 				return received.page, received.cursor, nil
 			}
 			failureCount++

@@ -13,7 +13,8 @@ const (
 	// roots of windowFileCount files, and windowBytes of their ranges.
 	windowFileCount = 512
 	windowBytes     = 16 << 20
-	// Each name that the task then uses allows another file and bytesPerHit. The first hits also double the window of files.
+	// Each name that the task then uses allows these, so the window keeps ahead of a task that follows the profile.
+	filesPerHit = 2
 	bytesPerHit = 128 << 10
 	// refillHitCount is the number of hits after which a full window moves on.
 	refillHitCount = 32
@@ -22,8 +23,6 @@ const (
 	// While no task has ended, a session exchanges accesses at an interval that grows with its age.
 	minLiveInterval  = 8 * time.Millisecond
 	liveIntervalPart = 32
-	// A file of which more than maxLiveReadBytes have been read is left to the readahead of the tasks that follow.
-	maxLiveReadBytes = 512 << 10
 	// confirmedReportInterval is the share of tasks that report although their profile has predicted nearly everything.
 	confirmedReportInterval = 4
 )
@@ -60,7 +59,7 @@ func (r *Recorder) addSessionLocked(t *trace, at cursor) *session {
 		return nil
 	}
 	s := &session{recorder: r, trace: t, cursor: at, firstIndex: t.firstIndexes[at.directory], progress: goroutine.NewSignal(), sentChangeCounts: map[*tracedAccess]int{}}
-	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher(t.taskID)
+	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher()
 	t.sessions, t.queryBudget = append(t.sessions, s), queriesPerSession
 	return s
 }
@@ -106,14 +105,10 @@ func (s *session) run(offered page) {
 	}
 }
 
-func (s *session) hasRoomLocked() bool {
-	return s.fileCount < windowFileCount+s.hitCount+min(s.hitCount, windowFileCount) && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount)
-}
-
 // admitLocked takes the pending accesses that fit into the window, and makes them the trace's predictions.
 func (s *session) admitLocked() (admitted []Access) {
 	count := 0
-	for ; count < len(s.pending) && s.hasRoomLocked(); count++ {
+	for ; count < len(s.pending) && s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount); count++ {
 		access := s.pending[count]
 		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
@@ -123,12 +118,9 @@ func (s *session) admitLocked() (admitted []Access) {
 			}
 			s.trace.predictions[access.Path] = predicted
 		}
-		if used != nil && access.IsDirectory && used.Identity != access.Identity {
-			s.prefetcher.isOutdated.Store(true)
-		}
 		switch {
 		case used != nil && predictor == nil:
-			s.hitCount, s.fileCount = s.hitCount+1, s.fileCount+1 // The task was ahead of its profile.
+			s.hitCount++ // The task was ahead of its profile.
 			fallthrough
 		case used != nil || predictor != nil:
 			if len(access.Ranges) == 0 || (used != nil && len(used.Ranges) >= len(access.Ranges)) {
@@ -178,24 +170,21 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 	s.recorder.mu.Lock()
 	defer s.recorder.mu.Unlock()
 	accesses := s.trace.accesses
-	if s.isEstablished || s.trace.isScan() {
-		s.exchangedCount = len(accesses)
+	if s.isEstablished {
 		return nil, 0
 	}
 	end := min(len(accesses), s.firstUnconfirmedIndex+maxPageAccessCount)
 	for _, access := range accesses[s.firstUnconfirmedIndex:end] {
 		if sentCount, isSent := s.sentChangeCounts[access]; !access.wasPredicted && (!isSent || sentCount != access.changeCount) {
 			s.sentChangeCounts[access] = access.changeCount
-			if additions = append(additions, access.Access); access.readBytes > maxLiveReadBytes {
-				additions[len(additions)-1].Ranges = nil
-			}
+			additions = append(additions, access.Access)
 		}
 	}
 	s.firstUnconfirmedIndex, s.exchangedCount = max(s.firstUnconfirmedIndex, end-reexaminedCount), end
 	return additions, len(accesses) - s.firstIndex
 }
 
-// report sends the accesses of an ended trace, unless they are too few to be a load, are a scan's, or say nothing new.
+// report sends the accesses of an ended trace, unless they are too few to be a load or say nothing new.
 func (s *session) report() {
 	var accesses []Access
 	fileCount, unpredictedCount := 0, 0
@@ -210,9 +199,8 @@ func (s *session) report() {
 	}
 	isConfirmed := s.isEstablished && 16*unpredictedCount < len(accesses) && 16*s.hitCount > 15*len(s.trace.predictions)
 	isComplete := s.recorder.GetIndex == nil
-	isLoad := len(accesses) > 0 && (!isComplete || fileCount >= anchorWindow) && !s.trace.isScan()
 	s.recorder.mu.Unlock()
-	if !isLoad || (isConfirmed && rand.IntN(confirmedReportInterval) != 0) {
+	if (isComplete && fileCount < anchorWindow) || len(accesses) == 0 || (isConfirmed && rand.IntN(confirmedReportInterval) != 0) {
 		return
 	}
 	s.recorder.service.report(s.directory, accesses, isComplete)

@@ -121,8 +121,7 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 		} else {
 			entry.score = min(entry.score+1, maxScore)
 		}
-		if len(access.Ranges) > 0 || access.IsWhole { // Otherwise the task has found the file in its kernel's cache.
-			entry.IsWhole = access.IsWhole
+		if len(access.Ranges) > 0 { // Otherwise the task has found the file in its kernel's cache.
 			entry.voteOnRanges(access.Ranges, initialScore)
 		}
 	}
@@ -178,9 +177,9 @@ func (p *storedProfile) getPage(afterSequence uint64) page {
 		if result.lastSequence = entry.sequence; entry.score < offeredScore {
 			continue
 		}
-		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, IsWhole: entry.IsWhole}
+		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory}
 		for index, r := range entry.Ranges {
-			if entry.rangeScores[index] >= offeredScore && !entry.IsWhole {
+			if entry.rangeScores[index] >= offeredScore {
 				offered.Ranges = append(offered.Ranges, r)
 			}
 		}

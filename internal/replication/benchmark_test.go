@@ -136,7 +136,7 @@ func BenchmarkColdRead(b *testing.B) {
 			measureRun(b, c, func() {
 				for first := 0; first < len(hashes); first += workload.batchSize {
 					end := min(first+workload.batchSize, len(hashes))
-					reader.Prefetch(sliceutil.Map(hashes[end:min(end+workload.readAheadCount, len(hashes))], blockslice.NewWholeRequest), int64(workload.batchSize*workload.blockSize))
+					reader.Prefetch(sliceutil.Map(hashes[end:min(end+workload.readAheadCount, len(hashes))], blockslice.NewWholeRequest))
 					if _, err := reader.GetMany(b.Context(), hashes[first:end]); err != nil {
 						b.Fatal(err)
 					}
@@ -146,7 +146,7 @@ func BenchmarkColdRead(b *testing.B) {
 	}
 }
 
-// BenchmarkCrowd shows what the swarm costs when processors, not links, are the limit.
+// BenchmarkCrowd shows what relaying costs when processors, not links, are the limit.
 func BenchmarkCrowd(b *testing.B) {
 	for _, workload := range crowdWorkloads[1:] {
 		b.Run(workload.name, func(b *testing.B) {

@@ -26,8 +26,8 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 }
 
 // Prefetch calls [fetch.Client.Prefetch].
-func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) {
-	s.fetcher.Prefetch(requests, bytesAhead)
+func (s *Service) Prefetch(requests []blockslice.Request) {
+	s.fetcher.Prefetch(requests)
 }
 
 // GetSlices calls [fetch.Client.GetSlices].
@@ -36,8 +36,8 @@ func (s *Service) GetSlices(ctx context.Context, requests []blockslice.Request) 
 }
 
 // Warm calls [fetch.Client.Warm].
-func (s *Service) Warm(ctx context.Context, requests []blockslice.Request) (fetchedBytes int64, err error) {
-	return s.fetcher.Warm(ctx, requests)
+func (s *Service) Warm(ctx context.Context, hashes []id.Hash) error {
+	return s.fetcher.Warm(ctx, hashes)
 }
 
 // NewUpload calls [upload.Uploader.NewUpload].
@@ -90,7 +90,7 @@ func (s *Service) ReconfirmUploads(ctx context.Context, epoch id.Epoch) {
 }
 
 // ClearCache empties this peer's read cache.
-func (s *Service) ClearCache(ctx context.Context) error { return s.fetcher.ClearCache(ctx) }
+func (s *Service) ClearCache(ctx context.Context) error { return s.config.Cache.Clear(ctx) }
 
 // FindLost calls [fetch.Client.FindLost].
 func (s *Service) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error) {

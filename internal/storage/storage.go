@@ -4,9 +4,7 @@ package storage
 
 import (
 	"context"
-	"errors"
 
-	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/receipt"
@@ -20,13 +18,9 @@ type Blocks interface {
 	FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error)
 	// FindLost reports, for each hash, whether the holders of its bucket confirm that no peer has the block.
 	FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error)
-	// Warm returns once the blocks are on this peer's disk. Each request is for a whole block, and has its size if that is
-	// known. fetchedBytes is the size of those that came from other peers.
-	Warm(ctx context.Context, requests []blockslice.Request) (fetchedBytes int64, err error)
+	// Warm brings the blocks into this peer's cache.
+	Warm(ctx context.Context, hashes []id.Hash) error
 }
-
-// ErrPreempted is wrapped by the error of a Warm whose deadline passed while this peer was receiving other blocks.
-var ErrPreempted = errors.New("reads with a higher priority have used the link")
 
 // Upload stores the blocks of one save. It is safe for concurrent use.
 type Upload interface {

@@ -41,7 +41,6 @@ type start struct {
 // startTask returns the mounts of a task, which the caller closes.
 func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch.Request) (reply launch.Reply, err error) {
 	s := start{pool: p, key: startKey{caller.Uid, request.When != ""}, arrivalTime: time.Now()}
-	info := describeCaller(caller)
 	if s.key.hasWhen {
 		if err := s.resolveWhen(ctx, request); err != nil {
 			return reply, err
@@ -71,7 +70,7 @@ func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch
 		}
 		return reply, err
 	}
-	return s.addTaskLocked(v, caller, &task{writePaths: request.WritePaths, info: info})
+	return s.addTaskLocked(v, caller, &task{writePaths: request.WritePaths})
 }
 
 // resolveWhen sets the target, and the placeholders for the write paths that it lacks.

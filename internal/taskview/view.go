@@ -44,7 +44,6 @@ type task struct {
 	writePaths []string
 	process    *os.File // a pidfd; nil in a staged view
 	marks      [2]mountMark
-	info       TaskInfo
 }
 
 func (v *view) isIdle() bool { return !v.isInUse && !v.isReserved }

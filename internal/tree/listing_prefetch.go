@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	maxScannedEntries = 16 * maxListedEntries
 	// maxSubdirectories is the number of directories that one listing prefetches.
 	maxSubdirectories = 512
-	// listingDirectoryCapacity bounds the directories that are prefetched and never listed before prefetching slows down.
-	listingDirectoryCapacity = 2 * maxSubdirectories
+	// directoryBudgetCapacity bounds the directories that are prefetched and never listed before prefetching slows down.
+	directoryBudgetCapacity = 2 * maxSubdirectories
 	// expansionInterval is the least time between two prefetches of one directory's subdirectories.
 	expansionInterval = 10 * time.Second
 
@@ -35,9 +36,9 @@ type ListingPosition struct {
 
 // PrefetchSubdirectories loads the directories below a current directory that a program starts to list, level by level.
 func (t *Tree) PrefetchSubdirectories(directory Node) {
-	t.listingDirectoryBudget.recordUse(0, fixedKey{identity: directory.Identity}, false)
+	t.directoryBudget.recordUse(fixedKey{identity: directory.Identity})
 	if t.tryBeginExpansion(directory) {
-		go t.newLeasingSnapshot().runPrefetch(PrefetchTask{}, func(p prefetch) { p.loadSubdirectories(directory) })
+		go t.runListingPrefetch(func(p prefetch) { p.loadSubdirectories(directory) })
 	}
 }
 
@@ -54,6 +55,14 @@ func (t *Tree) tryBeginExpansion(directory Node) bool {
 }
 
 func hasSubdirectories(node Node) bool { return node.IsDirectory() && node.Root.LinkCount > 2 }
+
+func (t *Tree) runListingPrefetch(run func(prefetch)) {
+	snapshot := t.newOptimisticSnapshot()
+	snapshot.requiresLeases = true
+	ctx, cancel := context.WithTimeout(context.Background(), prefetchTimeout)
+	defer cancel()
+	run(prefetch{snapshot, ctx})
+}
 
 func (p prefetch) loadSubdirectories(top Node) {
 	directoryCount, scannedCount := 0, 0
@@ -72,8 +81,7 @@ func (p prefetch) loadSubdirectories(top Node) {
 				if entry.Kind != version.KindDirectory {
 					continue
 				}
-				_, isCached := p.getCachedNode(entry.Identity)
-				if isCached || p.tree.listingDirectoryBudget.trySpend(p.task.ID, fixedKey{identity: entry.Identity}) {
+				if _, isCached := p.getCachedNode(entry.Identity); isCached || p.tree.directoryBudget.trySpend(fixedKey{identity: entry.Identity}) {
 					identities, directoryCount = append(identities, entry.Identity), directoryCount+1
 				}
 			}
@@ -84,8 +92,8 @@ func (p prefetch) loadSubdirectories(top Node) {
 
 // PrefetchListedFiles loads the roots of the files that a depth-first walk of the current tree visits next. The first
 // position is the walk's, and each further one is in the parent of the previous directory.
-func (t *Tree) PrefetchListedFiles(taskID uint32, positions []ListingPosition) {
-	go t.newLeasingSnapshot().runPrefetch(PrefetchTask{ID: taskID}, func(p prefetch) {
+func (t *Tree) PrefetchListedFiles(positions []ListingPosition) {
+	go t.runListingPrefetch(func(p prefetch) {
 		walk := listingWalk{prefetch: p, remainingCount: listedFileWindow}
 		for depth, position := range positions {
 			directory, _ := p.Load(p.ctx, position.Directory)
@@ -120,7 +128,7 @@ func (w *listingWalk) addFiles(directory Node, after string) {
 		if entry.Kind == version.KindDirectory {
 			continue
 		}
-		if _, isCached := w.getCachedNode(entry.Identity); !isCached && w.tree.fileBudget.trySpend(w.task.ID, w.getPrefetchKey(entry.Identity)) {
+		if _, isCached := w.getCachedNode(entry.Identity); !isCached && w.tree.rootBudget.trySpend(w.getPrefetchKey(entry.Identity)) {
 			if w.batch = append(w.batch, entry.Identity); len(w.batch) == ListedFileInterval {
 				w.loadBatch()
 			}

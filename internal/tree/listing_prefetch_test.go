@@ -40,8 +40,7 @@ func TestListingPrefetchesDirectoriesAndThenTheFilesAheadOfTheWalk(t *testing.T)
 			require.False(t, isPrefetched(reader, files[index][0]), index)
 		}
 
-		positions := []tree.ListingPosition{{Directory: directories[1].Identity, Name: "b"}, {Directory: id.RootIdentity, Name: "1"}}
-		reader.PrefetchListedFiles(0, positions)
+		reader.PrefetchListedFiles([]tree.ListingPosition{{Directory: directories[1].Identity, Name: "b"}, {Directory: id.RootIdentity, Name: "1"}})
 		time.Sleep(2 * time.Second)
 		var actual []bool
 		for index := range directories {

@@ -28,33 +28,27 @@ const (
 	maxSubtreeTimes      = 8192
 	prefetchTimeout      = 5 * time.Second
 
-	lookupDirectoryCapacity = 2048
-	// enteredDirectoryReserve tokens are kept for the files of directories that a program has entered.
-	enteredDirectoryReserve = 256
+	// A large file is often read sparsely, so only the kernel's largest first read of it is prefetched.
+	largeFileSize       = 1 << 20
+	largeFileHeaderSize = 128 << 10
+
+	// These bound the roots, and the data blocks, that are prefetched in vain before prefetching slows down.
+	rootBudgetCapacity    = 2048
+	contentBudgetCapacity = 128
 )
 
-// PrefetchTask is a program whose lookups predict its next ones. The zero value stands for any program.
-type PrefetchTask struct {
-	// ID selects the budget.
-	ID uint32
-	// OnFiles, if not nil, is called in the background with prefetched files that the program will probably open next.
-	OnFiles func(taskID uint32, files []Child)
-}
-
-// LookupWithPrefetch is Lookup for a program's own calls. It prefetches nothing if isPredicted reports that the program's
-// next names are being loaded already.
-func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string, task PrefetchTask,
-	isPredicted func(id.Identity) bool,
-) (Node, error) {
+// LookupWithPrefetch is Lookup for a program's own calls, which predict its next ones. It prefetches nothing if
+// isPredicted reports that those are being loaded already.
+func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name string, isPredicted func(id.Identity) bool) (Node, error) {
 	entry, isFound, err := s.findEntry(ctx, directory, name)
 	if !isFound {
 		return Node{}, err
 	}
+	wasPrefetched := s.tree.rootBudget.recordUse(s.getPrefetchKey(entry.Identity))
 	node, isCached := s.getCachedNode(entry.Identity)
-	isMissing, budget := !isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity), s.tree.getBudget(entry.Kind)
-	wasPrefetched := budget.recordUse(task.ID, s.getPrefetchKey(entry.Identity), isMissing)
-	if isMissing && !wasPrefetched && directory.Root.Content.Size > 1 && budget.hasTokens(task.ID, 1) && !isPredicted(entry.Identity) {
-		s.startPrefetch(task, func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
+	isMiss := !wasPrefetched && (!isCached || s.mode != modeFixed && s.tree.NeedsLease(entry.Identity))
+	if isMiss && directory.Root.Content.Size > 1 && !isPredicted(entry.Identity) {
+		s.startPrefetch(func(p prefetch) { p.loadNeighbors(directory.Root.Content, entry) })
 	}
 	if !node.Exists() {
 		node, err = s.loadEntry(ctx, directory, entry)
@@ -62,16 +56,9 @@ func (s *Snapshot) LookupWithPrefetch(ctx context.Context, directory Node, name 
 	if isSmallDirectory(node) && (wasPrefetched || s.isSubtreeDue(node)) && !isPredicted(entry.Identity) {
 		s.delaySubtree(node, subtreeInterval)
 		top := node // Capturing node would allocate it on every lookup.
-		s.startPrefetch(task, func(p prefetch) { p.loadSubtree(top) })
+		s.startPrefetch(func(p prefetch) { p.loadSubtree(top) })
 	}
 	return node, err
-}
-
-func (t *Tree) getBudget(kind version.Kind) *prefetchBudget {
-	if kind == version.KindDirectory {
-		return t.lookupDirectoryBudget
-	}
-	return t.fileBudget
 }
 
 // Preload brings nodes into the caches, as of index or, if that is zero, with leases on their current pointers. The
@@ -80,8 +67,9 @@ func (t *Tree) Preload(ctx context.Context, index id.CommitIndex, identities []i
 	if index != 0 {
 		return t.At(index).LoadMany(ctx, identities)
 	}
-	snapshot := t.newLeasingSnapshot()
+	snapshot := t.newOptimisticSnapshot()
 	defer snapshot.returnToPool()
+	snapshot.requiresLeases = true
 	return snapshot.LoadMany(ctx, identities)
 }
 
@@ -102,30 +90,33 @@ func (s *Snapshot) delaySubtree(directory Node, delay time.Duration) {
 	s.tree.subtreeTimes.Set(s.getPrefetchKey(directory.Identity), time.Now().Add(delay))
 }
 
+// RecordFirstRead tells the prefetcher that a program reads the start of file.
+func (t *Tree) RecordFirstRead(file Node) {
+	if hasDataBlocks(file) {
+		t.contentBudget.recordUse(fixedKey{identity: file.Identity})
+	}
+}
+
 // prefetch is one background load. It ignores failures, which the call that needs the data reports.
 type prefetch struct {
 	*Snapshot
-	ctx  context.Context
-	task PrefetchTask
+	ctx context.Context
 }
 
-func (s *Snapshot) startPrefetch(task PrefetchTask, run func(prefetch)) {
-	if s.mode != modeFixed {
-		s = s.tree.newLeasingSnapshot()
+func (s *Snapshot) startPrefetch(run func(prefetch)) {
+	if !s.tree.rootBudget.hasTokens(prefetchWindow) {
+		return
 	}
-	go s.runPrefetch(task, run)
-}
-
-func (s *Snapshot) runPrefetch(task PrefetchTask, run func(prefetch)) {
-	ctx, cancel := context.WithTimeout(context.Background(), prefetchTimeout)
-	defer cancel()
-	run(prefetch{s, ctx, task})
-}
-
-func (t *Tree) newLeasingSnapshot() *Snapshot {
-	snapshot := t.newOptimisticSnapshot()
-	snapshot.requiresLeases = true
-	return snapshot
+	snapshot := s
+	if s.mode != modeFixed {
+		snapshot = s.tree.newOptimisticSnapshot()
+		snapshot.requiresLeases = true
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), prefetchTimeout)
+		defer cancel()
+		run(prefetch{snapshot, ctx})
+	}()
 }
 
 // loadNeighbors loads the entries of missed's kind that follow it, or all those of a small directory.
@@ -137,15 +128,15 @@ func (p prefetch) loadNeighbors(directory version.Content, missed version.Entry)
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, directory, after, prefetchWindow)
 	entries = slices.DeleteFunc(entries, func(entry version.Entry) bool { return entry.Kind != missed.Kind || entry == missed })
 	neighbors := p.loadEntries(entries)
-	p.reportFiles(neighbors)
+	p.loadFirstBlocks(neighbors)
 	p.loadLevels(neighbors, maxEntriesBelowNeighbors)
 }
 
-// loadSubtree reports only the files in top itself, because a program may enter few of the directories.
+// loadSubtree loads data blocks only for the files in top itself, because a program may enter few of the directories.
 func (p prefetch) loadSubtree(top Node) {
 	entries, _ := p.tree.Versions.ListEntries(p.ctx, top.Root.Content, "", prefetchWindow)
 	children := p.loadEntries(entries)
-	p.reportFiles(children)
+	p.loadFirstBlocks(children)
 	directories, isComplete := p.loadLevels(children, maxSubtreeEntries-len(entries))
 	if !isComplete {
 		p.delaySubtree(top, largeSubtreeInterval)
@@ -157,20 +148,17 @@ func (p prefetch) loadSubtree(top Node) {
 
 // loadLevels loads the levels below the small directories in level, up to the first that would exceed maxEntryCount. If
 // none does, it returns all those directories.
-func (p prefetch) loadLevels(level []Child, maxEntryCount int) (directories []Node, isComplete bool) {
+func (p prefetch) loadLevels(level []Node, maxEntryCount int) (directories []Node, isComplete bool) {
 	for len(level) > 0 {
 		var entries []version.Entry
 		for _, node := range level {
-			if !isSmallDirectory(node.Node) {
+			if !isSmallDirectory(node) {
 				continue
 			}
 			children, _ := p.tree.Versions.ListEntries(p.ctx, node.Root.Content, "", prefetchWindow)
-			if entries, directories = append(entries, children...), append(directories, node.Node); len(entries) > maxEntryCount {
+			if entries, directories = append(entries, children...), append(directories, node); len(entries) > maxEntryCount {
 				return nil, false
 			}
-		}
-		if !p.tree.fileBudget.hasTokens(p.task.ID, float64(enteredDirectoryReserve+len(entries))) {
-			entries = slices.DeleteFunc(entries, func(entry version.Entry) bool { return entry.Kind != version.KindDirectory })
 		}
 		level, maxEntryCount = p.loadEntries(entries), maxEntryCount-len(entries)
 	}
@@ -179,27 +167,44 @@ func (p prefetch) loadLevels(level []Child, maxEntryCount int) (directories []No
 
 // loadEntries loads the roots of entries, as far as the budget allows. It returns the directories among them, and
 // the prefetched files that no program has looked up yet.
-func (p prefetch) loadEntries(entries []version.Entry) (children []Child) {
-	entries = slices.DeleteFunc(entries, func(entry version.Entry) bool {
-		key, budget := p.getPrefetchKey(entry.Identity), p.tree.getBudget(entry.Kind)
-		node, isCached := p.getCachedNode(entry.Identity)
-		isNeeded := node.IsDirectory() || !isCached && budget.trySpend(p.task.ID, key) || budget.isUnused(key)
-		return !isNeeded
-	})
-	nodes, _ := p.LoadMany(p.ctx, getIdentities(entries))
-	for index, node := range nodes {
-		children = append(children, Child{entries[index].Name, node})
+func (p prefetch) loadEntries(entries []version.Entry) []Node {
+	var identities []id.Identity
+	for _, entry := range entries {
+		key, budget := p.getPrefetchKey(entry.Identity), &p.tree.rootBudget
+		if node, isCached := p.getCachedNode(entry.Identity); node.IsDirectory() || !isCached && budget.trySpend(key) || budget.isUnused(key) {
+			identities = append(identities, entry.Identity)
+		}
 	}
-	return children
+	nodes, _ := p.LoadMany(p.ctx, identities)
+	return nodes
 }
 
-func (p prefetch) reportFiles(children []Child) {
-	files := slices.DeleteFunc(slices.Clone(children), func(c Child) bool { return !c.Exists() || c.Root.Kind != version.KindFile })
-	if len(files) > 0 && p.task.OnFiles != nil {
-		p.task.OnFiles(p.task.ID, files)
+func (p prefetch) loadFirstBlocks(nodes []Node) {
+	for _, node := range nodes {
+		p.tree.PrefetchFirstBlock(p.ctx, node)
+	}
+}
+
+// PrefetchFirstBlock loads the start of a file, where formats have their header, as far as such prefetches are being
+// used. Most files end within that block.
+func (t *Tree) PrefetchFirstBlock(ctx context.Context, node Node) {
+	if hasDataBlocks(node) && t.contentBudget.trySpend(fixedKey{identity: node.Identity}) {
+		length := int64(version.BlockSize)
+		if node.Root.Content.Size > largeFileSize {
+			length = largeFileHeaderSize
+		}
+		_ = t.Versions.PrefetchRange(ctx, node.Root.Content, 0, length)
 	}
 }
 
 func isSmallDirectory(node Node) bool {
 	return node.IsDirectory() && node.Root.Content.Size > 0 && node.Root.Content.Size <= prefetchWindow
+}
+
+func hasDataBlocks(node Node) bool {
+	if !node.Exists() || node.Root.Kind != version.KindFile {
+		return false
+	}
+	_, isInline := node.Root.Content.GetInline()
+	return !isInline
 }

@@ -10,49 +10,30 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-// countPrefetches simulates missCount misses, each of which offers a window of which usedCount items are then needed.
-func countPrefetches(budget *prefetchBudget, taskID uint32, missCount, usedCount int) (hitCount, wastedCount int) {
+// countPrefetches simulates missCount misses, each of which offers a window of which usedCount items are then used.
+func countPrefetches(budget *prefetchBudget, missCount, usedCount int) (prefetchCount int) {
 	for range missCount {
-		var keys [prefetchWindow]fixedKey
-		for index := range keys {
-			if keys[index].identity = id.NewIdentity(); budget.trySpend(taskID, keys[index]) {
-				wastedCount++
+		var prefetched []fixedKey
+		for range prefetchWindow {
+			if key := (fixedKey{identity: id.NewIdentity()}); budget.trySpend(key) {
+				prefetched = append(prefetched, key)
 			}
 		}
-		for index := range usedCount {
-			if budget.recordUse(taskID, keys[index*prefetchWindow/usedCount], true) {
-				hitCount, wastedCount = hitCount+1, wastedCount-1
-			}
+		for _, key := range prefetched[:min(usedCount, len(prefetched))] {
+			budget.recordUse(key)
 		}
+		prefetchCount += len(prefetched)
 	}
-	return hitCount, wastedCount
+	return prefetchCount
 }
 
 func TestPrefetchingStopsWhileUselessAndResumesLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newDirectoryBudget(lookupDirectoryCapacity)
-		hitCount, wastedCount := countPrefetches(budget, 1, 1000, prefetchWindow/4)
-		require.Equal(t, 1000*prefetchWindow, hitCount+wastedCount)
-		_, wastedCount = countPrefetches(budget, 2, 8000, 0)
-		require.Equal(t, lookupDirectoryCapacity, wastedCount)
-		time.Sleep(bucketIdleTimeout / 2)
-		_, wastedCount = countPrefetches(budget, 2, 8000, 0)
-		require.Zero(t, wastedCount)
-		time.Sleep(bucketIdleTimeout)
-		_, wastedCount = countPrefetches(budget, 2, 8000, 0)
-		require.Equal(t, lookupDirectoryCapacity, wastedCount)
-	})
-}
-
-func TestTaskThatSkipsFilesWastesLittleAndDelaysNoOtherTask(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const fileCount = 20000
-		budget := newFileBudget()
-		_, wastedCount := countPrefetches(budget, 1, fileCount/prefetchWindow, prefetchWindow/2)
-		require.Less(t, wastedCount, fileCount/2/4)
-		hitCount, _ := countPrefetches(budget, 2, fileCount/prefetchWindow, prefetchWindow)
-		require.Equal(t, fileCount, hitCount)
-		hitCount, _ = countPrefetches(budget, 1, fileCount/prefetchWindow, prefetchWindow)
-		require.Greater(t, hitCount, fileCount*98/100, "the first task now needs every file")
+		budget := &prefetchBudget{capacity: rootBudgetCapacity}
+		require.Equal(t, 1000*prefetchWindow, countPrefetches(budget, 1000, prefetchWindow/tokensPerUse))
+		budget = &prefetchBudget{capacity: rootBudgetCapacity}
+		require.Equal(t, rootBudgetCapacity, countPrefetches(budget, 8000, 0))
+		time.Sleep(refillTime / 4)
+		require.Equal(t, rootBudgetCapacity/4, countPrefetches(budget, 8000, 0))
 	})
 }

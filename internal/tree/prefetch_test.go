@@ -31,14 +31,10 @@ func changeNode(t *testing.T, writer *namespace.Namespace, node tree.Node) tree.
 
 // lookUpAndWait looks up a name in the root directory, and returns once its prefetch has ended.
 func lookUpAndWait(t *testing.T, reader *tree.Tree, name string) (found tree.Node) {
-	return lookUpAsTask(t, reader, name, tree.PrefetchTask{})
-}
-
-func lookUpAsTask(t *testing.T, reader *tree.Tree, name string, task tree.PrefetchTask) (found tree.Node) {
 	require.NoError(t, reader.Read(t.Context(), func(snapshot *tree.Snapshot) error {
 		directory, err := snapshot.Load(t.Context(), id.RootIdentity)
 		if err == nil {
-			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name, task, func(id.Identity) bool { return false })
+			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name, func(id.Identity) bool { return false })
 		}
 		return err
 	}))
@@ -60,10 +56,7 @@ func TestLookupPrefetchesNeighborsButAnswersWithTheCurrentVersion(t *testing.T) 
 			files[index] = createNode(t, writer, id.RootIdentity, fmt.Sprintf("%02d", index), version.KindFile)
 		}
 		for _, peer := range []*tree.Tree{reader, writer.Tree} { // The writer has the roots, but no leases.
-			reported := make(chan []tree.Child, 1)
-			lookUpAsTask(t, peer, "05", tree.PrefetchTask{OnFiles: func(_ uint32, files []tree.Child) { reported <- files }})
-			require.Len(t, reported, 1)
-			require.Len(t, <-reported, 32)
+			lookUpAndWait(t, peer, "05")
 			for index, file := range files {
 				require.Equal(t, index >= 5 && index <= 5+32, isPrefetched(peer, file), index)
 			}

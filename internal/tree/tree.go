@@ -53,7 +53,7 @@ type Tree struct {
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	seenIndexes   seenIndexTable
 
-	fileBudget, lookupDirectoryBudget, listingDirectoryBudget *prefetchBudget
+	rootBudget, contentBudget, directoryBudget prefetchBudget
 	// expansionTimes has the time at which the subdirectories of each directory were last prefetched.
 	expansionTimes *otter.Cache[id.Identity, time.Time]
 	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
@@ -112,18 +112,16 @@ func New(config Config) *Tree {
 		config.RecordsLinks = func() bool { return true }
 	}
 	return &Tree{
-		Config: config,
-
-		fileBudget:             newFileBudget(),
-		lookupDirectoryBudget:  newDirectoryBudget(lookupDirectoryCapacity),
-		listingDirectoryBudget: newDirectoryBudget(listingDirectoryCapacity),
-
-		expansionTimes: otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
-		subtreeTimes:   otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
-		lossTimes:      otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
-		placeholders:   otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
-		hints:          otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
-		fixedPointers:  otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		Config:          config,
+		rootBudget:      prefetchBudget{capacity: rootBudgetCapacity},
+		contentBudget:   prefetchBudget{capacity: contentBudgetCapacity},
+		directoryBudget: prefetchBudget{capacity: directoryBudgetCapacity},
+		expansionTimes:  otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
+		subtreeTimes:    otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
+		lossTimes:       otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
+		placeholders:    otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
+		hints:           otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		fixedPointers:   otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
 }
 

@@ -1,17 +1,15 @@
-// Package pattern generates file content that can be verified at any page without
+// Package pattern generates incompressible file content that can be verified at any page without
 // storing it, and that identifies the save which wrote it.
 //
 // A file is a sequence of 4 KiB pages of little-endian 64-bit words. The first word of a page is
 // the generation (the number of the save) masked by a hash of the key and offset. Every other word
-// is a hash of the key, generation and offset, or in compressible content the text that this hash selects.
+// is a hash of the key, generation and offset.
 package pattern
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/fnv"
 	"math/bits"
-	"sync"
 )
 
 const (
@@ -21,32 +19,16 @@ const (
 	WordSize = 8
 
 	increment = 0xa0761d6478bd642f
-	// textWordCount sets the compression ratio.
-	textWordCount = 4096
 )
 
-// textWords are decimal numbers with separators, as in a .usda file.
-var textWords = sync.OnceValue(func() *[textWordCount]uint64 {
-	var words [textWordCount]uint64
-	for index := range words {
-		number := mixBits(uint64(index+1)*increment) % 100_000
-		words[index] = binary.LittleEndian.Uint64(fmt.Appendf(nil, "%d.%04d, ", number/10_000, number%10_000))
-	}
-	return &words
-})
-
 // Key selects the content of one file.
-type Key struct {
-	Seed uint64
-	// IsCompressible selects content that zstd compresses about 3:1. Other content is incompressible.
-	IsCompressible bool
-}
+type Key uint64
 
 // NewKey derives a Key from a path. Paths contain the run's random name, so content is new on each run.
 func NewKey(path string) Key {
 	hash := fnv.New64a()
 	hash.Write([]byte(path))
-	return Key{Seed: mixBits(hash.Sum64())}
+	return Key(mixBits(hash.Sum64()))
 }
 
 // mixBits is the output function of the wyrand generator.
@@ -55,7 +37,7 @@ func mixBits(state uint64) uint64 {
 	return high ^ low
 }
 
-func (k Key) getMask(offset int64) uint64 { return mixBits(k.Seed + uint64(offset)*increment) }
+func (k Key) getMask(offset int64) uint64 { return mixBits(uint64(k) + uint64(offset)*increment) }
 
 // Fill writes the content that the given generation has at offset into data.
 func (k Key) Fill(data []byte, generation uint64, offset int64) {
@@ -64,22 +46,11 @@ func (k Key) Fill(data []byte, generation uint64, offset int64) {
 		data = data[len(page):]
 		header := k.getMask(offset) ^ generation
 		binary.LittleEndian.PutUint64(page, header)
-		if k.IsCompressible {
-			fillText(page[WordSize:], mixBits(header))
-			continue
-		}
 		state := mixBits(header)
 		for page = page[WordSize:]; len(page) >= WordSize; page = page[WordSize:] {
 			state += increment
 			binary.LittleEndian.PutUint64(page, mixBits(state))
 		}
-	}
-}
-
-func fillText(body []byte, state uint64) {
-	for words := textWords(); len(body) >= WordSize; body = body[WordSize:] {
-		state += increment
-		binary.LittleEndian.PutUint64(body, words[mixBits(state)%textWordCount])
 	}
 }
 
@@ -105,7 +76,7 @@ func (k Key) Verify(data []byte, offset int64, result *Result) {
 		data = data[len(page):]
 		header := binary.LittleEndian.Uint64(page)
 		generation := header ^ k.getMask(offset)
-		if !k.isBodyIntact(page[WordSize:], mixBits(header)) || generation>>32 != 0 {
+		if !isBodyIntact(page[WordSize:], mixBits(header)) || generation>>32 != 0 {
 			result.IsCorrupt = true
 			continue
 		}
@@ -117,15 +88,8 @@ func (k Key) Verify(data []byte, offset int64, result *Result) {
 	}
 }
 
-func (k Key) isBodyIntact(body []byte, state uint64) bool {
+func isBodyIntact(body []byte, state uint64) bool {
 	var difference uint64
-	if k.IsCompressible {
-		for words := textWords(); len(body) >= WordSize; body = body[WordSize:] {
-			state += increment
-			difference |= binary.LittleEndian.Uint64(body) ^ words[mixBits(state)%textWordCount]
-		}
-		return difference == 0
-	}
 	for ; len(body) >= 2*WordSize; body = body[2*WordSize:] {
 		first := state + increment
 		state = first + increment

@@ -5,14 +5,13 @@ import (
 	"compress/flate"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
 func TestVerifyAcceptsContentAndDetectsAnyFlippedBit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		key := Key{rapid.Uint64().Draw(t, "seed"), rapid.Bool().Draw(t, "is_compressible")}
+		key := Key(rapid.Uint64().Draw(t, "key"))
 		generation := rapid.Uint64Range(0, 1<<20).Draw(t, "generation")
 		offset := rapid.Int64Range(0, 1<<20).Draw(t, "page") * PageSize
 		data := make([]byte, PageSize+rapid.IntRange(0, 2000).Draw(t, "word_count")*WordSize)
@@ -57,19 +56,11 @@ func TestContentIsIncompressible(t *testing.T) {
 	require.GreaterOrEqual(t, compressed.Len(), len(data))
 }
 
-func TestCompressibleContentHasTheDocumentedRatio(t *testing.T) {
-	data := make([]byte, 256<<10)
-	Key{Seed: 1, IsCompressible: true}.Fill(data, 0, 0)
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	require.NoError(t, err)
-	require.InDelta(t, 3, float64(len(data))/float64(len(encoder.EncodeAll(data, nil))), 0.2)
-}
-
 func BenchmarkVerify(b *testing.B) {
 	data := make([]byte, 32<<10)
-	Key{Seed: 1}.Fill(data, 0, 0)
+	Key(1).Fill(data, 0, 0)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		Key{Seed: 1}.Verify(data, 0, &Result{})
+		Key(1).Verify(data, 0, &Result{})
 	}
 }

@@ -47,10 +47,6 @@ type file struct {
 	// spans are the same in every load unless Config.VariesTasks is set, so that a repeated load is warm.
 	spans    []span
 	isMapped bool
-	// isStreamed reads the only span through a fixed buffer. Such a file has no editor.
-	isStreamed      bool
-	content         content
-	isSavedByRename bool
 	// editor is nil for a file that keeps generation 0.
 	editor *editor
 	// variants, if any, are the files of which each task reads one in place of this one. They include it.
@@ -87,8 +83,6 @@ type shot struct {
 	isWarm []atomic.Bool
 	// wasDrawn tells whether the traffic has had a load of the shot, on any machine.
 	wasDrawn bool
-	// sharesQueue makes each thread of a load take the next unread file, instead of a fixed part of the files.
-	sharesQueue bool
 }
 
 // dataset is a function of the seed, the sizes in Config and the number of mounts.
@@ -233,15 +227,6 @@ func (d *dataset) listDirectories() []directory {
 	return directories
 }
 
-func (d *dataset) countFiles() (fileCount, byteCount int64) {
-	for _, parent := range d.listDirectories() {
-		for _, f := range parent.files {
-			fileCount, byteCount = fileCount+1, byteCount+f.BaseSize
-		}
-	}
-	return fileCount, byteCount
-}
-
 // createDirectories writes those directories that belong to this machine, at paths mapped by rewritePath.
 func createDirectories(ctx context.Context, run *bench.Run, directories []directory, rewritePath func(string) string) error {
 	return bench.RunParallel(ctx, bench.SetupThreadCount, len(directories), func(index int) error {
@@ -253,7 +238,7 @@ func createDirectories(ctx context.Context, run *bench.Run, directories []direct
 			return err
 		}
 		for _, f := range directories[index].files {
-			if err := f.writeContent(mount, rewritePath(f.Path)); err != nil {
+			if err := mount.WriteFile(rewritePath(f.Path), f.BuildContent(0)); err != nil {
 				return fmt.Errorf("create %s: %w", f.Path, err)
 			}
 		}

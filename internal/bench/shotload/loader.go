@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/bench"
@@ -16,9 +15,6 @@ import (
 // yieldInterval keeps a load below Go's time slice of 10 ms. Past it, each system call would wake Go's monitor thread,
 // which no renderer has (journal/benchmark.md).
 const yieldInterval = 4 * time.Millisecond
-
-// streamReadSize is the size of each read of a streamed file.
-const streamReadSize = 1 << 20
 
 // view is a tree as one mount sees it: the current one, or a pinned one.
 type view struct {
@@ -37,29 +33,23 @@ type loader struct {
 	buffer       [sparseExtentCount * maxExtentSize]byte
 	extents      [sparseExtentCount]bench.Extent
 	observations []bench.Observation
-	// streamBuffer is allocated on first use.
-	streamBuffer []byte
 }
 
 var loaders = sync.Pool{New: func() any { return new(loader) }}
 
 // loadOnThreads divides references among threadCount threads.
-func loadOnThreads(ctx context.Context, run *bench.Run, v view, references []reference, threadCount int, sharesQueue bool, deadline time.Time) error {
+func loadOnThreads(ctx context.Context, run *bench.Run, v view, references []reference, threadCount int, deadline time.Time) error {
 	if threadCount == 1 {
-		return loadReferences(ctx, run, v, references, new(atomic.Int64), deadline)
+		return loadReferences(ctx, run, v, references, deadline)
 	}
-	var nextIndex atomic.Int64
 	return bench.RunParallel(ctx, threadCount, threadCount, func(index int) error {
-		if sharesQueue {
-			return loadReferences(ctx, run, v, references, &nextIndex, deadline)
-		}
 		count := len(references)
-		return loadReferences(ctx, run, v, references[index*count/threadCount:(index+1)*count/threadCount], new(atomic.Int64), deadline)
+		return loadReferences(ctx, run, v, references[index*count/threadCount:(index+1)*count/threadCount], deadline)
 	})
 }
 
-// loadReferences resolves and reads the files at the indexes that it takes from nextIndex, and stops at the first error or at deadline.
-func loadReferences(ctx context.Context, run *bench.Run, v view, references []reference, nextIndex *atomic.Int64, deadline time.Time) error {
+// loadReferences resolves and reads files in order, and stops at the first error or at deadline.
+func loadReferences(ctx context.Context, run *bench.Run, v view, references []reference, deadline time.Time) error {
 	l := loaders.Get().(*loader)
 	l.view, l.recorder, l.observations = v, &run.Recorder, l.observations[:0]
 	defer func() {
@@ -67,7 +57,7 @@ func loadReferences(ctx context.Context, run *bench.Run, v view, references []re
 		loaders.Put(l)
 	}()
 	yieldTime := time.Now()
-	for index := nextIndex.Add(1) - 1; index < int64(len(references)); index = nextIndex.Add(1) - 1 {
+	for index := range references {
 		if time.Since(yieldTime) > yieldInterval {
 			runtime.Gosched()
 			yieldTime = time.Now()
@@ -75,14 +65,14 @@ func loadReferences(ctx context.Context, run *bench.Run, v view, references []re
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return context.DeadlineExceeded
 		}
-		if err := l.loadFile(ctx, &references[index]); err != nil {
+		if err := l.loadFile(&references[index]); err != nil {
 			return fmt.Errorf("%s on mount %d: %w", references[index].Path, v.mountIndex, err)
 		}
 	}
 	return nil
 }
 
-func (l *loader) loadFile(ctx context.Context, r *reference) error {
+func (l *loader) loadFile(r *reference) error {
 	for _, path := range r.missingPaths {
 		if _, err := l.view.GetSize(path); err == nil {
 			l.recorder.AddFailure(bench.Corrupt, "%s exists on mount %d but was never created", path, l.view.mountIndex)
@@ -97,9 +87,6 @@ func (l *loader) loadFile(ctx context.Context, r *reference) error {
 		return fmt.Errorf("stat: %w", err)
 	}
 	start = l.addObservation(r.file, r.InterpretSize(size), start)
-	if r.isStreamed {
-		return l.streamFile(ctx, r.file, start)
-	}
 
 	extents, buffer := l.extents[:0], l.buffer[:]
 	for _, s := range r.spans {
@@ -118,23 +105,6 @@ func (l *loader) loadFile(ctx context.Context, r *reference) error {
 		return err
 	}
 	return nil
-}
-
-func (l *loader) streamFile(ctx context.Context, f *file, start int64) error {
-	if l.streamBuffer == nil {
-		l.streamBuffer = make([]byte, streamReadSize)
-	}
-	verifier := streamVerifier{file: f}
-	remaining := f.spans[0].length
-	err := l.view.FileSystem.(bench.RangeReader).ReadRange(f.Path, f.spans[0].offset, remaining, l.streamBuffer, f.isMapped, func(extent bench.Extent) error {
-		verifier.addExtent(extent)
-		remaining -= int64(len(extent.Data))
-		return ctx.Err()
-	})
-	if verifier.isCorrupt(err == nil) || err == nil && remaining != 0 {
-		l.addObservation(f, bench.Observation{Path: f.Path, Damage: bench.Corrupt}, start)
-	}
-	return err
 }
 
 // addObservation keeps an answer for the history, unless it is certainly right, and returns the current time.

@@ -159,7 +159,7 @@ func Run(ctx context.Context, config Config, mounts []bench.FileSystem) (*bench.
 	})
 }
 
-func startJob(config Config, mounts []bench.FileSystem) (*job, error) {
+func runJob(ctx context.Context, workload string, config Config, mounts []bench.FileSystem, measure func(phase) error) (report *bench.Report, err error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -179,15 +179,6 @@ func startJob(config Config, mounts []bench.FileSystem) (*job, error) {
 		}
 		j.loadSlots = append(j.loadSlots, make(chan struct{}, maxLoadsPerMount))
 	}
-	return j, nil
-}
-
-func runJob(ctx context.Context, workload string, config Config, mounts []bench.FileSystem, measure func(phase) error) (report *bench.Report, err error) {
-	j, err := startJob(config, mounts)
-	if err != nil {
-		return nil, err
-	}
-	run := j.run
 	for _, name := range []string{AllLoads, ColdLoads, WarmLoads, PublishedLoads} {
 		run.Recorder.AddLatencies(name) // Fixes the order in the report.
 	}
@@ -206,10 +197,16 @@ func runJob(ctx context.Context, workload string, config Config, mounts []bench.
 }
 
 func (j *job) createData(ctx context.Context) error {
-	fileCount, byteCount := j.dataset.countFiles()
+	directories := j.dataset.listDirectories()
+	var fileCount, byteCount int64
+	for _, d := range directories {
+		for _, f := range d.files {
+			fileCount, byteCount = fileCount+1, byteCount+f.BaseSize
+		}
+	}
 	j.PrintProgress("creating %d files of %d MiB in %s", fileCount, byteCount>>20, j.dataset.root)
 	start := time.Now()
-	if err := createDirectories(ctx, j.run, j.dataset.listDirectories(), func(path string) string { return path }); err != nil {
+	if err := createDirectories(ctx, j.run, directories, func(path string) string { return path }); err != nil {
 		return err
 	}
 	err := j.run.WaitForMachines(ctx)

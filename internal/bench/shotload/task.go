@@ -29,15 +29,13 @@ type taskInput struct {
 	Directory, ShotPath string
 	Files               []taskFile
 	ThreadCount         int
-	SharesQueue         bool
 	Deadline            time.Time
 }
 
 type taskFile struct {
 	bench.File
-	Content                                   content
-	Spans                                     [][2]int64
-	IsMapped, IsStreamed, IsEdited, IsInPlace bool
+	Spans                         [][2]int64
+	IsMapped, IsEdited, IsInPlace bool
 }
 
 type taskOutput struct {
@@ -48,10 +46,9 @@ type taskOutput struct {
 }
 
 func newTaskInput(task *Task, s *shot, references []reference, threadCount int, deadline time.Time) *taskInput {
-	input := &taskInput{Directory: task.Directory, ShotPath: s.path, Files: make([]taskFile, len(references)), ThreadCount: threadCount, SharesQueue: s.sharesQueue, Deadline: deadline}
+	input := &taskInput{Directory: task.Directory, ShotPath: s.path, Files: make([]taskFile, len(references)), ThreadCount: threadCount, Deadline: deadline}
 	for index, r := range references {
-		input.Files[index] = taskFile{File: r.File, IsMapped: r.isMapped, IsStreamed: r.isStreamed, IsEdited: r.editor != nil, IsInPlace: r.editor != nil && r.editor.isInPlace}
-		input.Files[index].Content = r.content
+		input.Files[index] = taskFile{File: r.File, IsMapped: r.isMapped, IsEdited: r.editor != nil, IsInPlace: r.editor != nil && r.editor.isInPlace}
 		for _, s := range r.spans {
 			input.Files[index].Spans = append(input.Files[index].Spans, [2]int64{s.offset, s.length})
 		}
@@ -67,7 +64,7 @@ func RunTask(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 	}
 	s := &shot{path: input.ShotPath}
 	for _, described := range input.Files {
-		f := &file{File: described.File, content: described.Content, isMapped: described.IsMapped, isStreamed: described.IsStreamed}
+		f := &file{File: described.File, isMapped: described.IsMapped}
 		if described.IsEdited {
 			f.editor = &editor{isInPlace: described.IsInPlace}
 		}
@@ -77,7 +74,7 @@ func RunTask(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
 		s.addReference(f)
 	}
 	var run bench.Run
-	err := loadOnThreads(ctx, &run, view{FileSystem: bench.Mount(input.Directory)}, s.references, input.ThreadCount, input.SharesQueue, input.Deadline)
+	err := loadOnThreads(ctx, &run, view{FileSystem: bench.Mount(input.Directory)}, s.references, input.ThreadCount, input.Deadline)
 	output := taskOutput{Recorder: &run.Recorder, Observations: run.History.Observations, IsMissing: errors.Is(err, fs.ErrNotExist)}
 	if err != nil {
 		output.Error = err.Error()

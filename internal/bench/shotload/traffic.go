@@ -86,21 +86,14 @@ func (p phase) loadShot(ctx context.Context, s *shot, v view, intended time.Time
 	if p.VariesTasks {
 		references = drawReferences(rand.New(rand.NewPCG(p.Seed+p.loadCount.Add(1)<<32, uint64(p.run.MachineIndex))), references)
 	}
-	err := p.readShot(ctx, s, v, references, threadCount, deadline)
+	var err error
+	if v.task != nil {
+		err = runTaskProcess(ctx, p.run, v, newTaskInput(v.task, s, references, threadCount, deadline))
+	} else {
+		err = loadOnThreads(ctx, p.run, v, references, threadCount, deadline)
+	}
 	latency := time.Since(intended)
 	<-p.loadSlots[v.mountIndex]
-	p.recordLoad(s, v, err, latency, classes...)
-}
-
-func (p phase) readShot(ctx context.Context, s *shot, v view, references []reference, threadCount int, deadline time.Time) error {
-	if v.task != nil {
-		return runTaskProcess(ctx, p.run, v, newTaskInput(v.task, s, references, threadCount, deadline))
-	}
-	return loadOnThreads(ctx, p.run, v, references, threadCount, s.sharesQueue, deadline)
-}
-
-// recordLoad adds latency, or at least the timeout if the load failed, to each class, and returns what it added.
-func (p phase) recordLoad(s *shot, v view, err error, latency time.Duration, classes ...string) time.Duration {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		p.run.Recorder.AddFailure(bench.Stale, "%v", err)
@@ -117,7 +110,6 @@ func (p phase) recordLoad(s *shot, v view, err error, latency time.Duration, cla
 	for _, class := range classes {
 		p.latencies.AddLatencies(class, latency)
 	}
-	return latency
 }
 
 func (p phase) runSaves(ctx context.Context, duration time.Duration) {

@@ -26,12 +26,11 @@ func (s *shot) addVariants(random *rand.Rand, fileCount int) {
 			continue
 		}
 		remainingCount--
-		parentPath, suffix := path.Dir(original.Path), path.Ext(original.Path)
-		parent := &s.directories[slices.IndexFunc(s.directories, func(d directory) bool { return d.path == parentPath })]
+		parent, suffix := &s.directories[index/filesPerDirectory], path.Ext(original.Path)
 		original.variants = []reference{original}
 		for len(original.variants) < variantCount {
 			variantPath := fmt.Sprintf("%s.%d%s", strings.TrimSuffix(original.Path, suffix), len(original.variants), suffix)
-			variant := &file{File: bench.NewFile(variantPath, original.BaseSize), spans: original.spans, isMapped: original.isMapped, isStreamed: original.isStreamed}
+			variant := &file{File: bench.NewFile(variantPath, original.BaseSize), spans: original.spans, isMapped: original.isMapped}
 			parent.files, original.variants = append(parent.files, variant), append(original.variants, s.newReference(variant))
 		}
 	}

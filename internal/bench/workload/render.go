@@ -87,7 +87,7 @@ func getFramePrefix(writerIndex int) string { return fmt.Sprintf("layer%04d.", w
 
 func (r *renderOutput) getFrame(writerIndex int, frameIndex int64) bench.File {
 	path := fmt.Sprintf("%s/%s%06d.exr", r.directory, getFramePrefix(writerIndex), frameIndex)
-	return bench.NewFile(path, minFrameSize+int64(pattern.NewKey(path).Seed%(maxFrameSize-minFrameSize)))
+	return bench.NewFile(path, minFrameSize+int64(uint64(pattern.NewKey(path))%(maxFrameSize-minFrameSize)))
 }
 
 // writeFrames ends at its first error, so that its acknowledged frames are consecutive.

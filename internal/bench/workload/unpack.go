@@ -33,7 +33,7 @@ func RunUnpack(ctx context.Context, config Config, mounts []bench.Mount) (*bench
 	return runJob(ctx, "unpack", config, mounts, func(j *job) error {
 		getFile := func(threadIndex, fileIndex int) bench.File {
 			filePath := fmt.Sprintf("%s/tree%d-%d/file%d", j.GetDirectory(), threadIndex, fileIndex/filesPerUnpackedDirectory, fileIndex)
-			return bench.NewFile(filePath, minUnpackedSize<<(pattern.NewKey(filePath).Seed%(maxUnpackedSizeShift+1)))
+			return bench.NewFile(filePath, minUnpackedSize<<(uint64(pattern.NewKey(filePath))%(maxUnpackedSizeShift+1)))
 		}
 		runPhase := func(name string, operation func(t *thread, f bench.File, fileIndex int) error) error {
 			j.PrintProgress("%s: %d files", name, config.FileCount)

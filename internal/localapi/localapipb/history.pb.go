@@ -382,7 +382,6 @@ type StreamEvent struct {
 	Version        []byte                 `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
 	Extents        []*Extent              `protobuf:"bytes,11,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges of version that may have data
 	Base           *FetchBase             `protobuf:"bytes,12,opt,name=base,proto3" json:"base,omitempty"`       // of a directory
-	Prefetch       *PrefetchProgress      `protobuf:"bytes,13,opt,name=prefetch,proto3" json:"prefetch,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -501,143 +500,6 @@ func (x *StreamEvent) GetBase() *FetchBase {
 	return nil
 }
 
-func (x *StreamEvent) GetPrefetch() *PrefetchProgress {
-	if x != nil {
-		return x.Prefetch
-	}
-	return nil
-}
-
-// PrefetchRequest prepares a prefetch, which starts with the first ReadStream.
-type PrefetchRequest struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	Targets                []*Target              `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
-	StepTimeoutNanoseconds int64                  `protobuf:"varint,2,opt,name=step_timeout_nanoseconds,json=stepTimeoutNanoseconds,proto3" json:"step_timeout_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *PrefetchRequest) Reset() {
-	*x = PrefetchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrefetchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrefetchRequest) ProtoMessage() {}
-
-func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
-func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *PrefetchRequest) GetTargets() []*Target {
-	if x != nil {
-		return x.Targets
-	}
-	return nil
-}
-
-func (x *PrefetchRequest) GetStepTimeoutNanoseconds() int64 {
-	if x != nil {
-		return x.StepTimeoutNanoseconds
-	}
-	return 0
-}
-
-// PrefetchProgress has the running totals. The last one is the result.
-type PrefetchProgress struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FileCount      int64                  `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	ByteCount      int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	SkippedCount   int64                  `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	RemainingBytes int64                  `protobuf:"varint,4,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	FetchedBytes   int64                  `protobuf:"varint,5,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *PrefetchProgress) Reset() {
-	*x = PrefetchProgress{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrefetchProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrefetchProgress) ProtoMessage() {}
-
-func (x *PrefetchProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrefetchProgress.ProtoReflect.Descriptor instead.
-func (*PrefetchProgress) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *PrefetchProgress) GetFileCount() int64 {
-	if x != nil {
-		return x.FileCount
-	}
-	return 0
-}
-
-func (x *PrefetchProgress) GetByteCount() int64 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
-}
-
-func (x *PrefetchProgress) GetSkippedCount() int64 {
-	if x != nil {
-		return x.SkippedCount
-	}
-	return 0
-}
-
-func (x *PrefetchProgress) GetRemainingBytes() int64 {
-	if x != nil {
-		return x.RemainingBytes
-	}
-	return 0
-}
-
-func (x *PrefetchProgress) GetFetchedBytes() int64 {
-	if x != nil {
-		return x.FetchedBytes
-	}
-	return 0
-}
-
 // TransferEntry is one name of a tree, in depth-first order.
 type TransferEntry struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +526,7 @@ type TransferEntry struct {
 
 func (x *TransferEntry) Reset() {
 	*x = TransferEntry{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +538,7 @@ func (x *TransferEntry) String() string {
 func (*TransferEntry) ProtoMessage() {}
 
 func (x *TransferEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +551,7 @@ func (x *TransferEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEntry.ProtoReflect.Descriptor instead.
 func (*TransferEntry) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferEntry) GetDepth() uint32 {
@@ -821,7 +683,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +695,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +708,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -876,7 +738,7 @@ type OpenBatchRequest struct {
 
 func (x *OpenBatchRequest) Reset() {
 	*x = OpenBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +750,7 @@ func (x *OpenBatchRequest) String() string {
 func (*OpenBatchRequest) ProtoMessage() {}
 
 func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +763,7 @@ func (x *OpenBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchRequest.ProtoReflect.Descriptor instead.
 func (*OpenBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenBatchRequest) GetPath() []byte {
@@ -950,7 +812,7 @@ type OpenBatchResponse struct {
 
 func (x *OpenBatchResponse) Reset() {
 	*x = OpenBatchResponse{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +824,7 @@ func (x *OpenBatchResponse) String() string {
 func (*OpenBatchResponse) ProtoMessage() {}
 
 func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +837,7 @@ func (x *OpenBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenBatchResponse.ProtoReflect.Descriptor instead.
 func (*OpenBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenBatchResponse) GetHandle() uint64 {
@@ -1009,7 +871,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +883,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +896,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteBatchRequest) GetHandle() uint64 {
@@ -1064,7 +926,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +938,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +951,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileChunk) GetEntryIndex() uint32 {
@@ -1136,7 +998,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1010,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1023,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitBatchRequest) GetHandle() uint64 {
@@ -1184,7 +1046,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1058,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1071,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchResult) GetCommitIndex() uint64 {
@@ -1258,7 +1120,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1132,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1145,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetEntryIndex() uint32 {
@@ -1336,7 +1198,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"StreamPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.pumalo.localapi.StreamEventR\x06events\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xb8\x04\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xf9\x03\n" +
 	"\vStreamEvent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12#\n" +
 	"\ris_unreadable\x18\x02 \x01(\bR\fisUnreadable\x12-\n" +
@@ -1350,19 +1212,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\fR\aversion\x121\n" +
 	"\aextents\x18\v \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\x12.\n" +
-	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x12=\n" +
-	"\bprefetch\x18\r \x01(\v2!.pumalo.localapi.PrefetchProgressR\bprefetch\"~\n" +
-	"\x0fPrefetchRequest\x121\n" +
-	"\atargets\x18\x01 \x03(\v2\x17.pumalo.localapi.TargetR\atargets\x128\n" +
-	"\x18step_timeout_nanoseconds\x18\x02 \x01(\x03R\x16stepTimeoutNanoseconds\"\xc3\x01\n" +
-	"\x10PrefetchProgress\x12\x1d\n" +
-	"\n" +
-	"file_count\x18\x01 \x01(\x03R\tfileCount\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x03R\fskippedCount\x12'\n" +
-	"\x0fremaining_bytes\x18\x04 \x01(\x03R\x0eremainingBytes\x12#\n" +
-	"\rfetched_bytes\x18\x05 \x01(\x03R\ffetchedBytes\"\xc0\x04\n" +
+	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"\xc0\x04\n" +
 	"\rTransferEntry\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1434,7 +1284,7 @@ func file_internal_localapi_localapipb_history_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_history_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*SnapshotRequest)(nil),    // 0: pumalo.localapi.SnapshotRequest
 	(*SnapshotInfo)(nil),       // 1: pumalo.localapi.SnapshotInfo
@@ -1443,46 +1293,42 @@ var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*Stream)(nil),             // 4: pumalo.localapi.Stream
 	(*StreamPage)(nil),         // 5: pumalo.localapi.StreamPage
 	(*StreamEvent)(nil),        // 6: pumalo.localapi.StreamEvent
-	(*PrefetchRequest)(nil),    // 7: pumalo.localapi.PrefetchRequest
-	(*PrefetchProgress)(nil),   // 8: pumalo.localapi.PrefetchProgress
-	(*TransferEntry)(nil),      // 9: pumalo.localapi.TransferEntry
-	(*Xattr)(nil),              // 10: pumalo.localapi.Xattr
-	(*OpenBatchRequest)(nil),   // 11: pumalo.localapi.OpenBatchRequest
-	(*OpenBatchResponse)(nil),  // 12: pumalo.localapi.OpenBatchResponse
-	(*WriteBatchRequest)(nil),  // 13: pumalo.localapi.WriteBatchRequest
-	(*FileChunk)(nil),          // 14: pumalo.localapi.FileChunk
-	(*CommitBatchRequest)(nil), // 15: pumalo.localapi.CommitBatchRequest
-	(*BatchResult)(nil),        // 16: pumalo.localapi.BatchResult
-	(*Refusal)(nil),            // 17: pumalo.localapi.Refusal
-	(*Target)(nil),             // 18: pumalo.localapi.Target
-	(*FileInfo)(nil),           // 19: pumalo.localapi.FileInfo
-	(*Extent)(nil),             // 20: pumalo.localapi.Extent
-	(*FetchBase)(nil),          // 21: pumalo.localapi.FetchBase
-	(*FetchRecord)(nil),        // 22: pumalo.localapi.FetchRecord
+	(*TransferEntry)(nil),      // 7: pumalo.localapi.TransferEntry
+	(*Xattr)(nil),              // 8: pumalo.localapi.Xattr
+	(*OpenBatchRequest)(nil),   // 9: pumalo.localapi.OpenBatchRequest
+	(*OpenBatchResponse)(nil),  // 10: pumalo.localapi.OpenBatchResponse
+	(*WriteBatchRequest)(nil),  // 11: pumalo.localapi.WriteBatchRequest
+	(*FileChunk)(nil),          // 12: pumalo.localapi.FileChunk
+	(*CommitBatchRequest)(nil), // 13: pumalo.localapi.CommitBatchRequest
+	(*BatchResult)(nil),        // 14: pumalo.localapi.BatchResult
+	(*Refusal)(nil),            // 15: pumalo.localapi.Refusal
+	(*Target)(nil),             // 16: pumalo.localapi.Target
+	(*FileInfo)(nil),           // 17: pumalo.localapi.FileInfo
+	(*Extent)(nil),             // 18: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 19: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 20: pumalo.localapi.FetchRecord
 }
 var file_internal_localapi_localapipb_history_proto_depIdxs = []int32{
 	1,  // 0: pumalo.localapi.SnapshotList.snapshots:type_name -> pumalo.localapi.SnapshotInfo
-	18, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
+	16, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
 	6,  // 2: pumalo.localapi.StreamPage.events:type_name -> pumalo.localapi.StreamEvent
-	19, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
-	19, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
-	16, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
-	9,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
-	20, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
-	21, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
-	8,  // 9: pumalo.localapi.StreamEvent.prefetch:type_name -> pumalo.localapi.PrefetchProgress
-	18, // 10: pumalo.localapi.PrefetchRequest.targets:type_name -> pumalo.localapi.Target
-	10, // 11: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
-	22, // 12: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
-	9,  // 13: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
-	16, // 14: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
-	14, // 15: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
-	17, // 16: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
+	17, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
+	14, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
+	7,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
+	18, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
+	19, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
+	8,  // 9: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
+	20, // 10: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
+	7,  // 11: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
+	14, // 12: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
+	12, // 13: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
+	15, // 14: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_history_proto_init() }
@@ -1497,7 +1343,7 @@ func file_internal_localapi_localapipb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_history_proto_rawDesc), len(file_internal_localapi_localapipb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

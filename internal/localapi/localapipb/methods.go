@@ -37,11 +37,9 @@ var (
 	RemoveMethod     = NewMethod(710, "Remove")     // RemoveRequest -> RemoveResponse
 	LocateMethod     = NewBulkMethod(711, "Locate") // BlockPageRequest -> LocateResponse
 	WarmMethod       = NewMethod(712, "Warm")       // BlockPageRequest -> WarmResponse
-
-	OpenPrefetchMethod = NewBulkMethod(713, "OpenPrefetch") // PrefetchRequest -> Stream
 )
 
-// The methods on refused saves, settings, activity, pinned mounts and tasks.
+// The methods on refused saves, settings, activity and pinned mounts.
 var (
 	ListConflictsMethod   = NewBulkMethod(730, "ListConflicts")   // Empty -> ConflictList
 	GetSaveRulesMethod    = NewMethod(731, "GetSaveRules")        // Empty -> SaveRules
@@ -49,5 +47,4 @@ var (
 	MeasureActivityMethod = NewBulkMethod(733, "MeasureActivity") // ActivityRequest -> Activity
 	MountPinnedMethod     = NewMethod(734, "MountPinned")         // MountPinnedRequest -> MountPinnedResponse
 	UnmountPinnedMethod   = NewMethod(735, "UnmountPinned")       // UnmountPinnedRequest -> Empty
-	ListTasksMethod       = NewBulkMethod(736, "ListTasks")       // Empty -> TaskList
 )

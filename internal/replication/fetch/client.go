@@ -16,11 +16,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
-	"github.com/pumalo/pumalo/internal/replication/delta"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
-	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -32,12 +30,10 @@ type Config struct {
 	Overlay   *overlay.Node
 	Peers     *peers.Table
 	Registry  PeerRegistry
+	Fence     *purgefence.Fence
 	Locator   *locator.Locator
 	Store     *blockstore.Store
 	Cache     *blockcache.Cache
-	Chunks    *delta.Index
-	Fence     *purgefence.Fence
-	Throttle  *throttle.Throttle
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 
@@ -57,32 +53,22 @@ type Client struct {
 	metrics *metrics
 	server  *server
 	cutter  *sliceCutter
-	codec   *codec
 
-	loads          loadTable
-	swarm          *swarmDriver
+	fetches        fetchTable
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
-	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
 	prefetches     prefetchQueue
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
 	searches       searchQueue
+	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
+	upstreams      upstreamSet
 	outage         outage
-	rebuilds       rebuildPolicy
-	compression    compressionPolicy
-
-	compressedBlocks, chunkLists encodingCache
-	// uncachedCount counts the results that the fence has kept out of the cache.
-	uncachedCount atomic.Int64
-	// receivedCount counts the results that readers have received from other peers.
-	receivedCount atomic.Int64
 }
 
 // New returns a Client, and answers the reads of other peers on config.Transport.
 func New(config Config) *Client {
 	c := &Client{
-		Config: config, metrics: newMetrics(config.Metrics), codec: newCodec(),
-		compressedBlocks: encodingCache{capacity: compressedBlockCount}, chunkLists: encodingCache{capacity: chunkListCount},
+		Config: config, metrics: newMetrics(config.Metrics),
 		cutter:        &sliceCutter{store: config.Store},
 		hedgeSlots:    semaphore.NewWeighted(maxSpeculativeHedges),
 		searchLimiter: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
@@ -91,14 +77,6 @@ func New(config Config) *Client {
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)
 	}
-	c.server, c.swarm = startServer(c), startSwarmDriver(c)
+	c.server = startServer(c)
 	return c
-}
-
-// ClearCache empties the cache, and forgets all that was derived from its blocks.
-func (c *Client) ClearCache(ctx context.Context) error {
-	defer c.compressedBlocks.clear()
-	defer c.chunkLists.clear()
-	defer c.Chunks.Clear()
-	return c.Cache.Clear(ctx)
 }

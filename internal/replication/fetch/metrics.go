@@ -3,8 +3,6 @@ package fetch
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 )
 
 type metrics struct {
@@ -12,8 +10,7 @@ type metrics struct {
 
 	servedBytes, declinedHotBlocks          prometheus.Counter
 	hedgedFetches, corruptFetches, searches prometheus.Counter
-	rebuiltBytes, compressedBytes           prometheus.Counter
-	neighborHits, neighborMisses            prometheus.Counter
+	upstreamHits, upstreamMisses            prometheus.Counter
 }
 
 func newMetrics(factory promauto.Factory) *metrics {
@@ -21,27 +18,19 @@ func newMetrics(factory promauto.Factory) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	readBytes := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "read_bytes_total", Help: "Bytes of blocks that this peer read, by where it found them. Those from a peer count as on the wire.",
+		Name: "read_bytes_total", Help: "Bytes of blocks that this peer read, by where it found them.",
 	}, []string{"source"})
 	return &metrics{
 		memoryReadBytes:    readBytes.WithLabelValues("memory_cache"),
 		diskCacheReadBytes: readBytes.WithLabelValues("disk_cache"),
 		storeReadBytes:     readBytes.WithLabelValues("store"),
 		peerReadBytes:      readBytes.WithLabelValues("peer"),
-		servedBytes:        newCounter("served_bytes_total", "Bytes sent to readers on other peers, as they were on the wire."),
-		rebuiltBytes:       newCounter("rebuilt_bytes_total", "Bytes of the blocks that were in part copied from similar local blocks."),
-		compressedBytes:    newCounter("compressed_bytes_total", "Bytes that this peer has passed to its compressor."),
+		servedBytes:        newCounter("served_bytes_total", "Bytes of blocks sent to readers on other peers."),
 		hedgedFetches:      newCounter("hedged_fetches_total", "Requests for blocks that were repeated elsewhere because the answer was late."),
 		corruptFetches:     newCounter("corrupt_fetches_total", "Blocks received that did not match their hashes."),
 		searches:           newCounter("searches_total", "Multicasts for blocks that their published holders lacked."),
-		declinedHotBlocks:  newCounter("declined_hot_blocks_total", "Requests for a hot block that its reader was told to get from other readers."),
-		neighborHits:       newCounter("neighbor_hits_total", "Blocks received from other readers."),
-		neighborMisses:     newCounter("neighbor_misses_total", "Blocks that another reader offered, and then did not send."),
-	}
-}
-
-func (m *metrics) recordHit(target fetchTarget) {
-	if target.mode == replicationpb.ModeNeighbor {
-		m.neighborHits.Inc()
+		declinedHotBlocks:  newCounter("declined_hot_blocks_total", "Requests for a hot block whose reader was sent to a relay."),
+		upstreamHits:       newCounter("upstream_hits_total", "Blocks that a recent reader sent before any holder was asked."),
+		upstreamMisses:     newCounter("upstream_misses_total", "Blocks that a recent reader was asked for first, and did not send."),
 	}
 }

@@ -17,68 +17,38 @@ import (
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
-	if target.mode != replicationpb.ModeNeighbor && !fetches[0].isScan {
-		request.Reader = c.Peers.Self.Encoded
-	}
-	request.AcceptsChunkLists = c.shouldRequestChunkLists(fetches)
+	request.Reader = c.Peers.Self.Encoded
 	startTime := c.Peers.GetUptime()
 	for _, f := range fetches {
-		f.beginRequest(startTime)
-		defer f.endRequest(startTime)
+		if !target.mode.IsForReader() {
+			f.beginRequest(startTime)
+			defer f.endRequest(startTime)
+		}
 	}
-	target.source.PendingReadCount.Add(1)
-	response, err := c.callReaderFetch(ctx, target.source, request, fetches[0].isScan)
-	target.source.PendingReadCount.Add(-1)
-	var declined []*load
-	var rebuilds []*rebuild
+	results, token, err := c.CallFetch(ctx, target.source, request)
+	c.updateUpstreams(target, results)
 	for index, f := range fetches {
 		switch {
 		case err != nil:
 			c.recordFetchFailure(ctx, target, f)
-		case response.Results[index].IsDeferred:
+		case results[index].IsDeferred:
 			deferred = append(deferred, f)
-		case response.Results[index].IsDeclined && target.mode.MayDecline():
-			f.isDeclined.Store(true)
-			declined = append(declined, f.load)
-		case len(response.Results[index].ChunkList) > 0 && request.AcceptsChunkLists:
-			rebuilds = append(rebuilds, &rebuild{fetch: f, chunkList: response.Results[index].ChunkList})
 		default:
-			c.applyFetchResult(ctx, target, f, response.Results[index], purgefence.DecodeToken(response.PurgeToken))
+			c.applyFetchResult(ctx, target, f, results[index], token)
 		}
 	}
-	if err == nil && request.Reader != nil {
-		c.swarm.recordHolderAnswer(declined, response.Readers)
-	}
-	if len(rebuilds) > 0 {
-		deferred = append(deferred, c.rebuildBlocks(ctx, target, rebuilds, purgefence.DecodeToken(response.PurgeToken))...)
-	}
 	return deferred, err
-}
-
-// callReaderFetch is callFetch whose results may be compressed.
-func (c *Client) callReaderFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest, isScan bool,
-) (*replicationpb.FetchResponse, error) {
-	size, isRemote := 0, source != c.Peers.Self
-	request.AcceptsCompression = isRemote && c.compression.shouldCompress(c.Peers.GetUptime())
-	response, err := c.callFetch(ctx, source, request)
-	for _, result := range response.GetResults() {
-		size += result.CountPayloadBytes()
-	}
-	if !isScan {
-		c.metrics.peerReadBytes.Add(float64(size))
-	}
-	if isRemote {
-		c.compression.recordResponse(c.Peers.GetUptime(), size)
-	}
-	return response, err
 }
 
 func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fetch, result *replicationpb.FetchResult,
 	token purgefence.Token,
 ) {
-	switch answer := blockslice.NewAnswer(f.Request, c.codec.decodeData(result), result.Proof); {
-	case !result.IsFound && target.mode == replicationpb.ModeNeighbor:
-		c.metrics.neighborMisses.Inc()
+	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
+	case !result.IsFound && target.mode == replicationpb.ModeUpstream:
+		c.metrics.upstreamMisses.Inc()
+	case result.IsHot && target.mode == replicationpb.ModeDeclineHot:
+		c.divertFetch(f, c.Peers.DecodeOptionalPeer(result.Relay))
+		f.allowRetry(target.source)
 	case result.IsBucketComplete:
 		f.recordDenial(target.source, result)
 	case !result.IsFound:
@@ -87,9 +57,8 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, target, f)
 	default:
-		c.metrics.recordHit(target)
-		if result.IsCompressed && answer.IsWhole() && !f.isScan {
-			c.compressedBlocks.getOrAdd(f.Hash, func() []byte { return slices.Clone(result.Data) })
+		if target.mode == replicationpb.ModeUpstream {
+			c.metrics.upstreamHits.Inc()
 		}
 		c.finishFromPeers(f, answer, token)
 	}
@@ -98,11 +67,10 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 // finishFromPeers finishes f with a verified result from other peers.
 func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgefence.Token) {
 	if !f.isScan {
-		c.receivedCount.Add(1)
-		c.Throttle.RecordForeground(result.GetEncodedSize())
+		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
 		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
-	c.finishLoad(f.load, result, nil)
+	c.fetches.finishFetch(f, result, nil)
 }
 
 // putThroughFence returns the result of put, or else content, which the reader may then use but no cache may keep.
@@ -112,14 +80,13 @@ func (c *Client) putThroughFence(put func(id.Hash, blockslice.Slice) blockslice.
 	write := c.Fence.BeginWrite()
 	defer write.End()
 	if !write.Admits(token, hash, 0) {
-		c.uncachedCount.Add(1)
 		return content
 	}
 	return put(hash, content)
 }
 
 func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if target.mode == replicationpb.ModeNeighbor {
+	if target.mode.IsForReader() {
 		return
 	}
 	if ctx.Err() == nil {
@@ -146,28 +113,19 @@ func (c *Client) verifySlice(source *peers.Peer, hash id.Hash, answer blockslice
 
 // CallFetch returns a result for each of the request's hashes. At least one is not deferred.
 func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
-) ([]*replicationpb.FetchResult, purgefence.Token, error) {
-	response, err := c.callFetch(ctx, source, request)
-	if err != nil {
-		return nil, 0, err
-	}
-	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
-}
-
-func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
-) (response *replicationpb.FetchResponse, err error) {
-	response = &replicationpb.FetchResponse{}
+) (_ []*replicationpb.FetchResult, _ purgefence.Token, err error) {
+	response := &replicationpb.FetchResponse{}
 	if source == c.Peers.Self {
 		response, err = c.server.handleFetch(ctx, nil, request)
 	} else {
 		err = c.Peers.CallPeer(ctx, source, replicationpb.FetchMethod, request, response)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	isAnswered := func(result *replicationpb.FetchResult) bool { return !result.IsDeferred }
 	if count, hashCount := len(response.Results), len(request.Hashes)/replicationpb.HashSize; count != hashCount || !slices.ContainsFunc(response.Results, isAnswered) {
-		return nil, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
+		return nil, 0, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
 	}
-	return response, nil
+	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
 }

@@ -66,9 +66,6 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	for index, data := range blocks {
 		if data != nil {
 			g.client.extendOutage(g.client.Peers.GetUptime())
-			if !fetches[index].isScan {
-				g.client.metrics.peerReadBytes.Add(float64(len(data)))
-			}
 			g.client.finishFromPeers(fetches[index], blockslice.NewWhole(data), tokens[index])
 		}
 	}
@@ -176,7 +173,7 @@ func (c *Client) requestFromSources(ctx context.Context, bySource map[*peers.Pee
 	goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
 		for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
 			for len(remaining) > 0 {
-				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServe}, remaining) // the other attempts continue
+				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
 			}
 		}
 	})

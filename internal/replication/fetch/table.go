@@ -8,15 +8,14 @@ import (
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
-// errLoadAbandoned is the result of a load whose owner gave up. Another waiter then takes over.
-var errLoadAbandoned = errkind.Unavailable.Errorf("the load was abandoned")
+// errFetchAbandoned is the result of a fetch whose owner gave up. Another waiter then takes over.
+var errFetchAbandoned = errkind.Unavailable.Errorf("the fetch was abandoned")
 
-// load is one missing block or slice, which concurrent readers share. The first to claim it owns and runs it.
-type load struct {
+// fetch is the loading of one block or slice, which concurrent readers share. The first to claim it owns and runs it.
+type fetch struct {
 	blockslice.Request
 	isScan                bool // it is neither shared nor cached
 	isClaimed, isFinished atomic.Bool
@@ -24,92 +23,94 @@ type load struct {
 	result                blockslice.Slice // valid once done is closed
 	err                   error
 
-	need swarm.Need // guarded by swarmDriver.mu
+	fetchProgress
 }
 
-func newLoad(request blockslice.Request, isScan bool) *load {
-	return &load{Request: request, isScan: isScan, done: make(chan struct{})}
+func newFetch(request blockslice.Request, isScan bool) *fetch {
+	return &fetch{Request: request, isScan: isScan, done: make(chan struct{})}
 }
 
-// claimLoads returns those of loads that had no owner. The caller must finish them.
-func claimLoads(loads []*load) []*load {
-	return sliceutil.Filter(loads, func(l *load) bool { return !l.isClaimed.Swap(true) })
+// claimFetches returns those of fetches that had no owner. The caller must finish them.
+func claimFetches(fetches []*fetch) []*fetch {
+	return sliceutil.Filter(fetches, func(f *fetch) bool { return !f.isClaimed.Swap(true) })
 }
 
-// loadTable has the unfinished loads.
-type loadTable struct {
+// fetchTable has the unfinished fetches.
+type fetchTable struct {
 	mu     sync.Mutex
-	byHash map[id.Hash][]*load
+	byHash map[id.Hash][]*fetch
 }
 
-// joinLoads returns loads that together answer request. It creates one for the leaves that none is loading.
-func (t *loadTable) joinLoads(request blockslice.Request) []*load {
+// joinFetches returns fetches that together answer request. It creates one for the leaves that none is loading.
+func (t *fetchTable) joinFetches(request blockslice.Request) []*fetch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	loads, remainder, isCovered := t.findLoadsLocked(request)
+	fetches, remainder, isCovered := t.findFetchesLocked(request)
 	if isCovered {
-		return loads
+		return fetches
 	}
 	if t.byHash == nil {
-		t.byHash = map[id.Hash][]*load{}
+		t.byHash = map[id.Hash][]*fetch{}
 	}
-	l := newLoad(remainder, false)
-	t.byHash[l.Hash] = append(t.byHash[l.Hash], l)
-	return append(loads, l)
+	f := newFetch(remainder, false)
+	t.byHash[f.Hash] = append(t.byHash[f.Hash], f)
+	return append(fetches, f)
 }
 
-// findLoads returns the loads that answer request or a part of it.
-func (t *loadTable) findLoads(request blockslice.Request) []*load {
+// findFetches is joinFetches, but returns nil instead of creating a fetch.
+func (t *fetchTable) findFetches(request blockslice.Request) []*fetch {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	loads, _, _ := t.findLoadsLocked(request)
-	return loads
+	if fetches, _, isCovered := t.findFetchesLocked(request); isCovered {
+		return fetches
+	}
+	return nil
 }
 
-func (t *loadTable) findLoadsLocked(request blockslice.Request) (loads []*load, remainder blockslice.Request, isCovered bool) {
-	for _, l := range t.byHash[request.Hash] {
-		if l.IsWhole() {
-			return []*load{l}, request, true
+func (t *fetchTable) findFetchesLocked(request blockslice.Request) (fetches []*fetch, remainder blockslice.Request, isCovered bool) {
+	for _, f := range t.byHash[request.Hash] {
+		if f.IsWhole() {
+			return []*fetch{f}, request, true
 		}
-		if request.IsSliceable() && l.BlockSize == request.BlockSize && l.Leaves&request.Leaves != 0 {
-			if loads, request.Leaves = append(loads, l), request.Leaves&^l.Leaves; request.Leaves == 0 {
-				return loads, request, true
+		if request.IsSliceable() && f.BlockSize == request.BlockSize && f.Leaves&request.Leaves != 0 {
+			if fetches, request.Leaves = append(fetches, f), request.Leaves&^f.Leaves; request.Leaves == 0 {
+				return fetches, request, true
 			}
 		}
 	}
-	return loads, request, false
+	return fetches, request, false
 }
 
-func (t *loadTable) countBlocks() int {
+func (t *fetchTable) countBlocks() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return len(t.byHash)
 }
 
-func (t *loadTable) removeLoad(l *load) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if others := slices.DeleteFunc(t.byHash[l.Hash], func(other *load) bool { return other == l }); len(others) > 0 {
-		t.byHash[l.Hash] = others
-	} else {
-		delete(t.byHash, l.Hash)
-	}
-}
-
-// finishLoad sets the result of l, unless it has one.
-func (c *Client) finishLoad(l *load, result blockslice.Slice, err error) {
-	if l.isFinished.Swap(true) {
+// finishFetch sets the result of f, unless it has one.
+func (t *fetchTable) finishFetch(f *fetch, result blockslice.Slice, err error) {
+	if f.isFinished.Swap(true) {
 		return
 	}
-	l.result, l.err = result, err
-	if !l.isScan {
-		c.swarm.recordResult(l)
-		c.loads.removeLoad(l)
+	if !f.isScan {
+		t.mu.Lock()
+		if others := slices.DeleteFunc(t.byHash[f.Hash], func(other *fetch) bool { return other == f }); len(others) > 0 {
+			t.byHash[f.Hash] = others
+		} else {
+			delete(t.byHash, f.Hash)
+		}
+		t.mu.Unlock()
 	}
-	close(l.done)
-	if !l.isScan && result.IsWhole() {
-		c.Chunks.AddBlock(l.Hash, result.Data)
-	}
+	f.result, f.err = result, err
+	close(f.done)
 }
 
-func (c *Client) failFetch(f *fetch, err error) { c.finishLoad(f.load, blockslice.Slice{}, err) }
+func (t *fetchTable) failFetch(f *fetch, err error) { t.finishFetch(f, blockslice.Slice{}, err) }
+
+func selectUnfinished(fetches []*fetch) []*fetch {
+	return sliceutil.Filter(fetches, func(f *fetch) bool { return !f.isFinished.Load() })
+}
+
+func listHashes(fetches []*fetch) []id.Hash {
+	return sliceutil.Map(fetches, func(f *fetch) id.Hash { return f.Hash })
+}

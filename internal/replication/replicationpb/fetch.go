@@ -30,15 +30,9 @@ func (m *FetchRequest) DecodeRequests() ([]blockslice.Request, error) {
 	if count := len(m.LeafSets); count != len(m.BlockSizes) || count != 0 && count != len(hashes) {
 		return nil, errkind.Invalid.Errorf("request has %d leaf sets and %d block sizes for %d hashes", count, len(m.BlockSizes), len(hashes))
 	}
-	if count := len(m.Ranges); count != 0 && (count != len(hashes) || len(m.LeafSets) > 0) {
-		return nil, errkind.Invalid.Errorf("request has %d range lists and %d leaf sets for %d hashes", count, len(m.LeafSets), len(hashes))
-	}
 	requests := sliceutil.Map(hashes, blockslice.NewWholeRequest)
 	for index, leaves := range m.LeafSets {
 		requests[index].Leaves, requests[index].BlockSize = blockslice.LeafSet(leaves), int(m.BlockSizes[index])
 	}
 	return requests, nil
 }
-
-// CountPayloadBytes returns the bytes that stand for the block on the wire.
-func (m *FetchResult) CountPayloadBytes() int { return len(m.Data) + len(m.Proof) + len(m.ChunkList) }

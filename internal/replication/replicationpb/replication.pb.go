@@ -393,15 +393,12 @@ type FetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
-	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader to others
+	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
 	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
-	LeafSets           []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`                      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
-	BlockSizes         []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`                 // a block of another size is sent whole
-	AcceptsChunkLists  bool     `protobuf:"varint,6,opt,name=accepts_chunk_lists,json=acceptsChunkLists,proto3" json:"accepts_chunk_lists,omitempty"` // in place of large whole blocks
-	AcceptsCompression bool     `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	Ranges             [][]byte `protobuf:"bytes,8,rep,name=ranges,proto3" json:"ranges,omitempty"` // empty, or for each hash the byte ranges to send, without a proof
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LeafSets      []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
+	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -469,32 +466,10 @@ func (x *FetchRequest) GetBlockSizes() []uint32 {
 	return nil
 }
 
-func (x *FetchRequest) GetAcceptsChunkLists() bool {
-	if x != nil {
-		return x.AcceptsChunkLists
-	}
-	return false
-}
-
-func (x *FetchRequest) GetAcceptsCompression() bool {
-	if x != nil {
-		return x.AcceptsCompression
-	}
-	return false
-}
-
-func (x *FetchRequest) GetRanges() [][]byte {
-	if x != nil {
-		return x.Ranges
-	}
-	return nil
-}
-
 type FetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*FetchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	PurgeToken    *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
-	Readers       []*Contact             `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"` // other readers of the requested blocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,24 +518,16 @@ func (x *FetchResponse) GetPurgeToken() uint32 {
 	return 0
 }
 
-func (x *FetchResponse) GetReaders() []*Contact {
-	if x != nil {
-		return x.Readers
-	}
-	return nil
-}
-
 type FetchResult struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IsFound           bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
 	Data              []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsBucketComplete  bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"`    // set only if the block is not found
-	IsDeferred        bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                        // request it again: the response is full
-	IsDeclined        bool                   `protobuf:"varint,5,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`                        // other readers have just received it
+	IsBucketComplete  bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"` // set only if the block is not found
+	IsDeferred        bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                     // request it again: the response is full, or the relay is still fetching it
+	IsHot             bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	Relay             *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`                                                     // a recent reader of a hot block
 	IsBucketRecreated bool                   `protobuf:"varint,7,opt,name=is_bucket_recreated,json=isBucketRecreated,proto3" json:"is_bucket_recreated,omitempty"` // with is_bucket_complete: the member is not continuous
 	Proof             []byte                 `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`                                                     // if it is not empty, data is a slice
-	ChunkList         []byte                 `protobuf:"bytes,9,opt,name=chunk_list,json=chunkList,proto3" json:"chunk_list,omitempty"`                            // if it is not empty, data is
-	IsCompressed      bool                   `protobuf:"varint,10,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`                 // data is a Zstandard frame
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -623,11 +590,18 @@ func (x *FetchResult) GetIsDeferred() bool {
 	return false
 }
 
-func (x *FetchResult) GetIsDeclined() bool {
+func (x *FetchResult) GetIsHot() bool {
 	if x != nil {
-		return x.IsDeclined
+		return x.IsHot
 	}
 	return false
+}
+
+func (x *FetchResult) GetRelay() *Contact {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
 }
 
 func (x *FetchResult) GetIsBucketRecreated() bool {
@@ -644,81 +618,6 @@ func (x *FetchResult) GetProof() []byte {
 	return nil
 }
 
-func (x *FetchResult) GetChunkList() []byte {
-	if x != nil {
-		return x.ChunkList
-	}
-	return nil
-}
-
-func (x *FetchResult) GetIsCompressed() bool {
-	if x != nil {
-		return x.IsCompressed
-	}
-	return false
-}
-
-// SwarmMessage is a swarm.Message.
-type SwarmMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wants         *FetchRequest          `protobuf:"bytes,1,opt,name=wants,proto3" json:"wants,omitempty"` // its reader is the sender
-	UrgentCount   uint32                 `protobuf:"varint,2,opt,name=urgent_count,json=urgentCount,proto3" json:"urgent_count,omitempty"`
-	Offers        []uint64               `protobuf:"fixed64,3,rep,packed,name=offers,proto3" json:"offers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SwarmMessage) Reset() {
-	*x = SwarmMessage{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SwarmMessage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SwarmMessage) ProtoMessage() {}
-
-func (x *SwarmMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SwarmMessage.ProtoReflect.Descriptor instead.
-func (*SwarmMessage) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *SwarmMessage) GetWants() *FetchRequest {
-	if x != nil {
-		return x.Wants
-	}
-	return nil
-}
-
-func (x *SwarmMessage) GetUrgentCount() uint32 {
-	if x != nil {
-		return x.UrgentCount
-	}
-	return 0
-}
-
-func (x *SwarmMessage) GetOffers() []uint64 {
-	if x != nil {
-		return x.Offers
-	}
-	return nil
-}
-
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -731,7 +630,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +642,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +655,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmRequest) GetTarget() []byte {
@@ -796,7 +695,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +707,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +720,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmResponse) GetAreStored() []bool {
@@ -841,7 +740,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +752,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +765,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateRequest) GetBuckets() []uint32 {
@@ -905,7 +804,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +816,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +829,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Load) GetContact() *Contact {
@@ -1038,7 +937,7 @@ type AssignRequest struct {
 
 func (x *AssignRequest) Reset() {
 	*x = AssignRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +949,7 @@ func (x *AssignRequest) String() string {
 func (*AssignRequest) ProtoMessage() {}
 
 func (x *AssignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +962,7 @@ func (x *AssignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignRequest.ProtoReflect.Descriptor instead.
 func (*AssignRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignRequest) GetTarget() []byte {
@@ -1118,7 +1017,7 @@ type AssignResponse struct {
 
 func (x *AssignResponse) Reset() {
 	*x = AssignResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1029,7 @@ func (x *AssignResponse) String() string {
 func (*AssignResponse) ProtoMessage() {}
 
 func (x *AssignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1042,7 @@ func (x *AssignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignResponse.ProtoReflect.Descriptor instead.
 func (*AssignResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignResponse) GetIsAccepted() bool {
@@ -1176,7 +1075,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1087,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1100,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusReply) GetLoad() *Load {
@@ -1269,7 +1168,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1180,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1193,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptLossRequest) GetBuckets() []uint32 {
@@ -1317,7 +1216,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1228,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1241,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SurveyRequest) GetTarget() []byte {
@@ -1396,7 +1295,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1307,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1320,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SurveyResponse) GetStates() []byte {
@@ -1484,7 +1383,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1395,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1408,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetPrefix() uint64 {
@@ -1539,7 +1438,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1450,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1463,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListResponse) GetChildDigests() []uint64 {
@@ -1604,7 +1503,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1515,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1528,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RebalanceResponse) GetHasMoved() bool {
@@ -1672,41 +1571,29 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
 	"\fis_always_on\x18\x02 \x01(\bR\n" +
 	"isAlwaysOn\x120\n" +
-	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\xa6\x02\n" +
+	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\xad\x01\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
 	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\x12\x1b\n" +
 	"\tleaf_sets\x18\x04 \x03(\x06R\bleafSets\x12\x1f\n" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
-	"blockSizes\x12.\n" +
-	"\x13accepts_chunk_lists\x18\x06 \x01(\bR\x11acceptsChunkLists\x12/\n" +
-	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\x12\x16\n" +
-	"\x06ranges\x18\b \x03(\fR\x06ranges\"\xb7\x01\n" +
+	"blockSizes\"\x80\x01\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
-	"purgeToken\x88\x01\x01\x125\n" +
-	"\areaders\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\areadersB\x0e\n" +
-	"\f_purge_token\"\xbc\x02\n" +
+	"purgeToken\x88\x01\x01B\x0e\n" +
+	"\f_purge_token\"\x9b\x02\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
 	"\x12is_bucket_complete\x18\x03 \x01(\bR\x10isBucketComplete\x12\x1f\n" +
 	"\vis_deferred\x18\x04 \x01(\bR\n" +
-	"isDeferred\x12\x1f\n" +
-	"\vis_declined\x18\x05 \x01(\bR\n" +
-	"isDeclined\x12.\n" +
+	"isDeferred\x12\x15\n" +
+	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x121\n" +
+	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\x12.\n" +
 	"\x13is_bucket_recreated\x18\a \x01(\bR\x11isBucketRecreated\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1d\n" +
-	"\n" +
-	"chunk_list\x18\t \x01(\fR\tchunkList\x12#\n" +
-	"\ris_compressed\x18\n" +
-	" \x01(\bR\fisCompressedJ\x04\b\x06\x10\a\"\x81\x01\n" +
-	"\fSwarmMessage\x126\n" +
-	"\x05wants\x18\x01 \x01(\v2 .pumalo.replication.FetchRequestR\x05wants\x12!\n" +
-	"\furgent_count\x18\x02 \x01(\rR\vurgentCount\x12\x16\n" +
-	"\x06offers\x18\x03 \x03(\x06R\x06offers\"|\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\"|\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -1802,7 +1689,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Empty)(nil),             // 0: pumalo.replication.Empty
 	(*Contact)(nil),           // 1: pumalo.replication.Contact
@@ -1813,40 +1700,38 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*FetchRequest)(nil),      // 6: pumalo.replication.FetchRequest
 	(*FetchResponse)(nil),     // 7: pumalo.replication.FetchResponse
 	(*FetchResult)(nil),       // 8: pumalo.replication.FetchResult
-	(*SwarmMessage)(nil),      // 9: pumalo.replication.SwarmMessage
-	(*ConfirmRequest)(nil),    // 10: pumalo.replication.ConfirmRequest
-	(*ConfirmResponse)(nil),   // 11: pumalo.replication.ConfirmResponse
-	(*CreateRequest)(nil),     // 12: pumalo.replication.CreateRequest
-	(*Load)(nil),              // 13: pumalo.replication.Load
-	(*AssignRequest)(nil),     // 14: pumalo.replication.AssignRequest
-	(*AssignResponse)(nil),    // 15: pumalo.replication.AssignResponse
-	(*StatusReply)(nil),       // 16: pumalo.replication.StatusReply
-	(*AcceptLossRequest)(nil), // 17: pumalo.replication.AcceptLossRequest
-	(*SurveyRequest)(nil),     // 18: pumalo.replication.SurveyRequest
-	(*SurveyResponse)(nil),    // 19: pumalo.replication.SurveyResponse
-	(*ListRequest)(nil),       // 20: pumalo.replication.ListRequest
-	(*ListResponse)(nil),      // 21: pumalo.replication.ListResponse
-	(*RebalanceResponse)(nil), // 22: pumalo.replication.RebalanceResponse
-	nil,                       // 23: pumalo.replication.SurveyResponse.LastMembersEntry
+	(*ConfirmRequest)(nil),    // 9: pumalo.replication.ConfirmRequest
+	(*ConfirmResponse)(nil),   // 10: pumalo.replication.ConfirmResponse
+	(*CreateRequest)(nil),     // 11: pumalo.replication.CreateRequest
+	(*Load)(nil),              // 12: pumalo.replication.Load
+	(*AssignRequest)(nil),     // 13: pumalo.replication.AssignRequest
+	(*AssignResponse)(nil),    // 14: pumalo.replication.AssignResponse
+	(*StatusReply)(nil),       // 15: pumalo.replication.StatusReply
+	(*AcceptLossRequest)(nil), // 16: pumalo.replication.AcceptLossRequest
+	(*SurveyRequest)(nil),     // 17: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),    // 18: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),       // 19: pumalo.replication.ListRequest
+	(*ListResponse)(nil),      // 20: pumalo.replication.ListResponse
+	(*RebalanceResponse)(nil), // 21: pumalo.replication.RebalanceResponse
+	nil,                       // 22: pumalo.replication.SurveyResponse.LastMembersEntry
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
 	4,  // 1: pumalo.replication.StoreRequest.receipts:type_name -> pumalo.replication.ReceiptRequest
 	1,  // 2: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
 	8,  // 3: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
-	1,  // 4: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
-	6,  // 5: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
-	1,  // 6: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 7: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	13, // 8: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	13, // 9: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 10: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	23, // 11: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 4: pumalo.replication.FetchResult.relay:type_name -> pumalo.replication.Contact
+	1,  // 5: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 6: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	12, // 7: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	12, // 8: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 9: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	22, // 10: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1862,7 +1747,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

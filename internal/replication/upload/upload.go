@@ -150,7 +150,6 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	if err == nil {
 		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
 			uploader.Cache.PutInMemory(block.Hash, blockslice.NewWhole(block.Data))
-			uploader.Chunks.AddBlock(block.Hash, block.Data) // A read from memory does not index its block.
 		}
 		uploader.uploadedBytes.Add(float64(len(block.Data)))
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
-	"github.com/pumalo/pumalo/internal/replication/delta"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
@@ -33,7 +32,6 @@ type Config struct {
 	AlwaysOn *alwayson.Directory
 	Replicas *replicas.Service
 	Cache    *blockcache.Cache
-	Chunks   *delta.Index
 	Pending  *PendingBlocks
 	Metrics  promauto.Factory
 
