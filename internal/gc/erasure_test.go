@@ -209,8 +209,7 @@ func TestPeerThatMissedAPurgeSpreadsNoPurgedBytes(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.requireErased(f.Peers)
 		f.requireStored(retained.hashes)
-		_, warmErr := others[1].Service.Warm(t.Context(), sliceutil.Map(retained.hashes, blockslice.NewWholeRequest))
-		require.NoError(t, warmErr)
+		require.NoError(t, others[1].Service.Warm(t.Context(), retained.hashes))
 	})
 }
 
