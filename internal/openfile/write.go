@@ -50,58 +50,6 @@ func (h *Handle) beginWrite(caller Caller) *process {
 	return writer
 }
 
-// Write writes data, which it does not retain.
-func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset int64, mode WriteMode) error {
-	if mode == WriteMapped {
-		h.writeMapped(ctx, data, offset)
-		return nil
-	}
-	f, writer := h.file, h.beginWrite(caller)
-	actualOffset, err := h.write(ctx, writer, data, offset, mode)
-	f.group.editMu.Unlock()
-	switch {
-	case h.Caching == BypassPages:
-		f.invalidateReaderPages(min(offset, actualOffset))
-	case err != nil, actualOffset != offset:
-		// The kernel has cached bytes that were refused, or put them at an outdated size. It may hold those pages locked
-		// until this call returns.
-		go f.table.Kernel.InvalidatePages(f.ID, min(offset, actualOffset))
-	}
-	return err
-}
-
-// invalidateReaderPages drops the cached pages from offset on, which a write has bypassed.
-func (f *File) invalidateReaderPages(offset int64) {
-	f.table.mu.Lock()
-	hasReader := f.hasHandleLocked((*Handle).isReadable)
-	if !hasReader {
-		f.cache = cacheOutdated
-	}
-	f.table.mu.Unlock()
-	if hasReader {
-		f.table.Kernel.InvalidatePages(f.ID, offset)
-	}
-}
-
-func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset int64, mode WriteMode) (actualOffset int64, err error) {
-	f, length := h.file, int64(len(data))
-	if h.failure != nil {
-		return offset, h.failure
-	}
-	state, _ := f.getView()
-	isAppend := (mode == WriteAppending && f.kernelSize.mayEqual(offset, state.Size)) ||
-		(mode == WriteAtOffset && h.isLog && h.changes == nil && (offset == h.logOffset || offset == state.Size))
-	if !isAppend {
-		return offset, h.writeAt(ctx, writer, data, offset)
-	}
-	f.kernelSize.recordAppend(offset, state.Size, length)
-	h.logOffset = offset + length
-	if h.changes != nil || h.isDiscardingWrites() {
-		return state.Size, h.writeAt(ctx, writer, data, state.Size)
-	}
-	return state.Size, h.append(ctx, writer, data)
-}
-
 func (h *Handle) isDiscardingWrites() bool {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
@@ -144,25 +92,6 @@ func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
 			other.failure = err
 		}
 	}
-}
-
-// Truncate sets the size of the file.
-func (h *Handle) Truncate(ctx context.Context, caller Caller, size int64) error {
-	writer := h.beginWrite(caller)
-	defer h.file.group.editMu.Unlock()
-	change := newTruncation(ctx, size)
-	change.writer = writer
-	if err := h.modify(ctx, change); err != nil {
-		return err
-	}
-	h.file.kernelSize = kernelSize{}
-	return nil
-}
-
-// truncateAtOpen is not a write, so that the opener's close of a duplicate does not publish it.
-func (h *Handle) truncateAtOpen(ctx context.Context) error {
-	h.file.kernelSize = kernelSize{}
-	return h.modify(ctx, newTruncation(ctx, 0))
 }
 
 func newTruncation(ctx context.Context, size int64) edit {
