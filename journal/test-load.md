@@ -25,7 +25,7 @@ of the cores. It took 19 minutes, three SQLite cases took 116 to 120 s, and one 
 
 | Failure | Cause |
 |---|---|
-| Two bounds on the busiest sender | The product: [overloaded sources](swarm.md#overloaded-sources) |
+| Two bounds on the busiest sender | The product: overloaded sources of the [swarm](unreleased-work.md) |
 | An open succeeded just after its directory was moved into a checkout, and only its save was refused | The product: opens use a table that is up to 250 ms old. The commands waited that long, and now such a move does too. That also delays other changes of those directories, and other renames, on its mount. Reading the table for each open would cost every save a round trip. Waiting after each link of a file from an earlier release tripled the time of `git add` |
 | A profile's first file was not prefetched | The test: its task had already read that file. The set is now compared for a task that starts late |
 | A block was not found, or was sent whole | The test: its random block ended with a zero byte, which is not stored. A reader does not know such a block's size, and gets all of it instead of a slice |

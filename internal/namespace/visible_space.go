@@ -3,7 +3,7 @@ package namespace
 import "math/bits"
 
 // visibleSpaceUnit applies to the space that is shown to users other than an administrator. Equal blocks are stored once, so
-// exact figures show whether a saved guess equals another user's file. See journal/prefetch-command.md.
+// exact figures show whether a saved guess equals another user's file.
 const visibleSpaceUnit = 1 << 30
 
 // RoundUsedBytes rounds byteCount up to whole GiB.
