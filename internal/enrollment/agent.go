@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -34,6 +35,10 @@ type Agent struct {
 	// offlineBootstrapTime is when the peer may form an overlay without any member's permission.
 	offlineBootstrapTime time.Time
 
+	// RequireBucketBits sets these.
+	bucketBits uint32
+	onMismatch func(error)
+
 	mu struct {
 		sync.Mutex
 		seedAddresses []string
@@ -45,6 +50,12 @@ type Agent struct {
 func NewAgent(identity *Identity, transport rpc.Transport, getRingAddresses func() []string) *Agent {
 	return &Agent{identity: identity, transport: transport, getRingAddresses: getRingAddresses,
 		offlineBootstrapTime: time.Now().Add(rand.N(maxBootstrapDelay))}
+}
+
+// RequireBucketBits makes each check-in call onMismatch if a majority of the members has other bucket bits. One
+// misconfigured member therefore stops no peer. Call it before the first check-in.
+func (a *Agent) RequireBucketBits(bucketBits int, onMismatch func(error)) {
+	a.bucketBits, a.onMismatch = uint32(bucketBits), onMismatch
 }
 
 // FindSeeds checks in before the peer joins the overlay. If no member answers, it logs that and finds none.
@@ -104,6 +115,7 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 	request.Address, request.FormatLevel = a.transport.Address(), pki.MaxFormatLevel
 	var seedAddresses []string
 	var failures []error
+	mismatchCounts := map[uint32]int{} // by the members' bucket bits
 	for _, address := range addresses {
 		var response enrollmentpb.CheckInResponse
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -116,7 +128,13 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 		a.identity.update(response.RevokedKeys, response.RenewedCertificate)
 		a.identity.raiseFormatLevel(response.FormatLevel)
 		seedAddresses = append(seedAddresses, response.SeedAddresses...)
-		if isSufficient(&response) {
+		if bits := response.BucketBits; bits != 0 && a.bucketBits != 0 && bits != a.bucketBits {
+			if mismatchCounts[bits]++; mismatchCounts[bits] > len(addresses)/2 {
+				a.onMismatch(errkind.Invalid.Errorf("cluster.bucket_bits is %d in this peer's configuration, and %d on a majority of the ring members; "+
+					"the number is fixed when a cluster is created", a.bucketBits, bits))
+				return
+			}
+		} else if isSufficient(&response) {
 			break
 		}
 	}

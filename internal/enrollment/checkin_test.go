@@ -27,6 +27,9 @@ type fixture struct {
 
 var serverAddresses = []string{"server1", "server2", "server3"}
 
+// serverBucketBits misconfigures the member that peers ask first.
+var serverBucketBits = map[string]int{"server1": 10, "server2": 12, "server3": 12}
+
 // certifyingRegistry adds the caller's certificate, which the simulated network does not carry.
 type certifyingRegistry struct {
 	rpc.Registry
@@ -48,7 +51,7 @@ func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 	for _, address := range serverAddresses {
 		identity, transport := f.newNode(address, rpc.RoleRing)
 		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},
-			ServerConfig{Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport)}).Run)
+			ServerConfig{Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
 	}
 	time.Sleep(maxRevocationAge)
 	return f
@@ -106,5 +109,18 @@ func TestOnePeerMayBootstrapAndBecomesTheSeedOfTheOthers(t *testing.T) {
 
 		time.Sleep(2 * bootstrapInterval)
 		require.True(t, second.RequestBootstrap(t.Context()), "after the first peer has failed to answer")
+	})
+}
+
+func TestOnlyAMajorityRefusesBucketBits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for bucketBits, isRefused := range map[int]bool{12: false, 14: true, 10: true} {
+			agent := f.newAgent(fmt.Sprint("peer", bucketBits))
+			var mismatch error
+			agent.RequireBucketBits(bucketBits, func(err error) { mismatch = err })
+			agent.FindSeeds(t.Context())
+			require.Equal(t, isRefused, mismatch != nil, "bucket bits %d: %v", bucketBits, mismatch)
+		}
 	})
 }

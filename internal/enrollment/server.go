@@ -183,7 +183,8 @@ func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request 
 		return nil, err
 	}
 	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)
-	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer)}
+	response := &enrollmentpb.CheckInResponse{FormatLevel: clusterLevel, RenewedCertificate: s.renewIfDue(caller.Certificate, rpc.RolePeer),
+		BucketBits: uint32(s.config.Settings.BucketBits)}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

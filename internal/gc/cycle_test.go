@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -205,5 +206,24 @@ func TestHolderThatMissedSweepDoesNotRestoreGarbage(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, 1, f.countCopies(garbage.hashes[0]))
 		f.requireStored(current.hashes)
+	})
+}
+
+func TestMarkerWithOtherBucketBitsDeletesNoCurrentBlock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		garbage, current := f.saveGarbageAndCurrent()
+		f.extraBucketBits = 2
+		misconfigured := f.Peers[len(f.Peers)-1]
+		misconfigured.Kill()
+		misconfigured.FS = vfs.NewCrashableMem()
+		misconfigured.Start()
+		f.addCollector(misconfigured, 0)
+		for range 100 { // each partition goes to a random peer
+			f.collectGarbage()
+		}
+		for _, hash := range current.hashes {
+			require.GreaterOrEqual(t, f.countCopies(hash), 2, "only the wiped disk's copy may be missing")
+		}
+		f.requireDeleted(garbage.hashes)
 	})
 }

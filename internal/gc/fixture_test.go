@@ -33,6 +33,8 @@ type fixture struct {
 	collectors []*gc.Collector
 	archives   []*archivetest.Peer // see startArchives
 	delay      messageDelay
+	// extraBucketBits misconfigures the peers that start from now on.
+	extraBucketBits int
 
 	// interceptScan, if not nil, runs in place of each ScanRetained of a marker, and must call scan.
 	interceptScan func(peerIndex, partition int, scan func())
@@ -59,24 +61,30 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
 		configure := func(_ int, config *replicationtest.PeerConfig) {
+			config.Replication.BucketBits += f.extraBucketBits
 			config.Cache.FS, config.Replication.Transport = config.Store.FS, delayingTransport{config.Replication.Transport, &f.delay}
 		}
 		f.Cluster = namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention, Configure: configure})
 		f.tree = f.Namespaces[0].Tree
 		for index, peer := range f.Peers {
-			f.archives = append(f.archives, archivetest.Attach(t, peer, func(config *archive.Config) {
-				config.Transport = delayingTransport{config.Transport, &f.delay}
-			}))
-			collector := gc.New(gc.Config{
-				Ring: observedRing{f.Namespaces[index].Tree.Ring, f, index}, GetRetention: f.Namespaces[index].GetRetention,
-				Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
-				Archive: f.archives[index].Service, HasNoData: true,
-			})
-			t.Cleanup(func() { require.NoError(t, collector.Close()) })
-			f.collectors = append(f.collectors, collector)
+			f.addCollector(peer, index)
 		}
 		test(t, f)
 	})
+}
+
+// addCollector gives peer a collector that uses the ring client of the namespace with the given index.
+func (f *fixture) addCollector(peer *replicationtest.Peer, index int) {
+	attached := archivetest.Attach(f.t, peer, func(config *archive.Config) {
+		config.Transport = delayingTransport{config.Transport, &f.delay}
+	})
+	collector := gc.New(gc.Config{
+		Ring: observedRing{f.Namespaces[index].Tree.Ring, f, index}, GetRetention: f.Namespaces[index].GetRetention,
+		Transport: peer.Endpoint, Overlay: peer.Overlay, Blocks: peer.Service, Store: peer.Store, FS: peer.FS, MarkPath: "mark",
+		Archive: attached.Service, HasNoData: true,
+	})
+	f.t.Cleanup(func() { require.NoError(f.t, collector.Close()) })
+	f.archives, f.collectors = append(f.archives, attached), append(f.collectors, collector)
 }
 
 // interceptFirstRemoteScan calls inject before the first scan on a peer other than the coordinator.

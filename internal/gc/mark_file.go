@@ -51,7 +51,11 @@ func writeMarkFile(fileSystem vfs.FS, path string, mark *gcpb.Mark) error {
 }
 
 func (c *Collector) loadMarkFile() {
-	if mark, err := readMarkFile(c.config.FS, c.config.MarkPath); err == nil {
+	mark, err := readMarkFile(c.config.FS, c.config.MarkPath)
+	if bits := int(mark.GetBucketBits()); err == nil && bits != 0 && bits != c.config.Blocks.GetBucketBits() {
+		err = errkind.Invalid.Errorf("it was written with %d bucket bits, but %d are configured", bits, c.config.Blocks.GetBucketBits())
+	}
+	if err == nil {
 		c.lastMark.Store(mark)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		c.config.Logger.Warn("ignoring the last garbage collection mark", "path", c.config.MarkPath, "error", err)

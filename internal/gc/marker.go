@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -108,7 +109,7 @@ func (s *markSender) sendMarks(ctx context.Context, fingerprints []uint64) error
 	group.SetLimit(maxConcurrentDeliveries)
 	for _, subscription := range s.subscriptions {
 		group.Go(func() error {
-			request := &gcpb.AddMarksRequest{Session: subscription.Session, Fingerprints: s.selectBuckets(fingerprints, subscription.Buckets)}
+			request := &gcpb.AddMarksRequest{Session: subscription.Session, Fingerprints: s.selectBuckets(fingerprints, subscription)}
 			s.mu.Lock()
 			hasFailed := s.failedSessions[subscription.Session]
 			s.mu.Unlock()
@@ -127,10 +128,12 @@ func (s *markSender) sendMarks(ctx context.Context, fingerprints []uint64) error
 	return group.Wait()
 }
 
-func (s *markSender) selectBuckets(sorted []uint64, buckets []uint32) (selected []uint64) {
-	for _, bucket := range buckets {
-		position, _ := slices.BinarySearch(sorted, uint64(bucket)<<s.bucketShift)
-		for ; position < len(sorted) && s.getBucket(sorted[position]) == bucket; position++ {
+// selectBuckets uses the subscriber's bucket bits: it sweeps every block of its buckets for which it gets no mark.
+func (s *markSender) selectBuckets(sorted []uint64, subscription *gcpb.Subscription) (selected []uint64) {
+	shift := 64 - cmp.Or(subscription.BucketBits, uint32(s.config.Blocks.GetBucketBits()))
+	for _, bucket := range subscription.Buckets {
+		position, _ := slices.BinarySearch(sorted, uint64(bucket)<<shift)
+		for ; position < len(sorted) && uint32(sorted[position]>>shift) == bucket; position++ {
 			selected = append(selected, sorted[position])
 		}
 	}

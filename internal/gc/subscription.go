@@ -104,7 +104,7 @@ func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pe
 	if pending.cycle == request.Cycle {
 		return pending.subscription // The multicast was delivered twice.
 	}
-	subscription := &gcpb.Subscription{Address: c.config.Transport.Address(), Session: rand.Uint64()}
+	subscription := &gcpb.Subscription{Address: c.config.Transport.Address(), Session: rand.Uint64(), BucketBits: uint32(c.config.Blocks.GetBucketBits())}
 	for number, bucket := range buckets {
 		if bucket.hasOldBlock {
 			subscription.Buckets = append(subscription.Buckets, number)
@@ -156,7 +156,7 @@ func (p *pendingMark) finishMark(request *gcpb.SweepRequest) (_ *gcpb.Mark, fenc
 	if err := p.checkSessionLocked(request.Session); err != nil {
 		return nil, 0, err
 	}
-	mark := &gcpb.Mark{EpochLimit: request.EpochLimit, Buckets: make(map[uint32]*gcpb.Fingerprints, len(p.buckets))}
+	mark := &gcpb.Mark{EpochLimit: request.EpochLimit, BucketBits: p.subscription.BucketBits, Buckets: make(map[uint32]*gcpb.Fingerprints, len(p.buckets))}
 	for number, bucket := range p.buckets {
 		bucket.removeDuplicates()
 		mark.Buckets[number] = &gcpb.Fingerprints{Sorted: slices.Clone(bucket.fingerprints)}

@@ -43,6 +43,8 @@ type process struct {
 	metrics     *prometheus.Registry
 	routes      *http.ServeMux // of the metrics address
 	phase       atomic.Pointer[string]
+	// abort stops the node, and makes Run return the error.
+	abort func(error)
 
 	// installFaultHook sets these.
 	readWallClock func() time.Time
@@ -69,14 +71,21 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer) error {
 	slog.SetDefault(logger)
 	p := &process{config: config, credentials: credentials, logger: logger, metrics: prometheus.NewRegistry(), routes: http.NewServeMux()}
 
+	stopContext := ctx
+	ctx, p.abort = context.WithCancelCause(ctx)
+	defer p.abort(nil)
+
 	p.installFaultHook()
 	startHeapTuner()
 	p.setPhase("starting")
 	if err = p.start(ctx); err == nil {
 		p.setPhase(phaseReady)
 		<-ctx.Done()
-	} else if ctx.Err() != nil {
+	}
+	if stopContext.Err() != nil {
 		err = nil
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
 	p.setPhase("stopping")
 	return errors.Join(err, p.stop())

@@ -20,6 +20,7 @@ const (
 
 func (p *peer) createOverlayNode() {
 	p.agent = enrollment.NewAgent(p.identity, p.endpoint, p.addresses.getRingAddresses)
+	p.agent.RequireBucketBits(p.config.Cluster.BucketBits, p.abort)
 	p.overlay = overlay.New(overlay.Config{
 		Self: overlay.Contact{ID: overlay.HashID(p.credentials.GetPublicKey()), Name: p.credentials.Name, Address: p.config.Address,
 			Zone: p.config.Peer.Zone, Machine: cmp.Or(p.config.Peer.Machine, getMachineID())},
@@ -41,7 +42,9 @@ func getMachineID() string {
 
 func (p *peer) joinOverlay(ctx context.Context) error {
 	p.setPhase("joining the overlay")
-	p.agent.FindSeeds(ctx)
+	if p.agent.FindSeeds(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if err := p.overlay.Join(ctx); err != nil {
 		return err
 	}

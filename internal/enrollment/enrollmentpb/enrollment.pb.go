@@ -401,6 +401,7 @@ type CheckInResponse struct {
 	MayBootstrap       bool                   `protobuf:"varint,4,opt,name=may_bootstrap,json=mayBootstrap,proto3" json:"may_bootstrap,omitempty"`
 	RenewedCertificate []byte                 `protobuf:"bytes,5,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
 	FormatLevel        uint32                 `protobuf:"varint,6,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"` // as in EnrollResponse
+	BucketBits         uint32                 `protobuf:"varint,7,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`    // the member's setting; absent from an earlier release
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -477,6 +478,13 @@ func (x *CheckInResponse) GetFormatLevel() uint32 {
 	return 0
 }
 
+func (x *CheckInResponse) GetBucketBits() uint32 {
+	if x != nil {
+		return x.BucketBits
+	}
+	return 0
+}
+
 var File_internal_enrollment_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
@@ -511,7 +519,7 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\ris_in_overlay\x18\x02 \x01(\bR\visInOverlay\x126\n" +
 	"\x17is_requesting_bootstrap\x18\x03 \x01(\bR\x15isRequestingBootstrap\x12!\n" +
-	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\"\xf3\x01\n" +
+	"\fformat_level\x18\x04 \x01(\rR\vformatLevel\"\x94\x02\n" +
 	"\x0fCheckInResponse\x12!\n" +
 	"\frevoked_keys\x18\x01 \x03(\fR\vrevokedKeys\x12\x1d\n" +
 	"\n" +
@@ -519,7 +527,9 @@ const file_internal_enrollment_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0eseed_addresses\x18\x03 \x03(\tR\rseedAddresses\x12#\n" +
 	"\rmay_bootstrap\x18\x04 \x01(\bR\fmayBootstrap\x12/\n" +
 	"\x13renewed_certificate\x18\x05 \x01(\fR\x12renewedCertificate\x12!\n" +
-	"\fformat_level\x18\x06 \x01(\rR\vformatLevelB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
+	"\fformat_level\x18\x06 \x01(\rR\vformatLevel\x12\x1f\n" +
+	"\vbucket_bits\x18\a \x01(\rR\n" +
+	"bucketBitsB;Z9github.com/pumalo/pumalo/internal/enrollment/enrollmentpbb\x06proto3"
 
 var (
 	file_internal_enrollment_enrollmentpb_enrollment_proto_rawDescOnce sync.Once

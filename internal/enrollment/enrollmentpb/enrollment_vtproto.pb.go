@@ -382,6 +382,11 @@ func (m *CheckInResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketBits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketBits))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.FormatLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
 		i--
@@ -594,6 +599,9 @@ func (m *CheckInResponse) SizeVT() (n int) {
 	}
 	if m.FormatLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
+	}
+	if m.BucketBits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketBits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1647,6 +1655,25 @@ func (m *CheckInResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2729,6 +2756,25 @@ func (m *CheckInResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -186,6 +186,7 @@ type Subscription struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"` // random; a peer that has lost received marks no longer knows it
 	Buckets       []uint32               `protobuf:"varint,3,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	BucketBits    uint32                 `protobuf:"varint,4,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"` // with which the subscriber numbers them; absent from an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *Subscription) GetBuckets() []uint32 {
 		return x.Buckets
 	}
 	return nil
+}
+
+func (x *Subscription) GetBucketBits() uint32 {
+	if x != nil {
+		return x.BucketBits
+	}
+	return 0
 }
 
 type MarkRequest struct {
@@ -744,7 +752,8 @@ type Mark struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	EpochLimit    uint32                   `protobuf:"varint,1,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	Buckets       map[uint32]*Fingerprints `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RingId        uint64                   `protobuf:"fixed64,3,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"` // of the ring whose versions were marked
+	RingId        uint64                   `protobuf:"fixed64,3,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"`            // of the ring whose versions were marked
+	BucketBits    uint32                   `protobuf:"varint,4,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"` // absent from an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +805,13 @@ func (x *Mark) GetBuckets() map[uint32]*Fingerprints {
 func (x *Mark) GetRingId() uint64 {
 	if x != nil {
 		return x.RingId
+	}
+	return 0
+}
+
+func (x *Mark) GetBucketBits() uint32 {
+	if x != nil {
+		return x.BucketBits
 	}
 	return 0
 }
@@ -995,11 +1011,13 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"blockCount\x88\x01\x01\x123\n" +
 	"\x13oldest_upload_epoch\x18\x03 \x01(\rH\x01R\x11oldestUploadEpoch\x88\x01\x01B\x0e\n" +
 	"\f_block_countB\x16\n" +
-	"\x14_oldest_upload_epoch\"\\\n" +
+	"\x14_oldest_upload_epoch\"}\n" +
 	"\fSubscription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x18\n" +
-	"\abuckets\x18\x03 \x03(\rR\abuckets\"\x84\x02\n" +
+	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x1f\n" +
+	"\vbucket_bits\x18\x04 \x01(\rR\n" +
+	"bucketBits\"\x84\x02\n" +
 	"\vMarkRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
@@ -1037,12 +1055,14 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05waits\x18\x02 \x01(\bR\x05waits\"%\n" +
 	"\rErasureDemand\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"\xcd\x01\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"\xee\x01\n" +
 	"\x04Mark\x12\x1f\n" +
 	"\vepoch_limit\x18\x01 \x01(\rR\n" +
 	"epochLimit\x126\n" +
 	"\abuckets\x18\x02 \x03(\v2\x1c.pumalo.gc.Mark.BucketsEntryR\abuckets\x12\x17\n" +
-	"\aring_id\x18\x03 \x01(\x06R\x06ringId\x1aS\n" +
+	"\aring_id\x18\x03 \x01(\x06R\x06ringId\x12\x1f\n" +
+	"\vbucket_bits\x18\x04 \x01(\rR\n" +
+	"bucketBits\x1aS\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.pumalo.gc.FingerprintsR\x05value:\x028\x01\"&\n" +

@@ -189,6 +189,11 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketBits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketBits))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Buckets) > 0 {
 		var pksize2 int
 		for _, num := range m.Buckets {
@@ -701,6 +706,11 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketBits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketBits))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RingId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RingId))
@@ -943,6 +953,9 @@ func (m *Subscription) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.BucketBits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketBits))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1137,6 +1150,9 @@ func (m *Mark) SizeVT() (n int) {
 	}
 	if m.RingId != 0 {
 		n += 9
+	}
+	if m.BucketBits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketBits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1668,6 +1684,25 @@ func (m *Subscription) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Buckets", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3006,6 +3041,25 @@ func (m *Mark) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RingId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3921,6 +3975,25 @@ func (m *Subscription) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Buckets", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5253,6 +5326,25 @@ func (m *Mark) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RingId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketBits", wireType)
+			}
+			m.BucketBits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketBits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
