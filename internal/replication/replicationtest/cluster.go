@@ -76,6 +76,8 @@ type Peer struct {
 	address string
 }
 
+const creationTimeout, creationRetryDelay = 2 * time.Minute, 100 * time.Millisecond
+
 // Start starts the peers and, if there are at least three, creates the buckets.
 func Start(t testing.TB, options Options) *Cluster {
 	c := &Cluster{Network: options.Network, t: t, options: options, registeredNames: map[string]bool{}}
@@ -91,9 +93,19 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.AddPeer()
 	}
 	if options.PeerCount >= replication.CopyCount {
-		require.NoError(t, c.Peers[0].Service.LoadLocations(t.Context()))
+		c.createBuckets()
 	}
 	return c
+}
+
+// createBuckets repeats LoadLocations as a node does, because on the real clock a stall of a second fails one attempt.
+func (c *Cluster) createBuckets() {
+	for deadline := time.Now().Add(creationTimeout); ; time.Sleep(creationRetryDelay) {
+		if err := c.Peers[0].Service.LoadLocations(c.t.Context()); err == nil || time.Now().After(deadline) {
+			require.NoError(c.t, err)
+			return
+		}
+	}
 }
 
 // AddPeer starts a new peer with an empty disk.

@@ -9,11 +9,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/test/robustness/history"
 )
 
 // pinnedGenerationCount is the number of generations that are read in a pinned mount before its last reads.
 const pinnedGenerationCount = 16
+
+// unmountTimeout is what a client with the default timeout allows.
+const unmountTimeout = client.DefaultTimeout
 
 var errNotMounted = errors.New("the pinned mount is gone")
 
@@ -82,14 +86,23 @@ func (w *worker) readPinnedMount(mounted pinnedMount, key string) {
 }
 
 func (w *worker) removePinnedMount(mounted pinnedMount) error {
-	_ = w.client.UnmountPinned(w.ctx, mounted.mountPoint) // the removal fails if the mount remains
-	return os.Remove(mounted.mountPoint)
+	unmountErr := w.client.UnmountPinned(w.ctx, mounted.mountPoint) // It also fails if nothing was mounted.
+	if err := os.Remove(mounted.mountPoint); err != nil {
+		return errors.Join(unmountErr, err)
+	}
+	return nil
 }
 
+// removePinnedMounts repeats an unmount that has timed out. All clients unmount at once, and a peer serves them in turn.
 func (w *worker) removePinnedMounts() (err error) {
 	_, remaining := w.pinnedMounts.drawItem(history.Infinity)
+	deadline := time.Now().Add(unmountTimeout)
 	for _, mounted := range remaining {
-		err = errors.Join(err, w.removePinnedMount(mounted))
+		removalErr := w.removePinnedMount(mounted)
+		for errors.Is(removalErr, client.ErrOutcomeUnknown) && time.Now().Before(deadline) {
+			removalErr = w.removePinnedMount(mounted)
+		}
+		err = errors.Join(err, removalErr)
 	}
 	return err
 }
