@@ -40,6 +40,8 @@ const (
 	retention = 40 * time.Second
 	// shortTimeout makes calls end with an unknown outcome during a fault, rather than wait for its end.
 	shortTimeout = time.Second
+
+	faultFreeDuration = 15 * time.Second
 )
 
 var (
@@ -59,6 +61,22 @@ type run struct {
 }
 
 func TestRandomFaults(t *testing.T) {
+	runWithTraffic(t, func(injector *faults.Injector) error {
+		return injector.Run(t.Context(), selectFaults(t, injector.Random), time.Now().Add(*durationFlag))
+	})
+}
+
+func TestTrafficWithoutFaults(t *testing.T) {
+	operations := runWithTraffic(t, func(*faults.Injector) error {
+		time.Sleep(faultFreeDuration)
+		return nil
+	})
+	for _, operation := range operations {
+		require.NotContains(t, verdict.FaultOnlyCodes, operation.ErrorCode, "%s", operation)
+	}
+}
+
+func runWithTraffic(t *testing.T, injectFaults func(*faults.Injector) error) []*history.Operation {
 	r := startRun(t)
 	recorder, err := history.NewRecorder(r.evidenceDirectory, "faults", new(history.Clock))
 	require.NoError(t, err)
@@ -68,7 +86,7 @@ func TestRandomFaults(t *testing.T) {
 
 	clientPIDs, stopTraffic := r.startTraffic()
 	injector.ClientPIDs = clientPIDs
-	assert.NoError(t, injector.Run(t.Context(), selectFaults(t, injector.Random), time.Now().Add(*durationFlag)))
+	assert.NoError(t, injectFaults(&injector))
 	assert.NoError(t, recorder.Close())
 	stopTraffic()
 
@@ -81,6 +99,7 @@ func TestRandomFaults(t *testing.T) {
 	report := verdict.Check(operations, r.evidenceDirectory)
 	t.Logf("\n%s%v", report, injector.CountEvents())
 	assert.Zero(t, len(report.Violations), "violation count")
+	return operations
 }
 
 func startRun(t *testing.T) *run {

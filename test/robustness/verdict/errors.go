@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,25 @@ func checkErrors(operations []*history.Operation) (details []string) {
 		case code == "ESTALE" && isReplacedTwice(operation, removalsByKey[operation.Key]):
 		default:
 			details = append(details, code+": "+operation.String())
+		}
+	}
+	return details
+}
+
+// FaultOnlyCodes are those of outageCodes that no timeout of a client explains.
+var FaultOnlyCodes = []string{"EIO", "ENOSPC", "ErrNoSpace"}
+
+// faultAftermath is how long the effects of a fault may last: the mount's timeout, which exceeds a lock's expiry.
+const faultAftermath = 30 * time.Second
+
+// checkErrorsHaveFaults rejects FaultOnlyCodes unless a fault was in progress or had just ended. It applies only to a
+// history whose faults are recorded.
+func checkErrorsHaveFaults(operations []*history.Operation, faults timeline) (details []string) {
+	for _, operation := range operations {
+		start := cmp.Or(operation.Since, operation.Call) - faultAftermath
+		isNear := func(fault *history.Operation) bool { return fault.Call <= operation.Return && fault.Return >= start }
+		if len(faults) > 0 && slices.Contains(FaultOnlyCodes, operation.ErrorCode) && !slices.ContainsFunc(faults, isNear) {
+			details = append(details, operation.ErrorCode+": "+operation.String())
 		}
 	}
 	return details

@@ -41,6 +41,7 @@ func Check(operations []*history.Operation, evidenceDirectory string) Report {
 		{"P2: refused saves are kept", checkRefusedSaves(operations, faults)},
 		{"P2: one line of versions", checkVersionLines(operations)},
 		{"P3: valid content and documented errors", checkErrors(operations)},
+		{"no failure without a fault", checkErrorsHaveFaults(operations, faults)},
 		{"P3: descriptors keep their version", checkDescriptors(operations)},
 		{"P3: pinned reads", checkPinnedReads(operations)},
 		{"P1, P3: a task sees the tree of its start", checkTaskViews(operations)},

@@ -206,6 +206,14 @@ func TestEachViolationIsDetected(t *testing.T) {
 	}
 }
 
+func TestIOErrorNeedsARecentFault(t *testing.T) {
+	fault := operation{Kind: history.Fault, Nodes: []string{"peer2"}, Call: time.Minute, Return: 2 * time.Minute}
+	for call, violationCount := range map[time.Duration]int{time.Second: 1, 90 * time.Second: 0, 149 * time.Second: 0, 151 * time.Second: 1} {
+		sequence := []operation{fault, {Kind: history.Read, Outcome: history.Failed, ErrorCode: "EIO", Call: call}}
+		require.Len(t, checkSequence(t, sequence), violationCount, "call at %s", call)
+	}
+}
+
 func TestIncompleteHistoryIsRejected(t *testing.T) {
 	require.Contains(t, Check(nil, t.TempDir()).String(), "no change was acknowledged")
 	require.Contains(t, Check([]*operation{new(withOutcome(create, history.Succeeded))}, t.TempDir()).String(), "no audit")
