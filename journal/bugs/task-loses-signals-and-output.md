@@ -1,0 +1,10 @@
+# A task lost its ignored signals, and a killed task its output
+
+- **Status:** fixed
+- **Rank:** 3
+- **Found by:** an independent tester (a model)
+- **Test:** `TestSignalEndsATaskThatWaitsForItsPeer`, `TestKilledTaskKeepsItsOutput` in test/tasks
+
+Go's runtime replaces the inherited signal dispositions, and a killed writer publishes nothing. `run` now restores the dispositions and the mask, and names such as `*.out` have the log rule. See [task views](../task-views.md).
+
+Cost: the program must keep its symbol table.
