@@ -38,6 +38,7 @@ func (fs *fileSystem) Fsync(interrupt <-chan struct{}, input *fuse.FsyncIn) fuse
 func (r *request) countSave(handleID uint64, acknowledge func() error) error {
 	handle := r.fs.files.get(handleID)
 	previous := handle.GetState().Node.Pointer
+	r.finishPartialAppend(handle, false)
 	err := acknowledge()
 	if handle.GetState().Node.Pointer != previous {
 		r.recordActivity(activity.Change, 0)
@@ -52,7 +53,9 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 			fs.pastFiles.remove(input.Fh).unpin()
 			return nil
 		}
-		err := fs.files.remove(input.Fh).Release(r)
+		handle := fs.files.remove(input.Fh)
+		r.finishPartialAppend(handle, true)
+		err := handle.Release(r)
 		if attributes := &r.inode.attributes; attributes.hasOpenTimeout.Load() && !r.inode.file.IsOpen() {
 			attributes.hasOpenTimeout.Store(false)
 			fs.kernel.InodeNotify(r.inode.nodeID, -1, 0)

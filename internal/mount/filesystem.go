@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/activity"
@@ -48,6 +49,8 @@ type fileSystem struct {
 	// rootAttributes are those that the root directory had last.
 	rootAttributes atomic.Pointer[fuse.Attr]
 
+	partialAppendBytes *semaphore.Weighted
+
 	failures *prometheus.CounterVec
 
 	watches         watchState
@@ -57,7 +60,7 @@ type fileSystem struct {
 func newFileSystem(config Config) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
-		threads: otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
+		threads: otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}), partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 	}
 	fs.lifetime, fs.endLifetime = context.WithCancel(context.Background())
 	root := &inode{kind: currentDirectory, identity: id.RootIdentity}

@@ -56,6 +56,7 @@ type inode struct {
 	content contentState
 
 	readahead  readahead
+	appends    appendState
 	attributes fileAttributes
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
 	isPolled atomic.Bool

@@ -18,19 +18,26 @@ const maxCopyBytes = 1 << 30
 func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), fs.serveSave(interrupt, &input.InHeader, "write", func(r *request) error {
 		r.recordActivity(activity.Write, len(data))
-		mode, caller := openfile.WriteMapped, openfile.Caller{}
-		if input.WriteFlags&fuse.WRITE_CACHE == 0 {
-			if mode, caller = openfile.WriteAtOffset, r.getCaller(); input.Flags&unix.O_APPEND != 0 {
-				mode = openfile.WriteAppending
-			}
-		}
 		handle := fs.files.get(input.Fh)
-		err := handle.Write(r, caller, data, int64(input.Offset), mode)
-		if err == nil && handle.Caching == openfile.BypassPages && input.Flags&unix.O_DSYNC != 0 {
-			return handle.Sync(r, caller) // The kernel sends no FSYNC after a write that bypasses its pages.
+		switch {
+		case input.WriteFlags&fuse.WRITE_CACHE != 0:
+			return handle.Write(r, openfile.Caller{}, data, int64(input.Offset), openfile.WriteMapped)
+		case input.Flags&unix.O_APPEND != 0:
+			return r.append(handle, input, data)
 		}
-		return err
+		if err := handle.Write(r, r.getCaller(), data, int64(input.Offset), openfile.WriteAtOffset); err != nil {
+			return err
+		}
+		return r.syncAfterWrite(handle, input)
 	})
+}
+
+// syncAfterWrite implements O_SYNC for a write that bypasses the page cache, after which the kernel sends no FSYNC.
+func (r *request) syncAfterWrite(handle *openfile.Handle, input *fuse.WriteIn) error {
+	if handle.Caching == openfile.BypassPages && input.Flags&unix.O_DSYNC != 0 {
+		return handle.Sync(r, r.getCaller())
+	}
+	return nil
 }
 
 // Fallocate implements fuse.RawFileSystem. It reserves no space, since blocks are placed by their content.

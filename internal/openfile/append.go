@@ -17,7 +17,7 @@ import (
 
 // Appends are live: they are committed within about a second, onto whatever version is current. Their offset is known
 // only then, so a read of them commits them first, unless that is slow.
-// Everything in this file that is not exported needs fileGroup.editMu.
+// Except for the exported methods and invalidateReaderPages, everything in this file needs fileGroup.editMu.
 
 const (
 	appendDelay = time.Second
@@ -57,30 +57,6 @@ func (b *appendBuffer) getLength() int {
 	return len(b.data)
 }
 
-// kernelSize is what is known of the size at which the kernel appends. It does not refresh that size first.
-type kernelSize struct {
-	// isOutdated reports that the size may be any from minimum on. Otherwise it is that of the view.
-	isOutdated bool
-	minimum    int64
-}
-
-func (k *kernelSize) mayEqual(offset, viewSize int64) bool {
-	return offset == viewSize || (k.isOutdated && offset >= k.minimum)
-}
-
-func (k *kernelSize) recordMove(previousSize, nextSize int64) {
-	if k.isOutdated {
-		previousSize = k.minimum
-	} else if previousSize == nextSize {
-		return
-	}
-	*k = kernelSize{isOutdated: true, minimum: min(previousSize, nextSize)}
-}
-
-func (k *kernelSize) recordAppend(offset, viewSize, length int64) {
-	*k = kernelSize{isOutdated: offset != viewSize, minimum: min(offset, viewSize) + length}
-}
-
 // Write writes data, which it does not retain.
 func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset int64, mode WriteMode) error {
 	if mode == WriteMapped {
@@ -93,12 +69,28 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	switch {
 	case h.Caching == BypassPages:
 		f.invalidateReaderPages(min(offset, actualOffset))
-	case err != nil, actualOffset != offset:
-		// The kernel has cached bytes that were refused, or put them at an outdated size. It may hold those pages locked
-		// until this call returns.
+	case err != nil, actualOffset != offset, mode == WriteAppending:
+		// The kernel has cached bytes that were refused, or whose offset is not final because O_APPEND was set after the
+		// open. It may hold those pages locked until this call returns.
 		go f.table.Kernel.InvalidatePages(f.ID, min(offset, actualOffset))
 	}
 	return err
+}
+
+// CheckAppend fails if an append of byteCount bytes is known to fail.
+func (h *Handle) CheckAppend(ctx context.Context, byteCount int64) error {
+	h.file.group.editMu.Lock()
+	defer h.file.group.editMu.Unlock()
+	return cmp.Or(h.failure, h.checkQuota(ctx, byteCount))
+}
+
+// AppendOrFail appends data whose call has already returned. An error becomes the handle's failure.
+func (h *Handle) AppendOrFail(ctx context.Context, caller Caller, data []byte, offset int64) {
+	if err := h.Write(ctx, caller, data, offset, WriteAppending); err != nil {
+		h.file.group.editMu.Lock()
+		defer h.file.group.editMu.Unlock()
+		h.failure = cmp.Or(h.failure, classifyFailure(err))
+	}
 }
 
 // invalidateReaderPages drops the cached pages from offset on, which a write has bypassed.
@@ -119,18 +111,31 @@ func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset
 	if h.failure != nil {
 		return offset, h.failure
 	}
+	// A logger's truncation or allocation must not turn its later appends into unsaved writes.
+	if changes := h.changes; mode == WriteAppending && changes != nil && slices.Contains(changes.writerIDs, writer.id) && h.isLive(writer) {
+		if err := f.saveUnlessAbandoned(ctx, changes); err != nil {
+			return offset, err
+		}
+	}
 	state, _ := f.getView()
-	isAppend := (mode == WriteAppending && f.kernelSize.mayEqual(offset, state.Size)) ||
-		(mode == WriteAtOffset && h.isLog && h.changes == nil && (offset == h.logOffset || offset == state.Size))
-	if !isAppend {
+	if mode != WriteAppending && (!h.isLog || h.changes != nil || (offset != h.logOffset && offset != state.Size)) {
 		return offset, h.writeAt(ctx, writer, data, offset)
 	}
-	f.kernelSize.recordAppend(offset, state.Size, length)
-	h.logOffset = offset + length
+	h.logOffset, f.hasOutdatedSize = offset+length, f.hasOutdatedSize || offset != state.Size
 	if h.changes != nil || h.isDiscardingWrites() {
 		return state.Size, h.writeAt(ctx, writer, data, state.Size)
 	}
 	return state.Size, h.append(ctx, writer, data)
+}
+
+// isLive reports whether the handle is a logger's, whose changes are published without waiting for a close. A program
+// that only rewrites a file through a descriptor with O_APPEND, or does so under a lock, makes one version.
+func (h *Handle) isLive(writer *process) bool {
+	if h.isLog || (h.intent.Appends && h.rule == namespace.RuleLog) {
+		return true
+	}
+	guards, _ := h.findGuards(writer, byteRange{})
+	return h.hasAppended && !slices.ContainsFunc(guards, func(lock *heldLock) bool { return lock.identity == h.file.GetIdentity() })
 }
 
 // Truncate sets the size of the file.
@@ -139,16 +144,14 @@ func (h *Handle) Truncate(ctx context.Context, caller Caller, size int64) error 
 	defer h.file.group.editMu.Unlock()
 	change := newTruncation(ctx, size)
 	change.writer = writer
-	if err := h.modify(ctx, change); err != nil {
+	if err := h.modify(ctx, change); err != nil || size > 0 || !h.isLive(writer) {
 		return err
 	}
-	h.file.kernelSize = kernelSize{}
-	return nil
+	return h.file.restartLog(ctx, h)
 }
 
 // truncateAtOpen is not a write, so that the opener's close of a duplicate does not publish it.
 func (h *Handle) truncateAtOpen(ctx context.Context) error {
-	h.file.kernelSize = kernelSize{}
 	return h.modify(ctx, newTruncation(ctx, 0))
 }
 
@@ -188,6 +191,7 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	pending := f.appends
 	pending.data, pending.author = append(pending.data, data...), author{writer, h.credentials}
 	pending.handles, pending.writerIDs = appendMissing(pending.handles, h), appendMissing(pending.writerIDs, writer.id)
+	h.hasAppended = true
 	t.countAppendBytes(len(data))
 	f.recordModification(h.credentials)
 	return nil

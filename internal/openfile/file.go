@@ -103,7 +103,8 @@ type openState struct {
 	upload     *sharedUpload
 	changeSets []*changeSet
 	appends    *appendBuffer
-	kernelSize kernelSize
+	// hasOutdatedSize reports that the size in the kernel has differed from that of the view.
+	hasOutdatedSize bool
 	// modeAfterWrites is the mode that a chmod has set since the last write, or zero.
 	modeAfterWrites uint32
 }

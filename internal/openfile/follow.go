@@ -140,7 +140,7 @@ func (t *Table) isExtension(ctx context.Context, previous, next tree.Node) bool 
 // sees the new attributes, which it asks for before each read. The caller holds editMu.
 func (f *File) announceMove(previous State) {
 	f.table.mu.Lock()
-	f.kernelSize.recordMove(previous.Size, f.state.Size)
+	f.hasOutdatedSize = f.hasOutdatedSize || previous.Size != f.state.Size
 	if !f.hasHandleLocked((*Handle).isReadable) {
 		f.cache = cacheOutdated
 	}

@@ -91,6 +91,8 @@ type Handle struct {
 	changes       *changeSet
 	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change.
 	logOffset int64
+	// hasAppended reports a write that has gone to the File's appendBuffer.
+	hasAppended bool
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.
 	failure error
 	// isFailureUnlisted reports that failure has discarded the handle's new file, and that no conflict says so yet.
@@ -216,7 +218,7 @@ func (h *Handle) remove() {
 		t.mu.Unlock()
 		return
 	}
-	isCacheOutdated := closed.state.HasUnsavedContent || closed.kernelSize.isOutdated
+	isCacheOutdated := closed.state.HasUnsavedContent || closed.hasOutdatedSize
 	if f.openState = nil; isCacheOutdated {
 		f.cache = cacheOutdated
 	}

@@ -168,7 +168,7 @@ func (o *opening) addHandle(ctx context.Context, name Name) error {
 		t.Kernel.ResetPages(f.ID, state.Size)
 	}
 	o.recordOpen(name, state.Node)
-	if o.intent.Writes && !o.intent.Reads && (o.intent.Appends || o.isLog) {
+	if o.intent.Writes && (o.intent.Appends || (o.isLog && (!o.intent.Reads || t.Kernel.CanMapDirectHandles()))) {
 		o.Caching = BypassPages // An append's offset is known only once it is committed.
 	}
 	// This saves a small file's READ. No page can be locked or hold a local write.
@@ -226,9 +226,6 @@ func (o *opening) attachHandle(ctx context.Context) (cache cacheState, isOnlyHan
 func (f *File) startOpenStateLocked(node tree.Node) {
 	opened := &openState{state: NewState(node)}
 	opened.state.InodeNumber = f.inodeNumber
-	if f.cache == cacheOutdated {
-		opened.kernelSize = kernelSize{isOutdated: true, minimum: opened.state.Size}
-	}
 	opened.unpin = f.table.Namespace.PinOpenVersion(&namespace.OpenVersion{
 		GetVersion: func() id.Version {
 			f.table.mu.Lock()
@@ -263,6 +260,12 @@ func (o *opening) isDisturbedByTruncation(other *Handle) bool {
 
 // beginWriting sets the base of a writable handle, and truncates the file. The caller holds editMu.
 func (o *opening) beginWriting(ctx context.Context) error {
+	// Another user's appends are part of the version that this open sees, so their commit must not make it stale.
+	if pending := o.file.appends; pending != nil && !o.isUnchecked && pending.author.credentials.UID != o.credentials.UID {
+		if err := o.file.settleAppends(ctx); err != nil {
+			return err
+		}
+	}
 	state, _ := o.file.getView()
 	o.base, o.logOffset = namespace.GetBase(state.Node), state.Size
 	if o.current.Exists() && o.base != namespace.GetBase(o.current) && !o.isUnchecked {

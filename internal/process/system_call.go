@@ -1,6 +1,7 @@
 package process
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,8 @@ import (
 
 const (
 	maxBlockingPolls = 100
+	// maxSegmentCount is IOV_MAX.
+	maxSegmentCount = 1024
 	// runningText is the system call of a thread that is not blocked.
 	runningText = "running\n"
 )
@@ -44,9 +47,56 @@ func ReadSystemCall(threadID uint32) string {
 	return text
 }
 
-func parseSystemCall(systemCall string) (number int, arguments [3]uint64, err error) {
-	_, err = fmt.Sscan(systemCall, &number, &arguments[0], &arguments[1], &arguments[2])
+func parseSystemCall(systemCall string) (number int, arguments [6]uint64, err error) {
+	_, err = fmt.Sscan(systemCall, &number, &arguments[0], &arguments[1], &arguments[2], &arguments[3], &arguments[4], &arguments[5])
 	return number, arguments, err
+}
+
+// WriteCall is a call of write or one of its variants.
+type WriteCall struct {
+	// Text is the result of ReadSystemCall.
+	Text string
+	// Length is the number of bytes that the call asks to write, or zero if that is unknown.
+	Length     int64
+	IsVectored bool
+	// Flags is the last argument of pwritev2.
+	Flags uint64
+}
+
+// ReadWriteCall describes the write in which the thread waits for the mount. It can block like ReadOrigin.
+func ReadWriteCall(threadID uint32) WriteCall {
+	call := WriteCall{Text: ReadSystemCall(threadID)}
+	number, arguments, err := parseSystemCall(call.Text)
+	if err != nil {
+		return call
+	}
+	switch number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		call.Length = int64(arguments[2])
+	case unix.SYS_PWRITEV2:
+		call.Flags = arguments[5]
+		fallthrough
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV:
+		call.Length, call.IsVectored = readVectorLength(threadID, uintptr(arguments[1]), int(min(arguments[2], maxSegmentCount))), true
+	}
+	return call
+}
+
+// readVectorLength returns the sum of the lengths in the thread's array of iovec at address, or zero.
+func readVectorLength(threadID uint32, address uintptr, segmentCount int) (length int64) {
+	const segmentSize, lengthOffset = 16, 8
+	vector := make([]byte, segmentCount*segmentSize)
+	if len(vector) == 0 {
+		return 0
+	}
+	local, remote := []unix.Iovec{{Base: &vector[0], Len: uint64(len(vector))}}, []unix.RemoteIovec{{Base: address, Len: len(vector)}}
+	if _, err := unix.ProcessVMReadv(int(threadID), local, remote, 0); err != nil {
+		return 0
+	}
+	for segment := range slices.Chunk(vector, segmentSize) {
+		length += int64(binary.NativeEndian.Uint64(segment[lengthOffset:]))
+	}
+	return length
 }
 
 // HasLeftSystemCall reports whether the thread is provably gone, or blocked elsewhere than in systemCall.

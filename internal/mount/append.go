@@ -1,0 +1,120 @@
+package mount
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
+)
+
+// The kernel sends one write call as several WRITE requests if it is large, has many segments or goes through the page
+// cache. No request says that another follows, so the call's length comes from /proc. The requests of an append are joined
+// before they reach package openfile, because another workstation's append could commit between them.
+
+const (
+	// maxPartialAppendBytes limits the memory of the calls that are being joined. A longer call is split.
+	maxPartialAppendBytes = 128 << 20
+	// minSplitBytes is the size of the smallest request that is full: it has one byte in each page.
+	minSplitBytes = 256
+)
+
+// partialAppend is the requests of a write call that have arrived so far. The kernel has been told that they succeeded.
+type partialAppend struct {
+	handle     *openfile.Handle
+	caller     openfile.Caller
+	systemCall string
+	offset     int64
+	// The capacity of data is the length of the call.
+	data []byte
+}
+
+// appendState has the partial append of an inode, on which the kernel runs one append at a time.
+type appendState struct {
+	mu      sync.Mutex
+	partial atomic.Pointer[partialAppend] // changes under mu
+	// reservedBytes is the share of fileSystem.partialAppendBytes that partial holds.
+	reservedBytes int64
+}
+
+// append serves a WRITE on a descriptor with O_APPEND.
+func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []byte) error {
+	state, offset := &r.inode.appends, int64(input.Offset)
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	if p := state.partial.Load(); p != nil && p.handle == handle && p.caller.ThreadID == r.caller.Pid && p.offset+int64(len(p.data)) == offset {
+		if len(p.data)+len(data) < cap(p.data) {
+			p.data = append(p.data, data...)
+			return nil
+		}
+		// After an error the call returns the length of p.data, which therefore stays.
+		defer r.releaseAppendBytesLocked()
+		if err := handle.Write(r, p.caller, append(p.data, data...), p.offset, openfile.WriteAppending); err != nil {
+			return err
+		}
+		state.partial.Store(nil)
+		return r.syncAfterWrite(handle, input)
+	}
+	r.writePartialAppendLocked()
+	mode := openfile.WriteAppending
+	isFull := handle.Caching != openfile.BypassPages || len(data) > fusechannel.MaxTransferBytes-os.Getpagesize()
+	if isFull || len(data) >= minSplitBytes || offset != handle.GetState().Size {
+		switch call := process.ReadWriteCall(r.caller.Pid); {
+		case call.Flags&unix.RWF_NOAPPEND != 0:
+			mode = openfile.WriteAtOffset
+		case call.Length > int64(len(data)) && (isFull || call.IsVectored):
+			return r.beginPartialAppendLocked(handle, call, data, offset)
+		}
+	}
+	if err := handle.Write(r, r.getCaller(), data, offset, mode); err != nil {
+		return err
+	}
+	return r.syncAfterWrite(handle, input)
+}
+
+func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process.WriteCall, data []byte, offset int64) error {
+	state, length := &r.inode.appends, min(call.Length, maxPartialAppendBytes)
+	if err := handle.CheckAppend(r, length); err != nil {
+		return err
+	}
+	if !r.fs.partialAppendBytes.TryAcquire(length) {
+		if err := r.fs.partialAppendBytes.Acquire(r, length); err != nil {
+			return err
+		}
+	}
+	state.partial.Store(&partialAppend{handle, r.getCaller(), call.Text, offset, append(make([]byte, 0, length), data...)})
+	state.reservedBytes = length
+	return nil
+}
+
+func (r *request) releaseAppendBytesLocked() {
+	r.fs.partialAppendBytes.Release(r.inode.appends.reservedBytes)
+	r.inode.appends.reservedBytes = 0
+}
+
+// writePartialAppendLocked passes on the bytes of a call that has ended early, as after a fault in its buffer.
+func (r *request) writePartialAppendLocked() {
+	if p := r.inode.appends.partial.Swap(nil); p != nil {
+		p.handle.AppendOrFail(r, p.caller, p.data, p.offset)
+		r.releaseAppendBytesLocked()
+	}
+}
+
+// finishPartialAppend precedes a close, sync or release of handle. It leaves a call alone that is still running.
+func (r *request) finishPartialAppend(handle *openfile.Handle, isRelease bool) {
+	state := &r.inode.appends
+	if p := state.partial.Load(); p == nil || p.handle != handle {
+		return // mu is held during another handle's slow write.
+	}
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	if p := state.partial.Load(); p != nil && p.handle == handle &&
+		(isRelease || p.caller.ThreadID == r.caller.Pid || process.HasLeftSystemCall(p.caller.ThreadID, p.systemCall)) {
+		r.writePartialAppendLocked()
+	}
+}
