@@ -206,8 +206,14 @@ func (l *Log) detachSegments(count int) (removeFiles func() error) {
 	detached := l.segments[:count]
 	l.segments = l.segments[count:]
 	return func() error {
-		for _, obsolete := range detached {
-			if err := l.fs.Remove(l.getSegmentPath(obsolete.number)); err != nil {
+		// The newest goes first, durably. Open then ignores whatever a crash leaves before the gap, which need not be
+		// a valid start of a log.
+		for i, obsolete := range slices.Backward(detached) {
+			err := l.fs.Remove(l.getSegmentPath(obsolete.number))
+			if err == nil && i == len(detached)-1 {
+				err = atomicfile.SyncDirectory(l.fs, l.directory)
+			}
+			if err != nil {
 				return err
 			}
 		}

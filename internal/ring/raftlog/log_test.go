@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
 )
@@ -164,4 +166,34 @@ func FuzzOpen(f *testing.F) {
 			require.ErrorIs(t, err, errkind.Corrupt)
 		}
 	})
+}
+
+func TestInterruptedTruncationLeavesAValidLog(t *testing.T) {
+	for removalCount := range 3 {
+		fs := vfs.NewMem()
+		// The second segment replaces entries of the first, as on a restarted former leader.
+		for i, entries := range [][]*raftpb.Entry{newEntries(1, 1, 10), newEntries(2, 6, 10), newEntries(2, 16, 10)} {
+			require.NoError(t, mustOpen(t, fs).Append(entries, State{Term: min(uint64(i)+1, 2)}))
+		}
+		remainingCount := removalCount
+		log := mustOpen(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpRemove {
+				return nil
+			} else if remainingCount--; remainingCount < 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		require.Equal(t, removalCount < 2, log.Truncate(20)() != nil)
+		require.EqualValues(t, 25, mustOpen(t, fs).GetLast().Index, "removalCount %d", removalCount)
+	}
+}
+
+func TestDamagedSegmentAfterAGapDeletesNothing(t *testing.T) {
+	fs, log := writeSegments(t)
+	require.NoError(t, atomicfile.WriteUnsynced(fs, log.getSegmentPath(9), []byte("damaged")))
+	_, err := Open(fs, testDirectory)
+	require.ErrorIs(t, err, errkind.Corrupt)
+	require.NoError(t, fs.Remove(log.getSegmentPath(9)))
+	require.EqualValues(t, 30, mustOpen(t, fs).GetLast().Index)
 }

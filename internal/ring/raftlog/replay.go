@@ -45,14 +45,15 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 			obsoleteCount = i // a crash undid the removal of the segments before the gap
 		}
 	}
-	for i, number := range numbers {
-		if i < obsoleteCount {
-			err = fs.Remove(l.getSegmentPath(number))
-		} else {
-			err = l.replaySegment(number, i == len(numbers)-1)
-		}
-		if err != nil {
+	for _, number := range numbers[obsoleteCount:] {
+		if err := l.replaySegment(number, number == numbers[len(numbers)-1]); err != nil {
 			return nil, fmt.Errorf("log segment %s: %w", l.getSegmentPath(number), err)
+		}
+	}
+	// Only a valid log after the gap proves that these are obsolete.
+	for _, number := range numbers[:obsoleteCount] {
+		if err := fs.Remove(l.getSegmentPath(number)); err != nil {
+			return nil, err
 		}
 	}
 	return l, atomicfile.SyncDirectory(fs, directory)
