@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,7 @@ with "pumalo join". With --backup, recreate an existing cluster's ring on a new 
 				return err
 			}
 			defer backup.Close()
+			defer context.AfterFunc(command.Context(), func() { _ = backup.Close() })() // ends the read
 			return options.reportSetup(env, rpc.RoleRing, addBackupHint(node.CreateFromBackup(options.configPath, config, options.name, backup)))
 		}
 		if err := config.ValidateRetention(*retention); err != nil {

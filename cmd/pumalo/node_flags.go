@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -58,9 +60,22 @@ func newRunCommand(env *environment, role rpc.Role) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return node.Run(command.Context(), config, env.stderr)
+		if err = node.Run(command.Context(), config, env.stderr); errors.Is(err, node.ErrRingReplaced) && command.Context().Err() == nil {
+			slog.Warn("restarting", "error", err)
+			return errors.Join(err, restartProcess())
+		}
+		return err
 	}
 	return command
+}
+
+// restartProcess keeps the process ID, so it needs no service manager. It returns only after a failure.
+func restartProcess() error {
+	path, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(path, os.Args, os.Environ())
 }
 
 // setupOptions are the flags that init and join share.

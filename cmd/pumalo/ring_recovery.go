@@ -22,7 +22,8 @@ func newRingBackupCommand(env *environment) *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the ring's state and the certificate authority",
 		Long: `Write every pointer, its history, the snapshots and the enrollments to FILE, while commits continue. FILE holds the
-certificate authority's key, so keep it secret. It holds no file content: "pumalo export" copies that.`,
+certificate authority's key, so keep it secret. It holds no file content: "pumalo export" copies that.
+The snapshot "ring-backup" keeps the tree of the newest backup on the peers, however old that gets.`,
 		Example: "  pumalo ring backup /backup/pumalo-ring.backup",
 		Args:    requireArguments(1, 1),
 	}
@@ -58,7 +59,7 @@ the file.`,
 		Args:    requireArguments(1, 1),
 	}
 	loadConfig := addConfigFlag(command, rpc.RoleRing)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
@@ -72,6 +73,7 @@ the file.`,
 				return err
 			}
 			defer file.Close()
+			defer context.AfterFunc(command.Context(), func() { _ = file.Close() })() // ends the read
 			backup = file
 		}
 		if err := node.RestoreMember(config, backup); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -31,6 +32,7 @@ const (
 type Agent struct {
 	identity         *Identity
 	transport        rpc.Transport
+	ring             pointer.Ring
 	getRingAddresses func() []string
 	// offlineBootstrapTime is when the peer may form an overlay without any member's permission.
 	offlineBootstrapTime time.Time
@@ -47,8 +49,8 @@ type Agent struct {
 }
 
 // NewAgent returns an Agent that has not checked in yet.
-func NewAgent(identity *Identity, transport rpc.Transport, getRingAddresses func() []string) *Agent {
-	return &Agent{identity: identity, transport: transport, getRingAddresses: getRingAddresses,
+func NewAgent(identity *Identity, transport rpc.Transport, ring pointer.Ring, getRingAddresses func() []string) *Agent {
+	return &Agent{identity: identity, transport: transport, ring: ring, getRingAddresses: getRingAddresses,
 		offlineBootstrapTime: time.Now().Add(rand.N(maxBootstrapDelay))}
 }
 
@@ -84,12 +86,17 @@ func (a *Agent) Run(ctx context.Context) {
 		if !isFirst {
 			rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 		}
+		var lastResponse *enrollmentpb.CheckInResponse
 		a.checkIn(ctx, &enrollmentpb.CheckInRequest{IsInOverlay: true}, addresses, func(response *enrollmentpb.CheckInResponse) bool {
+			lastResponse = response
 			if response.IsCurrent {
 				interval = checkInInterval
 			}
 			return response.IsCurrent && !isFirst
 		})
+		if lastResponse != nil && repeatRevocations(ctx, a.ring, a.identity.Credentials.ListRevokedKeys(), lastResponse.RevokedKeys) != nil {
+			interval = checkInRetryInterval
+		}
 		if a.identity.Credentials.GetFormatLevel() < pki.MaxFormatLevel && levelInterval < interval {
 			interval, levelInterval = levelInterval, 2*levelInterval
 		}

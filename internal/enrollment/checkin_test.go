@@ -69,7 +69,7 @@ func (f *fixture) newNode(name string, role rpc.Role) (*Identity, rpc.Transport)
 
 func (f *fixture) newAgent(name string) *Agent {
 	identity, transport := f.newNode(name, rpc.RolePeer)
-	return NewAgent(identity, transport, func() []string { return serverAddresses })
+	return NewAgent(identity, transport, f.ring.NewClient(transport), func() []string { return serverAddresses })
 }
 
 func (f *fixture) startTask(task func(context.Context)) {

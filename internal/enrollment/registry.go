@@ -89,12 +89,58 @@ func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{
-		{Action: pointer.DeleteRecord, Key: enrolledPrefix + name, ExpectedRevision: records[0].Revision},
-		{Key: getRevocationKey(node.PublicKey), Value: records[0].Value, ExpectedRevision: pointer.AnyRevision},
+	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: planRevocation(node, records[0])})
+	return err
+}
+
+// planRevocation returns the writes that revoke node, whose enrollment is record.
+func planRevocation(node Node, record pointer.Record) []pointer.RecordWrite {
+	return []pointer.RecordWrite{
+		{Action: pointer.DeleteRecord, Key: record.Key, ExpectedRevision: record.Revision},
+		{Key: getRevocationKey(node.PublicKey), Value: record.Value, ExpectedRevision: pointer.AnyRevision},
 		{Action: pointer.DeleteRecord, Key: getNodeLevelKey(node.PublicKey), ExpectedRevision: pointer.AnyRevision},
-		{Action: pointer.DeleteRecord, Key: lostPrefix + name, ExpectedRevision: pointer.AnyRevision},
-	}})
+		{Action: pointer.DeleteRecord, Key: lostPrefix + node.Name, ExpectedRevision: pointer.AnyRevision},
+	}
+}
+
+// repeatRevocations revokes those of knownKeys that listedKeys lacks and the ring has lost in a restore or recovery.
+func repeatRevocations(ctx context.Context, ring pointer.Ring, knownKeys, listedKeys [][]byte) error {
+	missingKeys := map[string]bool{}
+	for _, key := range knownKeys {
+		missingKeys[string(key)] = true
+	}
+	for _, key := range listedKeys {
+		delete(missingKeys, string(key))
+	}
+	if len(missingKeys) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	revoked, err := listNodeRecords(ctx, ring, true)
+	for _, node := range revoked {
+		delete(missingKeys, string(node.PublicKey))
+	}
+	if err != nil || len(missingKeys) == 0 {
+		return err
+	}
+	records, err := ring.ListRecords(ctx, enrolledPrefix, false)
+	if err != nil {
+		return err
+	}
+	var writes []pointer.RecordWrite
+	for _, record := range records {
+		if node, _ := decodeNode(record, false); missingKeys[string(node.PublicKey)] {
+			writes = append(writes, planRevocation(node, record)...)
+			delete(missingKeys, string(node.PublicKey))
+		}
+	}
+	for key := range missingKeys { // These were enrolled after the backup, and registerNode may record them meanwhile.
+		value, _ := (&enrollmentpb.Enrollment{PublicKey: []byte(key)}).MarshalVT() // generated marshalers do not fail
+		writes = append(writes, pointer.RecordWrite{Key: getRevocationKey([]byte(key)), Value: value},
+			pointer.RecordWrite{Action: pointer.CheckRecord, Key: getNodeLevelKey([]byte(key))})
+	}
+	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: writes})
 	return err
 }
 

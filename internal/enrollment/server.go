@@ -92,6 +92,9 @@ func (s *Server) refreshRevocations(ctx context.Context) error {
 		keys[index] = node.PublicKey
 	}
 	s.config.Identity.update(keys, nil)
+	if err := repeatRevocations(ctx, s.config.Ring, s.config.Identity.Credentials.ListRevokedKeys(), keys); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.refreshTime = startTime

@@ -61,6 +61,8 @@ func checkSnapshotName(name string) error {
 	switch {
 	case !hasSnapshotNameSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %q must start with a letter or digit, and have at most 63 letters, digits and . _ + : -", name)
+	case snapshotKeyPrefix+name == pointer.BackupSnapshotKey:
+		return errkind.Invalid.Errorf("snapshot name %q is reserved for `pumalo ring backup`", name)
 	case getKeyword(name) != "" || isTimeSyntax(name):
 		return errkind.Invalid.Errorf("snapshot name %[1]q would be read as a time; add a prefix, as in review-%[1]s", name)
 	}

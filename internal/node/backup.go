@@ -3,22 +3,35 @@ package node
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
 	"github.com/pumalo/pumalo/internal/ring"
 )
 
 // backupMagic ends with the format version. docs/formats/backup.md describes the file.
 const backupMagic = "pumalo-backup 1\n"
+
+const (
+	maxBackupAttempts = 4  // a ring of seven tolerates three damaged members
+	maxSymbolicLinks  = 40 // as in Linux
+)
 
 // backupHeader precedes its own CRC-32 and the ring's archive.
 type backupHeader struct {
@@ -45,23 +58,75 @@ func readBackupHeader(backup io.Reader) (*backupHeader, error) {
 	return &header, nil
 }
 
-// WriteBackup saves the ring's state and the authority's key at path, which a failure leaves unchanged.
-// It also copies the bytes to progress.
+// WriteBackup saves the ring's state and the authority's key at path, where a failure leaves a complete backup or none.
+// It follows a symbolic link, and also copies the bytes to progress. A snapshot then retains the backup's tree.
 func (a *Administrator) WriteBackup(ctx context.Context, path string, progress io.Writer) error {
-	if existing, err := os.Open(path); err == nil {
-		_, err = readBackupHeader(existing)
-		if _ = existing.Close(); err != nil {
-			return errkind.Exists.Errorf("%s exists and is not an earlier backup", path)
-		}
-	}
 	header := backupHeader{Magic: [len(backupMagic)]byte([]byte(backupMagic)), AuthorityKeySeed: [ed25519.SeedSize]byte(a.authority.Key.Seed()),
 		BucketBits: uint8(a.config.Cluster.BucketBits), AllowSameMachine: a.config.Cluster.AllowSameMachine}
-	return atomicfile.WriteStream(path, 0o600, func(output io.Writer) error {
-		if _, err := output.Write(header.encode()); err != nil {
+	if err := checkBackupPath(path, &header); err != nil {
+		return err
+	}
+	var index id.CommitIndex
+	writeFile := func(output io.Writer) (err error) {
+		if _, err = output.Write(header.encode()); err == nil {
+			index, err = a.Ring.Backup(ctx, io.MultiWriter(output, progress))
+		}
+		return err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		err := atomicfile.WriteStream(resolveSymbolicLinks(path), 0o600, writeFile)
+		if err == nil {
+			break
+		}
+		// A leader that finds its state damaged steps down, and another member then has an intact one.
+		if kind := errkind.Of(err); kind != errkind.Corrupt && kind != errkind.Unavailable && kind != errkind.Canceled || attemptCount == maxBackupAttempts || ctx.Err() != nil {
 			return err
 		}
-		return a.Ring.Backup(ctx, io.MultiWriter(output, progress))
-	})
+	}
+	if err := history.MoveBackupSnapshot(ctx, a.Ring, cmp.Or(index, a.Ring.GetObservedIndex())); err != nil {
+		return fmt.Errorf("the backup is written, but its tree is retained only for the retention period: %w", err)
+	}
+	return nil
+}
+
+// checkBackupPath fails unless path is unused, or has an earlier backup of the cluster that header describes.
+func checkBackupPath(path string, header *backupHeader) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	var existing *backupHeader
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		existing, _ = readBackupHeader(file)
+	}
+	if existing == nil {
+		return errkind.Exists.Errorf("%s exists and is not an earlier backup", path)
+	} else if existing.AuthorityKeySeed != header.AuthorityKeySeed {
+		return errkind.Exists.Errorf("%s is a backup of another cluster", path)
+	}
+	return nil
+}
+
+// resolveSymbolicLinks returns the path to which the last component of path leads, even if that does not exist.
+func resolveSymbolicLinks(path string) string {
+	for range maxSymbolicLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if directory, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = directory + target // filepath.Join would misread ".." after a link to a directory.
+		}
+		path = target
+	}
+	directory, name := filepath.Split(path)
+	if resolved, err := filepath.EvalSymlinks(directory); err == nil {
+		return filepath.Join(resolved, name)
+	}
+	return path
 }
 
 // CreateFromBackup is CreateInitialNode for the only member of a ring that has the state, authority and settings of backup.
@@ -103,5 +168,5 @@ func bootstrapSingleMemberRing(config *Config, bootstrapRing func(ring.Config) e
 	if err != nil {
 		return err
 	}
-	return changeStoppedMember(config, credentials.Name, []enrollment.RingMember{{Name: credentials.Name, Address: config.Address}}, bootstrapRing)
+	return changeStoppedMember(config, credentials, []enrollment.RingMember{{Name: credentials.Name, Address: config.Address}}, bootstrapRing)
 }

@@ -25,6 +25,12 @@ func (p *process) startMember() error {
 	if err != nil {
 		return err
 	}
+	if err = checkDataAuthority(p.config, p.credentials); err == nil {
+		err = recordDataAuthority(p.config, p.credentials)
+	}
+	if err != nil {
+		return err
+	}
 	// A member with an empty directory needs only the others' addresses.
 	var seeds []enrollment.RingMember
 	for _, address := range p.addresses.getRingAddresses() {

@@ -35,6 +35,9 @@ const (
 	addressInUseRetryInterval = 20 * time.Millisecond
 )
 
+// ErrRingReplaced ends Run of a peer that may have versions in memory which the ring has lost. A new process can start at once.
+var ErrRingReplaced = errors.New("a restore or recovery has replaced the ring")
+
 // process holds what ring members and peers have in common.
 type process struct {
 	config      *Config
@@ -130,10 +133,12 @@ func (p *process) start(ctx context.Context) (err error) {
 		leaseClock = lease.ReadBootTime
 	}
 	var outageTimeout time.Duration
+	var onRingReplaced func()
 	if p.config.Peer != nil {
 		outageTimeout = cmp.Or(time.Duration(p.config.Peer.Timeout), namespace.DefaultTimeout)
+		onRingReplaced = func() { p.abort(ErrRingReplaced) }
 	}
-	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(),
+	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(), OnRingReplaced: onRingReplaced,
 		OnMembersChanged: p.addresses.setRingAddresses, LeaseClock: leaseClock, OutageTimeout: outageTimeout, Logger: p.logger, Metrics: p.metrics})
 	p.addCleanup(func() error { p.ring.Close(); return nil })
 

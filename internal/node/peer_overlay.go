@@ -19,7 +19,7 @@ const (
 )
 
 func (p *peer) createOverlayNode() {
-	p.agent = enrollment.NewAgent(p.identity, p.endpoint, p.addresses.getRingAddresses)
+	p.agent = enrollment.NewAgent(p.identity, p.endpoint, p.ring, p.addresses.getRingAddresses)
 	p.agent.RequireBucketBits(p.config.Cluster.BucketBits, p.abort)
 	p.overlay = overlay.New(overlay.Config{
 		Self: overlay.Contact{ID: overlay.HashID(p.credentials.GetPublicKey()), Name: p.credentials.Name, Address: p.config.Address,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"time"
 
@@ -34,28 +35,47 @@ func createNode(configPath string, config *Config, name string, authority *pki.A
 			return errkind.Exists.Errorf("%s exists, so this machine already has such a node", path)
 		}
 	}
-	// The step that most often lacks permission comes first, and is undone if the ring cannot be created.
-	if err := config.Save(configPath); err != nil {
-		return err
-	}
-	if config.Ring != nil {
-		if err := changeStoppedMember(resolved, name, resolved.RingMembers, bootstrapRing); err != nil {
-			return errors.Join(err, os.Remove(configPath))
-		}
-	} else {
+	if config.Ring == nil {
 		authority = nil
+	} else {
+		// The step that most often lacks permission is tried first, and undone so that an interrupted restore can be repeated.
+		if err = config.Save(configPath); err == nil {
+			err = os.Remove(configPath)
+		}
+		if err == nil {
+			err = changeStoppedMember(resolved, credentials, resolved.RingMembers, bootstrapRing)
+		}
+	}
+	if err == nil {
+		err = config.Save(configPath)
+	}
+	if err != nil {
+		return err
 	}
 	return saveCredentials(resolved.CredentialsDirectory, credentials, authority)
 }
 
 // changeStoppedMember runs change on the data directory of a ring member, which it keeps from starting meanwhile.
-func changeStoppedMember(config *Config, name string, members []enrollment.RingMember, change func(ring.Config) error) error {
+func changeStoppedMember(config *Config, credentials *pki.Credentials, members []enrollment.RingMember, change func(ring.Config) error) error {
 	lock, err := lockDirectory(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return change(newRingConfig(config, name, members))
+	endpoint, err := rpc.Listen(rpc.Config{Credentials: credentials})
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	ringConfig := newRingConfig(config, credentials.Name, members)
+	ringConfig.Transport, ringConfig.PreviousAddresses = endpoint, loadAddressBook(config, slog.New(slog.DiscardHandler)).getRingAddresses()
+	if err = checkDataAuthority(config, credentials); err == nil {
+		err = change(ringConfig)
+	}
+	if err != nil {
+		return err
+	}
+	return recordDataAuthority(config, credentials)
 }
 
 // saveCredentials also saves authority, unless that is nil.
@@ -99,7 +119,8 @@ func Join(ctx context.Context, configPath string, config *Config, name string, t
 		return err
 	}
 	defer lock.Close()
-	if existing, err := pki.LoadCredentials(directory); err == nil {
+	existing, err := pki.LoadCredentials(directory)
+	if err == nil {
 		if !existing.GetAuthorityKey().Equal(token.Credentials.GetAuthorityKey()) {
 			return errkind.Exists.Errorf("%s holds the credentials of another cluster than the token's", directory)
 		} else if existing.Name != name {
@@ -119,6 +140,10 @@ func Join(ctx context.Context, configPath string, config *Config, name string, t
 	result, err := enrollment.Enroll(ctx, token, name, key)
 	if err != nil {
 		return err
+	}
+	if existing != nil { // Revocations are permanent, and the format level never falls.
+		result.Credentials.AddRevokedKeys(existing.ListRevokedKeys())
+		result.Credentials.RaiseFormatLevel(existing.GetFormatLevel())
 	}
 	if err := saveCredentials(directory, result.Credentials, result.Authority); err != nil || !isNew {
 		return err

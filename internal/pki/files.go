@@ -89,9 +89,19 @@ func LoadNodeKey(directory string) (ed25519.PrivateKey, error) {
 	return readKey[ed25519.PrivateKey](nodeKeyFile, directory, x509.ParsePKCS8PrivateKey)
 }
 
+// SaveAuthorityPublicKey writes the public key of the cluster's authority into directory.
+func (c *Credentials) SaveAuthorityPublicKey(directory string) error {
+	return writeKey(authorityPublicKeyFile, directory, c.authorityKey, x509.MarshalPKIXPublicKey)
+}
+
+// LoadAuthorityPublicKey reads what Credentials.SaveAuthorityPublicKey wrote.
+func LoadAuthorityPublicKey(directory string) (ed25519.PublicKey, error) {
+	return readKey[ed25519.PublicKey](authorityPublicKeyFile, directory, x509.ParsePKIXPublicKey)
+}
+
 // Save writes the credentials into directory, readable by the owner only.
 func (c *Credentials) Save(directory string) error {
-	if err := writeKey(authorityPublicKeyFile, directory, c.authorityKey, x509.MarshalPKIXPublicKey); err != nil {
+	if err := c.SaveAuthorityPublicKey(directory); err != nil {
 		return err
 	}
 	if err := SaveNodeKey(directory, c.key); err != nil {
@@ -105,7 +115,7 @@ func (c *Credentials) Save(directory string) error {
 
 // LoadCredentials reads what Credentials.Save wrote.
 func LoadCredentials(directory string) (*Credentials, error) {
-	authorityKey, err := readKey[ed25519.PublicKey](authorityPublicKeyFile, directory, x509.ParsePKIXPublicKey)
+	authorityKey, err := LoadAuthorityPublicKey(directory)
 	if err != nil {
 		return nil, err
 	}

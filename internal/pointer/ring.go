@@ -88,6 +88,9 @@ type Ring interface {
 	// GetRingID returns a number that a restore or recovery changes, or zero before the ring's first answer. It makes
 	// no network call.
 	GetRingID() uint64
+	// GetRestoredIndex returns the commit index at which the last restore or recovery started this ring, or zero. It
+	// exceeds every index of a lost commit. It makes no network call.
+	GetRestoredIndex() id.CommitIndex
 
 	// AdvanceEpoch moves the ring from epoch expected to the next, or fails with errkind.Stale.
 	AdvanceEpoch(ctx context.Context, expected id.Epoch) (Commit, error)

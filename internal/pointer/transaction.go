@@ -101,6 +101,9 @@ func (r Record) CheckFormatVersion(actual, supported int) error {
 // held.
 const RetentionHoldKey = "gc/lease"
 
+// BackupSnapshotKey is the key of the snapshot that retains the tree of the newest ring backup.
+const BackupSnapshotKey = "snapshot/ring-backup"
+
 // RecordAction selects what a RecordWrite does after its revision matched.
 type RecordAction uint8
 

@@ -10,18 +10,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/raftlog"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/state"
 )
-
-// membershipVersionGap makes the membership of a restored ring newer than any that its clients have seen.
-const membershipVersionGap = 1 << 20
 
 // Initialize prepares the empty directory of one of config.InitialMembers, once, when the cluster is created. Every
 // initial member must be given the same members and retention. It does not use config.Transport.
@@ -43,13 +42,16 @@ func Restore(config Config, backup io.Reader) error {
 		if err := ringclient.ReadBackup(backup, directory.writeIncomingFile); err != nil {
 			return err
 		}
-		return reassignIncomingState(config, directory, func(*state.Store) error { return nil })
+		return reassignIncomingState(config, directory, func(store *state.Store) error {
+			store.PinBackupTree()
+			return nil
+		})
 	})
 }
 
 // Recover turns the directory of a stopped member into that of a new ring whose only member it is, with everything in
 // its log. It is the last resort after a majority of the disks is lost, and loses the commits that never reached this
-// member. The other members then join with empty directories.
+// member. The other members then join with empty directories. The member's address is that in config.InitialMembers.
 func Recover(config Config) error {
 	config.applyDefaults()
 	directory, err := lockDataDirectory(config)
@@ -63,32 +65,38 @@ func Recover(config Config) error {
 	if !directory.contains(stateDirectory) {
 		return errkind.NotFound.Errorf("%s holds no ring state to recover from", config.Directory)
 	}
-	log, err := raftlog.Open(config.FS, directory.getPath(logDirectory))
-	if err != nil {
+	config.InitialMembers = slices.DeleteFunc(slices.Clone(config.InitialMembers), func(member Member) bool { return member.Name != config.Name })
+	if err := checkInitialMembers(config); err != nil {
 		return err
 	}
 	return bootstrapRing(config, directory, func(directory *dataDirectory) error {
-		self, err := copyStateToIncoming(config, directory)
-		if err != nil {
+		if err := copyStateToIncoming(config, directory); err != nil {
 			return err
 		}
-		config.InitialMembers = []Member{self}
-		return reassignIncomingState(config, directory, func(store *state.Store) error { return applyWholeLog(log, store) })
+		return reassignIncomingState(config, directory, func(store *state.Store) error {
+			log, err := openLog(config, directory)
+			if err != nil {
+				return err
+			}
+			return applyWholeLog(log, store)
+		})
 	})
 }
 
-func copyStateToIncoming(config Config, directory *dataDirectory) (self Member, err error) {
+func copyStateToIncoming(config Config, directory *dataDirectory) error {
 	store, err := state.Open(newStateConfig(config, directory, stateDirectory))
 	if err != nil {
-		return Member{}, err
+		return err
 	}
 	defer store.Close()
-	member := store.GetMembership().FindByName(config.Name)
-	if member == nil {
-		return Member{}, errkind.Invalid.Errorf("%s was removed from the ring; recover from another member", config.Name)
+	if store.GetMembership().FindByName(config.Name) == nil {
+		return errkind.Invalid.Errorf("%s was removed from the ring; recover from another member", config.Name)
 	}
 	path := directory.getPath(incomingDirectory)
-	return Member{member.Name, member.Address}, errors.Join(config.FS.RemoveAll(path), store.WriteCheckpoint(context.Background(), path))
+	if err = config.FS.RemoveAll(path); err == nil {
+		_, err = store.WriteCheckpoint(context.Background(), path)
+	}
+	return err
 }
 
 func applyWholeLog(log *raftlog.Log, store *state.Store) error {
@@ -110,8 +118,15 @@ func reassignIncomingState(config Config, directory *dataDirectory, prepare func
 	if err != nil {
 		return err
 	}
-	if err = prepare(store); err == nil {
-		err = store.Reassign(context.Background(), newMembership(config.InitialMembers, store.GetMembership(), store.GetSummary().Applied.Index))
+	if err = checkMembersStopped(config, store.GetMembership()); err == nil {
+		err = prepare(store)
+	}
+	if err == nil {
+		var now time.Time
+		if len(config.InitialMembers) == 1 {
+			now = config.Now()
+		}
+		err = store.Reassign(context.Background(), newMembership(config.InitialMembers, store.GetMembership(), store.GetSummary().Applied.Index), now)
 	}
 	return errors.Join(err, store.Close())
 }
@@ -145,6 +160,9 @@ func bootstrapRing(config Config, directory *dataDirectory, produceState func(*d
 	if err = opened.log.Append(nil, logState); err == nil {
 		err = opened.markFile.write(newMark(opened.log))
 	}
+	if err == nil {
+		err = errors.Join(config.FS.RemoveAll(directory.getPath(supersededFileName)), atomicfile.SyncDirectory(config.FS, config.Directory))
+	}
 	return errors.Join(err, opened.close())
 }
 
@@ -173,7 +191,7 @@ func newMembership(initialMembers []Member, predecessor *ringpb.Membership, logI
 	}
 	membership := &ringpb.Membership{ClusterId: hash.Sum64(), Version: 1, NextMemberId: uint64(len(initialMembers)) + 1}
 	if predecessor != nil {
-		membership.Version = predecessor.Version + membershipVersionGap
+		membership.Version = predecessor.Version + ringpb.MembershipVersionGap
 	}
 	for i, member := range initialMembers {
 		membership.Members = append(membership.Members, &ringpb.Member{Id: uint64(i) + 1, Name: member.Name, Address: member.Address})

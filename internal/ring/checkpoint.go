@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -73,21 +75,46 @@ func (r *replica) openCheckpoint(ctx context.Context, _ *ringpb.Empty) (*ringpb.
 	defer cancel()
 	defer context.AfterFunc(r.lifetime, cancel)()
 
+	r.waitForTick(ctx)
 	checkpointID, logIndex := rand.Uint64(), r.store.GetSummary().Applied.Index
-	files, err := r.writeCheckpoint(ctx, r.getCheckpointPath(checkpointID))
+	files, commitIndex, err := r.writeCheckpoint(ctx, r.getCheckpointPath(checkpointID))
 	if err == nil {
 		err = r.checkpoints.add(checkpointID, &checkpoint{files: files, logIndex: logIndex, lastUseTime: time.Now()})
 	}
 	if err != nil {
 		r.removeCheckpointFiles(checkpointID)
-		return nil, fmt.Errorf("create a checkpoint on ring member %s: %w", r.config.Name, err)
+		return nil, fmt.Errorf("create a checkpoint on ring member %s: %w", r.config.Name, r.handleDamage(err))
 	}
-	return &ringpb.Checkpoint{Id: checkpointID, Files: files}, nil
+	return &ringpb.Checkpoint{Id: checkpointID, Files: files, CommitIndex: uint64(commitIndex)}, nil
 }
 
-func (r *replica) writeCheckpoint(ctx context.Context, path string) ([]*ringpb.CheckpointFile, error) {
-	if err := r.store.WriteCheckpoint(ctx, path); err != nil {
-		return nil, err
+// waitForTick has a leader apply an entry with the present time, so that a restore knows the tree at each earlier time.
+func (r *replica) waitForTick(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maintenanceInterval)
+	defer cancel()
+	r.mutex.Lock()
+	lastIndex := r.status.last.Index
+	r.mutex.Unlock()
+	for r.requestTick(); r.role.Load().isLeader && r.store.GetSummary().Applied.Index <= lastIndex; {
+		if !goroutine.Sleep(ctx, tickPollInterval) {
+			return
+		}
+	}
+}
+
+// handleDamage returns err, and if that proves the state damaged, has the member fetch another. A single voter has no
+// other, and keeps serving from memory so that the files can be exported.
+func (r *replica) handleDamage(err error) error {
+	if isDamage(err) && len(r.store.GetMembership().ListVoters()) > 1 {
+		r.stop(err)
+	}
+	return err
+}
+
+func (r *replica) writeCheckpoint(ctx context.Context, path string) ([]*ringpb.CheckpointFile, id.CommitIndex, error) {
+	commitIndex, err := r.store.WriteCheckpoint(ctx, path)
+	if err != nil {
+		return nil, 0, err
 	}
 	names, err := r.config.FS.List(path)
 	slices.Sort(names)
@@ -95,14 +122,14 @@ func (r *replica) writeCheckpoint(ctx context.Context, path string) ([]*ringpb.C
 	for _, name := range names {
 		info, err := r.config.FS.Stat(r.config.FS.PathJoin(path, name))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		files = append(files, &ringpb.CheckpointFile{Name: name, Size: info.Size()})
 	}
-	return files, err
+	return files, commitIndex, err
 }
 
-func (r *replica) readCheckpoint(_ context.Context, request *ringpb.ChunkRequest) (*ringpb.Chunk, error) {
+func (r *replica) readCheckpoint(ctx context.Context, request *ringpb.ChunkRequest) (*ringpb.Chunk, error) {
 	source, err := r.checkpoints.findFile(request)
 	if err != nil {
 		return nil, err
@@ -110,7 +137,13 @@ func (r *replica) readCheckpoint(_ context.Context, request *ringpb.ChunkRequest
 	if request.Offset < 0 || request.Offset >= source.Size {
 		return nil, errkind.Invalid.Errorf("offset %d is outside checkpoint file %s of %d bytes", request.Offset, source.Name, source.Size)
 	}
-	file, err := r.config.FS.Open(r.config.FS.PathJoin(r.getCheckpointPath(request.CheckpointId), source.Name))
+	path := r.config.FS.PathJoin(r.getCheckpointPath(request.CheckpointId), source.Name)
+	if request.Offset == 0 { // Nothing else reads a table whose pointers are in memory.
+		if err := r.store.VerifyCheckpointFile(ctx, path); err != nil {
+			return nil, fmt.Errorf("ring member %s: %w", r.config.Name, r.handleDamage(err))
+		}
+	}
+	file, err := r.config.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}

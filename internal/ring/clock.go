@@ -10,6 +10,10 @@ import (
 // maxClockSampleAge is how long another member's clock counts after its last message.
 const maxClockSampleAge = 5 * time.Second
 
+// maxElapsedStep bounds the elapsed time of one entry. A longer interval is an outage, such as a pause of the leader, in
+// which no client could renew a lock or pin.
+const maxElapsedStep = 2 * time.Second
+
 // clockSample is another member's wall clock. A delayed message makes it early, never late.
 type clockSample struct {
 	unixNano    int64
@@ -54,7 +58,7 @@ func (c *commitClock) advance(medianUnixNano int64) (unixNano, elapsedNanosecond
 	now := time.Now()
 	interval := int64(now.Sub(c.stampTime))
 	c.stampTime = now
-	c.elapsedNanoseconds += interval
+	c.elapsedNanoseconds += min(interval, int64(maxElapsedStep))
 	c.unixNano = max(medianUnixNano, c.unixNano+interval/2+1)
 	return c.unixNano, c.elapsedNanoseconds
 }

@@ -36,6 +36,9 @@ type Config struct {
 	// InitialMembers are the members of a new ring for Initialize and Restore. For Start they are the members that an empty
 	// directory asks for admission.
 	InitialMembers []Member
+	// PreviousAddresses are where Restore and Recover look for running members, besides the addresses in the state. They do
+	// so only with a Transport.
+	PreviousAddresses []string
 
 	// AllowsInSyncSets reports whether no release that ignores in-sync sets can run on this member again. Nil means true.
 	AllowsInSyncSets func() bool

@@ -20,6 +20,7 @@ const (
 	receivedDirectory    = "received"    // a complete state that replaces stateDirectory
 	checkpointsDirectory = "checkpoints" // states that are being sent
 	registersDirectory   = "registers"   // see package seal
+	supersededFileName   = "superseded"  // exists once a restore or recovery has replaced this ring
 	sealFileName         = "seal"
 	damagedSuffix        = ".damaged" // the last log or state that was found damaged
 )

@@ -106,7 +106,7 @@ func (r *replica) excludeMember(gate *commitGate, exclusion insync.Exclusion) {
 			r.mutex.Unlock()
 		}
 	}()
-	if r.server.witness.ExcludeMember(ctx, r.clusterID, exclusion) {
+	if r.server.witness.ExcludeMember(ctx, r.clusterID, exclusion, r.server.selector) {
 		r.metrics.exclusions.Inc()
 		r.mutex.Lock()
 		defer r.unlockAndSend()

@@ -2,6 +2,9 @@ package ring
 
 import (
 	"context"
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/ring/lease"
@@ -23,6 +26,7 @@ type leadership struct {
 	nextSet   *ringpb.InSyncSet     // for the next entry, if one is due
 
 	activeConfirmation, nextConfirmation *confirmation
+	confirmationCount                    uint64 // identifies activeConfirmation to the Raft library
 }
 
 // confirmation is one round of heartbeats that proves the leadership to every request that arrived before it began.
@@ -87,13 +91,22 @@ func (r *replica) confirmLeadership(ctx context.Context, _ *ringpb.Empty) (*ring
 func (r *replica) startConfirmationLocked() {
 	if current := r.leadership; current.activeConfirmation == nil && current.nextConfirmation != nil {
 		current.activeConfirmation, current.nextConfirmation = current.nextConfirmation, nil
-		r.node.ReadIndex(nil)
+		current.confirmationCount++
+		r.sendConfirmationLocked()
 	}
 }
 
-func (r *replica) finishConfirmationLocked() {
+// sendConfirmationLocked may be repeated for one confirmation.
+func (r *replica) sendConfirmationLocked() {
+	if current := r.leadership; current != nil && current.activeConfirmation != nil {
+		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, current.confirmationCount))
+	}
+}
+
+func (r *replica) finishConfirmationLocked(readState raft.ReadState) {
 	current := r.leadership
-	if current == nil || current.activeConfirmation == nil || current.term != r.status.term || r.status.leaderID != r.memberID {
+	if current == nil || current.activeConfirmation == nil || current.term != r.status.term || r.status.leaderID != r.memberID ||
+		binary.BigEndian.Uint64(readState.RequestCtx) != current.confirmationCount {
 		return
 	}
 	current.activeConfirmation.isConfirmed = true

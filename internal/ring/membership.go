@@ -153,6 +153,21 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	r.mutex.Lock()
 	defer r.unlockAndSend()
 	r.node.ApplyConfChange(change)
+	r.sendConfirmationLocked() // The Raft library ends one only on a heartbeat response, and the last follower may have left.
 	r.countConnectedVotersLocked()
 	return nil
+}
+
+// checkOwnAddress fails if the membership lists this member at an address that no longer leads to it. Raft would still
+// work, but no client could reach it as the leader.
+func (r *replica) checkOwnAddress() error {
+	self, address := r.store.GetMembership().FindByID(r.memberID), r.config.Transport.Address()
+	if self == nil || self.Address == address {
+		return nil
+	}
+	if header := probeAddress(r.server.lifetime, r.config.Transport, self.Address).GetHeader(); header.GetClusterId() == r.clusterID && header.MemberId == r.memberID {
+		return nil
+	}
+	return errkind.Invalid.Errorf("the ring lists member %s at %s, but its address is %s: set that back, or move the data directory away so that "+
+		"it joins at the new address", self.Name, self.Address, address)
 }

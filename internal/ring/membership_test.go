@@ -2,6 +2,7 @@ package ring_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -98,7 +99,8 @@ func TestBackupAndRestore(t *testing.T) {
 		f.incrementCounter()
 		f.incrementCounter()
 		var backup bytes.Buffer
-		require.NoError(f.t, f.client.Backup(f.newContext(), &backup))
+		_, err := f.client.Backup(f.newContext(), &backup)
+		require.NoError(f.t, err)
 		lost := f.mustCommit(newSwap(f.identity, 2, 99))
 		altered := slices.Clone(backup.Bytes())
 		altered[520] ^= 1
@@ -149,5 +151,25 @@ func TestRecoveryFromOneMemberAfterAMajorityOfDisksIsLost(t *testing.T) {
 		}
 		f.waitUntilHealthy(3)
 		require.Equal(f.t, newVersion(1), f.readPointer(f.identity).Version)
+	})
+}
+
+func TestConfirmationsContinueAfterTheLastFollowerIsRemoved(t *testing.T) {
+	runWithRing(t, ringtest.Options{MemberCount: 2}, func(f *fixture) {
+		leader, follower := f.waitForLeader(), f.listFollowers()[0]
+		endpoint := f.Network.NewEndpoint("confirmer", rpc.RoleRing)
+		defer endpoint.Close()
+		ctx, cancel := context.WithCancel(f.t.Context())
+		defer cancel()
+		for range 8 {
+			go func() {
+				for ctx.Err() == nil {
+					_ = endpoint.Call(ctx, leader.Name, ringpb.MethodConfirmLeadership, &ringpb.Empty{}, &ringpb.Header{})
+				}
+			}()
+			time.Sleep(oneWayDelay / 2)
+		}
+		require.NoError(f.t, f.client.RemoveMember(f.newContext(), follower.Name))
+		f.takeBackup()
 	})
 }

@@ -125,13 +125,9 @@ func (r *replica) scanIdentities(_ context.Context, query *ringpb.Query, answer 
 func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *ringpb.Answer) error {
 	ctx, cancel := context.WithTimeout(ctx, tickWaitTimeout)
 	defer cancel()
-	timestamp, startUnixNano := time.Unix(0, query.UnixNano).UTC(), r.store.GetSummary().UnixNano
-	for unixNano := startUnixNano; unixNano <= query.UnixNano; unixNano = r.store.GetSummary().UnixNano {
-		now := time.Unix(0, unixNano) // is current if an entry was applied meanwhile
-		if unixNano == startUnixNano {
-			now = time.Unix(0, max(unixNano, r.config.Now().UnixNano()))
-		}
-		if timestamp.Sub(now) > maxClockSkew {
+	timestamp := time.Unix(0, query.UnixNano).UTC()
+	for r.store.GetSummary().UnixNano <= query.UnixNano {
+		if now, isKnown := r.getPresentTime(); isKnown && timestamp.Sub(now) > maxClockSkew {
 			return errkind.Invalid.Errorf("%s is in the future: the ring's time is %s", timestamp.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
 		if r.requestTick(); !goroutine.Sleep(ctx, tickPollInterval) {
@@ -141,4 +137,16 @@ func (r *replica) resolveTime(ctx context.Context, query *ringpb.Query, answer *
 	index, err := r.store.ResolveTime(query.UnixNano)
 	answer.Index = uint64(index)
 	return err
+}
+
+// getPresentTime returns the time of an entry that began now. Only a leader knows it: the applied entries of any other member
+// may be old, and its own clock wrong.
+func (r *replica) getPresentTime() (now time.Time, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leadership == nil {
+		return time.Time{}, false
+	}
+	medianUnixNano := r.getMedianTimeLocked()
+	return time.Unix(0, max(medianUnixNano, r.leadership.clock.unixNano)), medianUnixNano != 0
 }

@@ -93,7 +93,7 @@ func openReplica(server *Server) (*replica, error) {
 	}
 	for _, task := range []func(){
 		r.appendEntries, r.applyEntries, r.runTicks, r.verifyByPolling, r.reviseFloor, r.writeState, r.truncateLog, r.pruneHistory, r.maintainLeases,
-		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries, r.maintainSeal,
+		r.maintainWitnesses, r.renewStandbyLeases, r.decideEntries, r.maintainSeal, r.watchForSuccessor,
 	} {
 		r.tasks.Go(task)
 	}
@@ -212,8 +212,8 @@ func (r *replica) handleReadyLocked(ready raft.Ready) {
 			r.status.membershipChangeIndex = entry.GetIndex()
 		}
 	}
-	if len(ready.ReadStates) > 0 {
-		r.finishConfirmationLocked()
+	for _, readState := range ready.ReadStates {
+		r.finishConfirmationLocked(readState)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetTo() {

@@ -74,10 +74,15 @@ func Start(config Config) (*Server, error) {
 	seal.ServeRegisters(config.Name, config.Transport, config.FS, directory.getPath(registersDirectory))
 	s.registerHandlers()
 	first, err := s.openReplica()
-	if err != nil && !errors.Is(err, errNoState) {
+	if err != nil && !errors.Is(err, errNoState) && !errors.Is(err, errSuperseded) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.supervisor.Go(func() { s.superviseReplicas(first, err) })
+	if first != nil {
+		if err := first.checkOwnAddress(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
 	return s, nil
 }
 
@@ -93,6 +98,9 @@ func (s *Server) setProblem(format string, arguments ...any) {
 }
 
 func (s *Server) openReplica() (*replica, error) {
+	if s.directory.contains(supersededFileName) {
+		return nil, errSuperseded
+	}
 	s.setProblem("is loading its state")
 	opened, err := openReplica(s)
 	s.replica.Store(opened)
@@ -101,9 +109,11 @@ func (s *Server) openReplica() (*replica, error) {
 
 // superviseReplicas takes the result of openReplica, and opens the next replica whenever one ends or fails to open.
 func (s *Server) superviseReplicas(current *replica, err error) {
-	for ; ; current, err = s.openReplica() {
+	for isFirst := true; ; isFirst = false {
 		if current != nil {
 			err = s.waitForReplica(current)
+		} else if errors.Is(err, errNoState) && !isFirst {
+			s.reportAndWait("has fetched a damaged state", err)
 		}
 		for errors.Is(err, errNoState) && s.lifetime.Err() == nil {
 			if joinErr := s.joinRing(); joinErr == nil {
@@ -112,12 +122,17 @@ func (s *Server) superviseReplicas(current *replica, err error) {
 				s.reportAndWait("has no state and cannot fetch it", joinErr)
 			}
 		}
-		if !errors.Is(err, errStateReceived) {
+		if errors.Is(err, errSuperseded) {
+			s.setProblem(supersededProblem)
+			s.config.Logger.Error("ring member " + supersededProblem)
+			return
+		} else if !errors.Is(err, errStateReceived) {
 			s.reportAndWait("cannot use its disk", err)
 		}
 		if s.lifetime.Err() != nil {
 			return
 		}
+		current, err = s.openReplica()
 	}
 }
 
@@ -137,9 +152,11 @@ func (s *Server) waitForReplica(current *replica) error {
 	if err := current.close(); err != nil {
 		s.config.Logger.Warn("ring member did not close cleanly", "error", err)
 	}
-	s.lastMark, s.seedAddresses = current.lastMark, nil
-	for _, member := range current.store.GetMembership().Members {
-		s.seedAddresses = append(s.seedAddresses, member.Address)
+	s.lastMark, s.seedAddresses = current.lastMark, current.store.GetMembership().ListAddresses()
+	if errors.Is(cause, errSuperseded) {
+		if err := s.directory.markSuperseded(); err != nil {
+			s.config.Logger.Warn("ring member cannot record that its ring is replaced", "error", err)
+		}
 	}
 	if !errors.Is(cause, errkind.Corrupt) {
 		return cause
@@ -191,6 +208,7 @@ func (s *Server) downloadState(ctx context.Context, address string) error {
 	s.config.Logger.Info("ring member downloads the state", "source", address)
 	s.metrics.stateDownloads.Inc()
 	return s.directory.receiveState(func() error {
-		return ringclient.CopyCheckpoint(ctx, s.config.Transport, address, s.directory.writeIncomingFile)
+		_, err := ringclient.CopyCheckpoint(ctx, s.config.Transport, address, s.directory.writeIncomingFile)
+		return err
 	})
 }

@@ -135,7 +135,7 @@ func (r *replica) excludeMembers(exclusions []insync.Exclusion) (isComplete bool
 	var calls errgroup.Group
 	for _, exclusion := range exclusions {
 		calls.Go(func() error {
-			if r.server.witness.ExcludeMember(ctx, r.clusterID, exclusion) {
+			if r.server.witness.ExcludeMember(ctx, r.clusterID, exclusion, r.server.selector) {
 				return nil
 			}
 			return ctx.Err()

@@ -35,12 +35,7 @@ func openStorage(config Config, directory *dataDirectory, onFailure func(error))
 	if !directory.contains(stateDirectory) {
 		return nil, errNoState
 	}
-	log, err := raftlog.Open(config.FS, directory.getPath(logDirectory))
-	if isDamage(err) {
-		if err = quarantine(config, directory, logDirectory, err); err == nil {
-			log, err = raftlog.Open(config.FS, directory.getPath(logDirectory))
-		}
-	}
+	log, err := openLog(config, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +56,17 @@ func openStorage(config Config, directory *dataDirectory, onFailure func(error))
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
+}
+
+// openLog replaces a damaged log by an empty one.
+func openLog(config Config, directory *dataDirectory) (*raftlog.Log, error) {
+	log, err := raftlog.Open(config.FS, directory.getPath(logDirectory))
+	if isDamage(err) {
+		if err = quarantine(config, directory, logDirectory, err); err == nil {
+			log, err = raftlog.Open(config.FS, directory.getPath(logDirectory))
+		}
+	}
+	return log, err
 }
 
 func openState(config Config, directory *dataDirectory, log *raftlog.Log, onFailure func(error)) (*state.Store, error) {

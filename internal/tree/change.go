@@ -163,6 +163,10 @@ func (c *Change) PreviewNext(node Node) (next version.Root) {
 	} else {
 		next = *node.Root
 		next.Sequence, next.Parent, next.Replaced = node.Root.Sequence+1, node.Pointer.Version, id.Version{}
+		// Programs remember the sequence numbers of the versions that a restore of the ring has lost. None exceeds its commit index.
+		if restoredIndex := c.snapshot.tree.Ring.GetRestoredIndex(); node.Pointer.Index < restoredIndex {
+			next.Sequence = max(next.Sequence, uint64(restoredIndex))
+		}
 	}
 	c.stamp(&next)
 	return next

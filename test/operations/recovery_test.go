@@ -90,3 +90,77 @@ func TestTrustedDisksFormAMajorityAfterAReboot(t *testing.T) {
 	cluster.Restart(getNames(cluster.GetPeers())...)
 	file.requireReadable(t, cluster.Connect("peer2"))
 }
+
+func TestBackupFollowsSymbolicLinksAndKeepsOtherFiles(t *testing.T) {
+	t.Parallel()
+	cluster, other := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3}), testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3})
+	configPath, directory := cluster.GetNode("ring1").ConfigPath, t.TempDir()
+	linkPath, targetPath := filepath.Join(directory, "link"), filepath.Join(directory, "target")
+	require.NoError(t, os.Symlink("target", linkPath))
+	var previous []byte
+	for _, path := range []string{"/first", "/second"} {
+		saveFile(t, cluster.Connect("peer1"), path)
+		cluster.Program.MustRun(t, "ring", "backup", linkPath, "--config", configPath)
+		backup, err := os.ReadFile(targetPath)
+		require.NoError(t, err)
+		require.False(t, bytes.Equal(previous, backup))
+		previous = backup
+	}
+	requireFailure(t, other.Program.Run(t, "ring", "backup", linkPath, "--config", other.GetNode("ring1").ConfigPath), 1, "another cluster")
+}
+
+func TestBackupOlderThanTheRetentionPeriodRestoresItsTree(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3})
+	peer, configPath, backupPath := cluster.Connect("peer1"), cluster.GetNode("ring1").ConfigPath, filepath.Join(t.TempDir(), "backup")
+	kept := saveFile(t, peer, "/kept")
+	cluster.Program.MustRun(t, "ring", "backup", backupPath, "--config", configPath)
+	expired := saveFile(t, peer, "/expired")
+	require.Zero(t, cluster.Run("peer1", "rm", kept.path, expired.path).ExitCode)
+	cluster.Program.MustRun(t, "ring", "retention", "2s", "--config", configPath)
+	testcluster.WaitUntil(t, func() error {
+		cluster.Run("peer1", "gc")
+		if usedBytes := getStatus(t, peer).UsedBytes; usedBytes > int64(4*len(kept.content)) {
+			return fmt.Errorf("the peers store %d bytes, expected three copies of one file", usedBytes)
+		}
+		return nil
+	})
+	require.NoError(t, cluster.Down(t.Context()))
+	cluster.Wipe("ring1")
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetNode("peer2").DataDirectory, "cache")))
+	cluster.Program.MustRun(t, "ring", "restore", backupPath, "--config", configPath)
+	require.NoError(t, cluster.Up(t.Context()))
+	kept.requireReadable(t, cluster.Connect("peer2"))
+}
+
+func TestRevocationSurvivesJoinAndRestore(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1})
+	program, configPath, backupPath := cluster.Program, cluster.GetNode("ring1").ConfigPath, filepath.Join(t.TempDir(), "backup")
+	program.MustRun(t, "ring", "backup", backupPath, "--config", configPath)
+	member, memberDirectory := loadCredentials(t, cluster, "ring1")
+	program.MustRun(t, "ring", "revoke", "peer4", "--config", configPath)
+	waitForRevokedKey := func(name string) {
+		testcluster.WaitUntil(t, func() error {
+			if saved, _ := loadCredentials(t, cluster, name); len(saved.ListRevokedKeys()) == 0 {
+				return fmt.Errorf("%s knows no revoked key", name)
+			}
+			return nil
+		})
+	}
+	waitForRevokedKey("ring1")
+	cluster.Restart("peer1")
+	waitForRevokedKey("peer1")
+	cluster.Stop(getNames(cluster.GetPeers())...)
+	token := strings.TrimSpace(program.MustRun(t, "ring", "token", "--config", configPath))
+	program.MustRun(t, "join", token, "--name", "peer1", "--config", cluster.GetNode("peer1").ConfigPath)
+	rejoined, _ := loadCredentials(t, cluster, "peer1")
+	require.Len(t, rejoined.ListRevokedKeys(), 1)
+
+	cluster.Wipe("ring1")
+	require.NoError(t, member.Save(memberDirectory)) // As on a new machine, only the peers know the revocation.
+	program.MustRun(t, "ring", "restore", backupPath, "--config", configPath)
+	cluster.Restart("ring1", "peer1")
+	waitForRevokedKey("ring1")
+	require.Regexp(t, `peer4 +peer +revoked`, program.MustRun(t, "ring", "nodes", "--config", configPath))
+}

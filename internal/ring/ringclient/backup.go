@@ -12,6 +12,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -26,10 +27,11 @@ const (
 type FileSink func(name string, size int64, content io.Reader) error
 
 // CopyCheckpoint passes a consistent copy of the state of the member at address to sink. Commits continue meanwhile.
-func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string, sink FileSink) error {
+// It returns the commit index of the copy, which is zero from a member of an earlier release.
+func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string, sink FileSink) (id.CommitIndex, error) {
 	var checkpoint ringpb.Checkpoint
 	if err := transport.Call(ctx, address, ringpb.MethodOpenCheckpoint, &ringpb.Empty{}, &checkpoint); err != nil {
-		return err
+		return 0, err
 	}
 	defer func() {
 		_ = transport.Send(address, ringpb.MethodCloseCheckpoint, &ringpb.Checkpoint{Id: checkpoint.Id}) // it also expires
@@ -39,10 +41,10 @@ func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string
 			return fetchChunk(ctx, transport, address, &ringpb.ChunkRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(i), Offset: offset})
 		}}
 		if err := sink(file.Name, file.Size, reader); err != nil {
-			return fmt.Errorf("copy checkpoint file %s from %s: %w", file.Name, address, err)
+			return 0, fmt.Errorf("copy checkpoint file %s from %s: %w", file.Name, address, err)
 		}
 	}
-	return nil
+	return id.CommitIndex(checkpoint.CommitIndex), nil
 }
 
 func fetchChunk(ctx context.Context, transport rpc.Transport, address string, request *ringpb.ChunkRequest) ([]byte, error) {
@@ -75,15 +77,16 @@ func (r *chunkReader) Read(buffer []byte) (count int, err error) {
 }
 
 // Backup writes the ring's state to output as a tar archive, with every commit that was acknowledged before the call.
-// It holds pointers and records, not blocks.
-func (c *Client) Backup(ctx context.Context, output io.Writer) error {
+// It holds pointers and records, not blocks. Backup returns its commit index, as CopyCheckpoint does. It fails with
+// errkind.Corrupt if the leader's state is damaged; that member then steps down, unless it is the only one.
+func (c *Client) Backup(ctx context.Context, output io.Writer) (id.CommitIndex, error) {
 	var address string
 	err := c.callLeader(ctx, func(ctx context.Context, target *leader) error {
 		address = target.address
 		return c.confirmThroughLeader(ctx, target)
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	archive, hash := tar.NewWriter(output), blake3.New(32, nil)
 	writeFile := func(name string, size int64, content io.Reader) error {
@@ -93,10 +96,11 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 		_, err := io.Copy(io.MultiWriter(archive, hash), content)
 		return err
 	}
-	if err := CopyCheckpoint(ctx, c.config.Transport, address, writeFile); err != nil {
-		return err
+	index, err := CopyCheckpoint(ctx, c.config.Transport, address, writeFile)
+	if err != nil {
+		return 0, err
 	}
-	return errors.Join(writeFile(backupTrailerName, int64(hash.Size()), bytes.NewReader(hash.Sum(nil))), archive.Close())
+	return index, errors.Join(writeFile(backupTrailerName, int64(hash.Size()), bytes.NewReader(hash.Sum(nil))), archive.Close())
 }
 
 // ReadBackup passes the files of a backup to sink. It fails with errkind.Corrupt, possibly after the last file, if the

@@ -29,6 +29,9 @@ type Config struct {
 	Addresses []string
 	// OnMembersChanged, if not nil, is told the addresses of all members when they differ from the last known ones.
 	OnMembersChanged func(addresses []string)
+	// OnRingReplaced, if not nil, is called at least once when the client meets a ring that a restore or recovery has formed
+	// since it observed a commit. The client is then closed, instead of following that ring.
+	OnRingReplaced func()
 
 	// LeaseClock, if not nil, lets ReadLeased hold read leases. The leader must be able to call Transport.
 	LeaseClock lease.Clock
@@ -107,6 +110,11 @@ func (c *Client) GetEpoch() id.Epoch { return id.Epoch(c.epoch.Load()) }
 
 // GetRingID implements pointer.Ring.
 func (c *Client) GetRingID() uint64 { return c.discovery.membership.Load().GetClusterId() }
+
+// GetRestoredIndex implements pointer.Ring.
+func (c *Client) GetRestoredIndex() id.CommitIndex {
+	return id.CommitIndex(c.discovery.membership.Load().GetRestoredIndex())
+}
 
 // GetRetention returns the retention period that the ring last reported, or zero before its first answer.
 func (c *Client) GetRetention() time.Duration { return time.Duration(c.retention.Load()) }

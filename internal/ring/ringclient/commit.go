@@ -62,7 +62,8 @@ func (c *Client) commitEncoded(ctx context.Context, transaction *ringpb.Transact
 		return pointer.Commit{}, err
 	}
 	pending := &pendingCommit{transaction: transaction, done: make(chan struct{})}
-	if blocks != nil && !c.commits.activateIfIdle() {
+	// ringpb.MethodCommitAfterReceipts has no bulk form.
+	if blocks != nil && (transaction.SizeVT() > targetBatchSize || !c.commits.activateIfIdle()) {
 		if err := blocks.Wait(ctx); err != nil {
 			return pointer.Commit{}, err
 		}

@@ -264,12 +264,17 @@ func (c *Client) observeMembership(membership *ringpb.Membership) {
 		return
 	}
 	d.mutex.Lock()
-	if previous := d.membership.Load(); membership.Version > previous.GetVersion() {
+	previous := d.membership.Load()
+	isReplaced := previous != nil && membership.Supersedes(previous)
+	if isReplaced && c.config.OnRingReplaced != nil && c.GetObservedIndex() != 0 {
+		c.endLifetime()
+		d.addresses = membership.ListAddresses()
+		d.replaceStandbyLocked(nil)
+		d.replaceLeaderLocked(nil, errClientClosed)
+		defer c.config.OnRingReplaced()
+	} else if previous == nil || isReplaced || membership.ClusterId == previous.ClusterId && membership.Version > previous.Version {
 		d.membership.Store(membership)
-		d.addresses = nil
-		for _, member := range membership.Members {
-			d.addresses = append(d.addresses, member.Address)
-		}
+		d.addresses = membership.ListAddresses()
 		if current := d.leader.Load(); current != nil && membership.ClusterId == previous.GetClusterId() {
 			d.preferAddressLocked(current.address)
 		} else {

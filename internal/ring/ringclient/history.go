@@ -80,6 +80,10 @@ func (c *Client) queryEachMember(ctx context.Context, method *rpc.Method, query 
 		answer := &ringpb.Answer{}
 		err := c.config.Transport.Call(attemptContext, address, method, query, answer)
 		cancel()
+		if ringID := c.GetRingID(); err == nil && ringID != 0 && answer.Header.GetClusterId() != ringID {
+			_, _ = c.probeMember(ctx, address) // learns whether that ring has replaced the known one
+			err = errkind.Unavailable.Errorf("the member at %s belongs to ring %x, expected %x", address, answer.Header.GetClusterId(), ringID)
+		}
 		switch errkind.Of(err) {
 		case errkind.None:
 			c.observeHeader(answer.Header)
@@ -231,7 +235,7 @@ func (c *Client) findNewestHeader(ctx context.Context, minimumIndex uint64, acce
 	for range addresses {
 		select {
 		case header := <-headers:
-			isUsable := header.GetIsCurrent() || acceptsUnverified && header != nil && header.ClusterId == c.GetRingID()
+			isUsable := header != nil && header.ClusterId == c.GetRingID() && (header.IsCurrent || acceptsUnverified)
 			if !isUsable || header.CommitIndex < newest.GetCommitIndex() || header.UnixNano < newest.GetUnixNano() {
 				continue
 			}

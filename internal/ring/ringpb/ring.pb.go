@@ -282,6 +282,7 @@ type Membership struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	NextMemberId  uint64                 `protobuf:"varint,3,opt,name=next_member_id,json=nextMemberId,proto3" json:"next_member_id,omitempty"`
 	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	RestoredIndex uint64                 `protobuf:"varint,5,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"` // the commit index at which a restored or recovered ring started
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Membership) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Membership) GetRestoredIndex() uint64 {
+	if x != nil {
+		return x.RestoredIndex
+	}
+	return 0
 }
 
 // Participant is one run of a member or witness.
@@ -2668,6 +2676,7 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Files         []*CheckpointFile      `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	CommitIndex   uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2714,6 +2723,13 @@ func (x *Checkpoint) GetFiles() []*CheckpointFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 type ChunkRequest struct {
@@ -2850,14 +2866,15 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\x9a\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xc1\x01\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0enext_member_id\x18\x03 \x01(\x04R\fnextMemberId\x12-\n" +
-	"\amembers\x18\x04 \x03(\v2\x13.pumalo.ring.MemberR\amembers\"\xb0\x01\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.pumalo.ring.MemberR\amembers\x12%\n" +
+	"\x0erestored_index\x18\x05 \x01(\x04R\rrestoredIndex\"\xb0\x01\n" +
 	"\vParticipant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -3088,11 +3105,12 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x0fconfirmed_index\x18\x0e \x01(\x04R\x0econfirmedIndex\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"O\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"r\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
-	"\x05files\x18\x02 \x03(\v2\x1b.pumalo.ring.CheckpointFileR\x05files\"j\n" +
+	"\x05files\x18\x02 \x03(\v2\x1b.pumalo.ring.CheckpointFileR\x05files\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"j\n" +
 	"\fChunkRequest\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12\x1d\n" +
 	"\n" +

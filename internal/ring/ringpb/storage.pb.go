@@ -267,6 +267,59 @@ func (x *RetainedIndexes) GetPinned() []uint64 {
 	return nil
 }
 
+// Gap is the commit indexes and times that a restore or recovery skipped, which are those strictly between its samples.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *TimeSample            `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         *TimeSample            `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Gap) GetBefore() *TimeSample {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Gap) GetAfter() *TimeSample {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Metadata is the scalar part of the replicated state.
 type Metadata struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -283,6 +336,7 @@ type Metadata struct {
 	Samples              []*TimeSample          `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"` // ascending; the first is the retention horizon
 	Hold                 *RetainedIndexes       `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`       // what was retained when the garbage collector last created its hold record
 	InSyncSet            *InSyncSet             `protobuf:"bytes,13,opt,name=in_sync_set,json=inSyncSet,proto3" json:"in_sync_set,omitempty"`
+	Gaps                 []*Gap                 `protobuf:"bytes,14,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                                                                              // ascending
 	LeaseRoster          map[uint64]string      `protobuf:"bytes,15,rep,name=lease_roster,json=leaseRoster,proto3" json:"lease_roster,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the address of each token whose read leases may be unexpired
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -290,7 +344,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +356,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[4]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +369,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -409,6 +463,13 @@ func (x *Metadata) GetInSyncSet() *InSyncSet {
 	return nil
 }
 
+func (x *Metadata) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 func (x *Metadata) GetLeaseRoster() map[uint64]string {
 	if x != nil {
 		return x.LeaseRoster
@@ -430,7 +491,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +503,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[5]
+	mi := &file_internal_ring_ringpb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +516,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{5}
+	return file_internal_ring_ringpb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Session) GetLastUseElapsedNanoseconds() int64 {
@@ -514,7 +575,10 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\"C\n" +
 	"\x0fRetainedIndexes\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x16\n" +
-	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"\xb0\x05\n" +
+	"\x06pinned\x18\x02 \x03(\x04R\x06pinned\"e\n" +
+	"\x03Gap\x12/\n" +
+	"\x06before\x18\x01 \x01(\v2\x17.pumalo.ring.TimeSampleR\x06before\x12-\n" +
+	"\x05after\x18\x02 \x01(\v2\x17.pumalo.ring.TimeSampleR\x05after\"\xd6\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x19\n" +
@@ -531,7 +595,8 @@ const file_internal_ring_ringpb_storage_proto_rawDesc = "" +
 	"membership\x121\n" +
 	"\asamples\x18\v \x03(\v2\x17.pumalo.ring.TimeSampleR\asamples\x120\n" +
 	"\x04hold\x18\f \x01(\v2\x1c.pumalo.ring.RetainedIndexesR\x04hold\x126\n" +
-	"\vin_sync_set\x18\r \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12I\n" +
+	"\vin_sync_set\x18\r \x01(\v2\x16.pumalo.ring.InSyncSetR\tinSyncSet\x12$\n" +
+	"\x04gaps\x18\x0e \x03(\v2\x10.pumalo.ring.GapR\x04gaps\x12I\n" +
 	"\flease_roster\x18\x0f \x03(\v2&.pumalo.ring.Metadata.LeaseRosterEntryR\vleaseRoster\x1a>\n" +
 	"\x10LeaseRosterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -558,40 +623,44 @@ func file_internal_ring_ringpb_storage_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_storage_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_ring_ringpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_ring_ringpb_storage_proto_goTypes = []any{
 	(*Entry)(nil),           // 0: pumalo.ring.Entry
 	(*RosterChange)(nil),    // 1: pumalo.ring.RosterChange
 	(*TimeSample)(nil),      // 2: pumalo.ring.TimeSample
 	(*RetainedIndexes)(nil), // 3: pumalo.ring.RetainedIndexes
-	(*Metadata)(nil),        // 4: pumalo.ring.Metadata
-	(*Session)(nil),         // 5: pumalo.ring.Session
-	nil,                     // 6: pumalo.ring.Metadata.LeaseRosterEntry
-	nil,                     // 7: pumalo.ring.Session.SettlementsEntry
-	(*InSyncSet)(nil),       // 8: pumalo.ring.InSyncSet
-	(*Membership)(nil),      // 9: pumalo.ring.Membership
-	(*Window)(nil),          // 10: pumalo.ring.Window
-	(*BatchResult)(nil),     // 11: pumalo.ring.BatchResult
-	(*Operation)(nil),       // 12: pumalo.ring.Operation
+	(*Gap)(nil),             // 4: pumalo.ring.Gap
+	(*Metadata)(nil),        // 5: pumalo.ring.Metadata
+	(*Session)(nil),         // 6: pumalo.ring.Session
+	nil,                     // 7: pumalo.ring.Metadata.LeaseRosterEntry
+	nil,                     // 8: pumalo.ring.Session.SettlementsEntry
+	(*InSyncSet)(nil),       // 9: pumalo.ring.InSyncSet
+	(*Membership)(nil),      // 10: pumalo.ring.Membership
+	(*Window)(nil),          // 11: pumalo.ring.Window
+	(*BatchResult)(nil),     // 12: pumalo.ring.BatchResult
+	(*Operation)(nil),       // 13: pumalo.ring.Operation
 }
 var file_internal_ring_ringpb_storage_proto_depIdxs = []int32{
-	8,  // 0: pumalo.ring.Entry.in_sync_set:type_name -> pumalo.ring.InSyncSet
+	9,  // 0: pumalo.ring.Entry.in_sync_set:type_name -> pumalo.ring.InSyncSet
 	1,  // 1: pumalo.ring.Entry.roster_changes:type_name -> pumalo.ring.RosterChange
-	9,  // 2: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
-	2,  // 3: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
-	3,  // 4: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
-	8,  // 5: pumalo.ring.Metadata.in_sync_set:type_name -> pumalo.ring.InSyncSet
-	6,  // 6: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
-	10, // 7: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
-	10, // 8: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
-	11, // 9: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
-	7,  // 10: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
-	12, // 11: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 2: pumalo.ring.Gap.before:type_name -> pumalo.ring.TimeSample
+	2,  // 3: pumalo.ring.Gap.after:type_name -> pumalo.ring.TimeSample
+	10, // 4: pumalo.ring.Metadata.membership:type_name -> pumalo.ring.Membership
+	2,  // 5: pumalo.ring.Metadata.samples:type_name -> pumalo.ring.TimeSample
+	3,  // 6: pumalo.ring.Metadata.hold:type_name -> pumalo.ring.RetainedIndexes
+	9,  // 7: pumalo.ring.Metadata.in_sync_set:type_name -> pumalo.ring.InSyncSet
+	4,  // 8: pumalo.ring.Metadata.gaps:type_name -> pumalo.ring.Gap
+	7,  // 9: pumalo.ring.Metadata.lease_roster:type_name -> pumalo.ring.Metadata.LeaseRosterEntry
+	11, // 10: pumalo.ring.Session.batch_window:type_name -> pumalo.ring.Window
+	11, // 11: pumalo.ring.Session.operation_window:type_name -> pumalo.ring.Window
+	12, // 12: pumalo.ring.Session.results:type_name -> pumalo.ring.BatchResult
+	8,  // 13: pumalo.ring.Session.settlements:type_name -> pumalo.ring.Session.SettlementsEntry
+	13, // 14: pumalo.ring.Session.SettlementsEntry.value:type_name -> pumalo.ring.Operation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_storage_proto_init() }
@@ -606,7 +675,7 @@ func file_internal_ring_ringpb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_storage_proto_rawDesc), len(file_internal_ring_ringpb_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

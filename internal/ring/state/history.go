@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -30,7 +31,7 @@ func (s *Store) ReadAt(index id.CommitIndex, identities []id.Identity) ([]byte, 
 
 	// An index that is retained after the reads was not pruned during them.
 	s.mutex.RLock()
-	horizon, err := s.getHorizonLocked(), s.checkRetainedLocked(index)
+	horizon, err := s.getHorizonLocked(), cmp.Or(s.checkIndexNotSkippedLocked(index), s.checkRetainedLocked(index))
 	for i, identity := range identities {
 		if pointers[i] = hideExpiredDeletion(pointers[i], horizon); s.isPurgedLocked(identity) {
 			pointers[i] = pointer.Purged
@@ -114,13 +115,13 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 	iterator.SetBounds([]byte{prefixTime}, encodeTimeKey(max(unixNano, 0)+1))
 	s.mutex.RLock()
 	horizon, retention := s.metadata.Samples[0], time.Duration(s.metadata.RetentionNanoseconds)
+	skippedErr := s.checkTimeNotSkippedLocked(unixNano)
 	s.mutex.RUnlock()
 	index := horizon.CommitIndex
 	if iterator.Last() && len(iterator.Value()) == 8 {
 		index = max(index, binary.BigEndian.Uint64(iterator.Value()))
 	}
-	formatTime := func(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
-	switch err := view.close(); {
+	switch err := cmp.Or(view.close(), skippedErr); {
 	case err != nil:
 		return 0, err
 	case index == 0:
@@ -131,6 +132,8 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 	}
 	return id.CommitIndex(index), nil
 }
+
+func formatTime(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
 
 // ScanRetained returns one page of the versions that garbage collection must keep, in packed form. See
 // pointer.Ring.ScanRetained. A cursor is the key that the last row of the previous page has in the base.

@@ -50,11 +50,15 @@ func (l databaseLogger) Fatalf(format string, arguments ...any) {
 	panic("ring database: " + fmt.Sprintf(format, arguments...))
 }
 
-func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
+// openDatabase also returns a context that the first failure of a flush, a compaction or a checksum cancels.
+func openDatabase(config Config, mustExist bool) (database *pebble.DB, health context.Context, err error) {
 	logger := databaseLogger{config.Logger}
-	reportFailure := config.OnFailure
-	if reportFailure == nil {
-		reportFailure = func(err error) { logger.Errorf("%v", err) }
+	health, recordFailure := context.WithCancelCause(context.Background())
+	reportFailure := func(err error) {
+		if config.OnFailure != nil {
+			config.OnFailure(err)
+		}
+		recordFailure(err)
 	}
 	options := &pebble.Options{
 		FS: config.FS, Logger: logger, ErrorIfNotExists: mustExist,
@@ -85,12 +89,29 @@ func openDatabase(config Config, mustExist bool) (*pebble.DB, error) {
 	options.Experimental.SpanPolicyFunc = findTableBoundary
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }                               // that would need the write-ahead log
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // rows are mostly hashes
-	return pebble.Open(config.Directory, options)
+	database, err = pebble.Open(config.Directory, options)
+	return database, health, err
+}
+
+// flushDatabase fails once health has ended, because Pebble repeats a failed flush without limit.
+func flushDatabase(ctx, health context.Context, database *pebble.DB) error {
+	flushed, err := database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-health.Done():
+		return context.Cause(health)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Create writes the state that every initial member starts from, as if it had applied entry 1 of term 1.
 func Create(config Config, membership *ringpb.Membership, retention time.Duration) error {
-	database, err := openDatabase(config, false)
+	database, health, err := openDatabase(config, false)
 	if err != nil {
 		return err
 	}
@@ -98,7 +119,7 @@ func Create(config Config, membership *ringpb.Membership, retention time.Duratio
 		FormatVersion: formatVersion, LogIndex: 1, LogTerm: 1, RetentionNanoseconds: int64(retention),
 		Membership: membership, Samples: []*ringpb.TimeSample{{}},
 	}
-	return errors.Join(database.Set([]byte{prefixMetadata}, encodeMessage(metadata), pebble.NoSync), database.Flush(), database.Close())
+	return errors.Join(database.Set([]byte{prefixMetadata}, encodeMessage(metadata), pebble.NoSync), flushDatabase(context.Background(), health, database), database.Close())
 }
 
 // Open loads the store that Create or Store.WriteCheckpoint wrote.
@@ -106,13 +127,13 @@ func Open(config Config) (*Store, error) {
 	pacingContext, stopPacing := context.WithCancel(context.Background())
 	pacedConfig := config
 	pacedConfig.FS = pacedfs.New(pacingContext, config.FS, writtenBytesPerSecond)
-	database, err := openDatabase(pacedConfig, true)
+	database, health, err := openDatabase(pacedConfig, true)
 	if err != nil {
 		stopPacing()
 		return nil, fmt.Errorf("open the database in %s: %w", config.Directory, markDamage(err))
 	}
 	s := &Store{
-		config: config, database: database, pacedFS: pacedConfig.FS, stopPacing: stopPacing,
+		config: config, database: database, health: health, pacedFS: pacedConfig.FS, stopPacing: stopPacing,
 		viewSemaphore: make(chan struct{}, 1), writeSemaphore: make(chan struct{}, 1),
 		metadata: &ringpb.Metadata{}, records: newRecordTable(), sessions: map[sessionID]*ringpb.Session{}, pending: newPendingWrites(),
 	}

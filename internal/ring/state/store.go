@@ -36,7 +36,8 @@ type sessionID = [ringpb.SessionSize]byte
 type Store struct {
 	config     Config
 	database   *pebble.DB
-	pacedFS    vfs.FS // of database
+	health     context.Context // of database; see openDatabase
+	pacedFS    vfs.FS          // of database
 	stopPacing context.CancelFunc
 
 	// viewSemaphore keeps a view from opening during IngestAndExcise, which removes the old rows before it publishes the

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 // maxPendingRows is the number of unwritten history rows at which Apply waits for the database.
@@ -104,39 +102,12 @@ func (s *Store) Flush(ctx context.Context) error {
 	if err := s.WritePending(); err != nil {
 		return err
 	}
-	flushed, err := s.database.AsyncFlush()
-	if err != nil {
+	if err := flushDatabase(ctx, s.health, s.database); err != nil {
 		return err
 	}
-	select {
-	case <-flushed:
-		s.durableIndex.Store(logIndex)
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	s.durableIndex.Store(logIndex)
+	return nil
 }
 
 // GetDurableIndex returns a log index up to which a restart needs no entries.
 func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
-
-// WriteCheckpoint creates directory with a copy of the store, made of hard links, that has every applied entry.
-func (s *Store) WriteCheckpoint(ctx context.Context, directory string) error {
-	if err := s.Flush(ctx); err != nil {
-		return err
-	}
-	return s.database.Checkpoint(directory)
-}
-
-// Reassign makes a restored store the initial state of a new ring. It skips many commit indexes and epochs, because
-// peers remember those that the old ring assigned after the backup.
-func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership) error {
-	const indexGap, epochGap = 10_000_000_000, 1 << 16
-	s.mutex.Lock()
-	s.metadata.CommitIndex += indexGap
-	s.metadata.Epoch += epochGap
-	s.metadata.InSyncSet = nil
-	s.mutex.Unlock()
-	s.ApplyMembership(s.GetSummary().Applied, membership)
-	return s.Flush(ctx)
-}

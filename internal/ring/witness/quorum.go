@@ -55,16 +55,21 @@ func (s *Service) AcquireLease(ctx context.Context, clusterID uint64, set *ringp
 }
 
 // ExcludeMember returns once the member has no lease under the set and can get none. It reports false if ctx ends first.
-func (s *Service) ExcludeMember(ctx context.Context, clusterID uint64, exclusion insync.Exclusion) bool {
+// It also calls each witness at the address that it has announced to selector.
+func (s *Service) ExcludeMember(ctx context.Context, clusterID uint64, exclusion insync.Exclusion, selector *Selector) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	set, quorum := exclusion.Set, insync.GetExclusionQuorum(len(exclusion.Set.Witnesses))
 	weights := make(chan int, len(set.Witnesses)+1)
 	callWitness := func(witness *ringpb.Participant, weight int) {
 		request := newRequest(clusterID, set, exclusion.Member.MemberId, witness)
-		for isRetry := false; !isRetry || goroutine.Sleep(ctx, exclusionRetryDelay); isRetry = true {
+		for attempt := 0; attempt == 0 || goroutine.Sleep(ctx, exclusionRetryDelay); attempt++ {
+			address := witness.Address
+			if attempt%2 == 1 && witness != exclusion.Member {
+				address = selector.getAddress(witness)
+			}
 			callContext, cancel := context.WithTimeout(ctx, exclusionTimeout)
-			err := s.transport.Call(callContext, witness.Address, ringpb.MethodExcludeMember, request, &ringpb.Empty{})
+			err := s.transport.Call(callContext, address, ringpb.MethodExcludeMember, request, &ringpb.Empty{})
 			if cancel(); err == nil {
 				weights <- weight
 				return

@@ -105,6 +105,13 @@ func (s *Selector) getCandidateLocked(peer *ringpb.Participant) *candidate {
 	return s.candidates[peer.Name]
 }
 
+// getAddress returns the address that witness has announced last.
+func (s *Selector) getAddress(witness *ringpb.Participant) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getCandidateLocked(witness).peer.Address
+}
+
 // IsReachable reports whether the listed incarnation of witness answered its last probe.
 func (s *Selector) IsReachable(witness *ringpb.Participant) bool {
 	s.mutex.Lock()

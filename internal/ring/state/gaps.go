@@ -1,0 +1,70 @@
+package state
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
+)
+
+// Reassign makes a restored store the initial state of a new ring, and sets membership.RestoredIndex. It skips many commit
+// indexes and epochs, because peers remember those that the old ring assigned after the backup.
+//
+// The store knows nothing of other rings that were restored since the backup. So commit indexes and the membership's
+// version also skip to the clock, now, which no ring overtakes. now is zero if several members must reach the same state.
+func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership, now time.Time) error {
+	const indexGap, epochGap = 10_000_000_000, 1 << 16
+	s.mutex.Lock()
+	before := &ringpb.TimeSample{CommitIndex: s.metadata.CommitIndex, UnixNano: s.metadata.UnixNano}
+	after := &ringpb.TimeSample{CommitIndex: before.CommitIndex + indexGap}
+	if now.After(time.Unix(0, 0)) {
+		after.CommitIndex, after.UnixNano = max(after.CommitIndex, uint64(now.UnixMicro())), now.UnixNano()
+		membership.Version = max(membership.Version, uint64(now.UnixMicro()))
+	}
+	s.metadata.Gaps = append(s.metadata.Gaps, &ringpb.Gap{Before: before, After: after})
+	s.metadata.CommitIndex, membership.RestoredIndex = after.CommitIndex, after.CommitIndex
+	s.metadata.Epoch += epochGap
+	s.metadata.InSyncSet = nil
+	s.mutex.Unlock()
+	s.ApplyMembership(s.GetSummary().Applied, membership)
+	return s.Flush(ctx)
+}
+
+// checkIndexNotSkippedLocked fails with errkind.NotFound if only a replaced ring can have assigned index. It is for
+// reads alone: a member of an earlier release ignores the gaps, and must apply each transaction alike.
+func (s *Store) checkIndexNotSkippedLocked(index id.CommitIndex) error {
+	for _, gap := range s.metadata.Gaps {
+		if gap.Before.CommitIndex < uint64(index) && uint64(index) < gap.After.CommitIndex {
+			return errkind.NotFound.Errorf("commit index %d was lost in a restore or recovery of the ring, which kept the commits up to @%d", index, gap.Before.CommitIndex)
+		}
+	}
+	return nil
+}
+
+// checkTimeNotSkippedLocked fails with errkind.Expired if a replaced ring can have had another tree at unixNano.
+func (s *Store) checkTimeNotSkippedLocked(unixNano int64) error {
+	for _, gap := range s.metadata.Gaps {
+		if gap.Before.UnixNano <= unixNano && unixNano < gap.After.UnixNano {
+			return errkind.Expired.Errorf("the history from %s to %s was lost in a restore or recovery of the ring, which kept the commits up to @%d",
+				formatTime(gap.Before.UnixNano), formatTime(gap.After.UnixNano), gap.Before.CommitIndex)
+		}
+	}
+	return nil
+}
+
+// PinBackupTree makes the backup's snapshot, if the store has one, name the store's own tree instead of the previous
+// backup's, which may have been collected. It precedes Reassign.
+func (s *Store) PinBackupTree() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if record := proto.CloneOf(s.records.get([]byte(pointer.BackupSnapshotKey))); record != nil {
+		record.PinnedIndex = s.metadata.CommitIndex
+		s.records.put(record)
+		s.pending.recordKeys[pointer.BackupSnapshotKey] = struct{}{}
+	}
+}

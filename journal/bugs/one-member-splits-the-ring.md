@@ -1,0 +1,18 @@
+# One member with a restored or foreign state took peers away from a healthy majority
+
+- **Status:** fixed
+- **Rank:** 1
+- **Found by:** an independent tester (a model)
+- **Test:** `TestScenarios/operations/restore_on_one_member_does_not_replace_a_running_majority`, `TestScenarios/operations/member_with_the_data_directory_of_another_cluster_cuts_off_no_peer`, `TestOldMembersStopBesideARestoredRing` in internal/ring
+
+After `ring restore` on one follower, two rings served at once, and mounts read "new", "old", "old". A member with another cluster's data directory cut peers off for good.
+
+Clients adopted any membership with a higher version, the commands asked no member, and a data directory did not name its cluster.
+
+- `ring restore`, `ring recover` and `init --backup` refuse while any member of the configuration or of the state answers.
+- Members that were only stopped meanwhile would still form a second ring. So a leader, or a member without one, probes the members that it does not hear from. If one
+  belongs to a later restore, it records that and serves nothing more. Its data stays, and `ring recover` returns to it.
+- The data directory has the authority's public key, and a member refuses another's. A client follows another ring only if a restore formed it.
+
+Cost: one probe of each silent member every 500 ms. A backup can no longer be tried on a machine that reaches the running ring. Old members that cannot reach the
+new ring's address are not stopped.
