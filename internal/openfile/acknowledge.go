@@ -53,6 +53,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	h.wasClosed = true
 	t.mu.Unlock()
 
+	if hasWritten && !isKilled {
+		acknowledged = f.addEarlierTruncations(acknowledged, caller.ProcessID)
+	}
 	var err error
 	if pending := f.appends; pending != nil && (lock != nil || slices.Contains(pending.writerIDs, caller.ProcessID)) {
 		err = f.acknowledgeAppends(ctx)
@@ -125,6 +128,16 @@ func (f *File) findWrittenChanges(processID uint32) []*changeSet {
 	return slices.DeleteFunc(slices.Clone(f.changeSets), func(changes *changeSet) bool { return !slices.Contains(changes.writerIDs, processID) })
 }
 
+// addEarlierTruncations returns sets, oldest first, with the truncations that the process has made through its other
+// handles. A save without them would put the new bytes into the old content.
+func (f *File) addEarlierTruncations(sets []*changeSet, processID uint32) []*changeSet {
+	isNeeded := slices.ContainsFunc(sets, func(changes *changeSet) bool { return changes != nil && !changes.isWhole() })
+	return slices.DeleteFunc(slices.Clone(f.changeSets), func(changes *changeSet) bool {
+		isOwn := changes.author.id == processID && !changes.isAbandoned && changes.handle.failure == nil
+		return !slices.Contains(sets, changes) && (!isNeeded || !isOwn || changes.truncatedSize == endOfFile)
+	})
+}
+
 // findJointChanges returns the sets that the process acknowledges through the handle although it may not have written
 // them: the kernel does not say who wrote to a mapping, and processes that share a lock rely on each other's syncs.
 func (h *Handle) findJointChanges(processID uint32) (joint []*changeSet) {
@@ -195,10 +208,8 @@ func (f *File) acknowledgeAppends(ctx context.Context) error {
 // saveOwnWrites publishes the pending appends, the sets that processID has written to, and the given ones.
 func (f *File) saveOwnWrites(ctx context.Context, processID uint32, others ...*changeSet) error {
 	err := f.acknowledgeAppends(ctx)
-	for _, changes := range appendMissing(f.findWrittenChanges(processID), others...) {
-		if changes != nil {
-			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
-		}
+	for _, changes := range f.addEarlierTruncations(append(f.findWrittenChanges(processID), others...), processID) {
+		err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 	}
 	return err
 }

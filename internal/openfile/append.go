@@ -181,8 +181,10 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 			return err
 		}
 	}
-	if err := f.appendToEditors(ctx, data, h.credentials.UID); err != nil {
-		return err
+	if f.editor != nil {
+		if err := f.editor.WriteAt(ctx, data, f.editor.Size()); err != nil {
+			return tree.ClassifyBlockError(err)
+		}
 	}
 	if f.appends == nil {
 		f.appends = &appendBuffer{guards: guards}
@@ -201,24 +203,6 @@ func (t *Table) countAppendBytes(difference int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.appendBytes += difference
-}
-
-// appendToEditors shows an append in a view that has other changes. The same user's saves of the whole file include it,
-// as `command >file 2>>file` requires.
-func (f *File) appendToEditors(ctx context.Context, data []byte, uid uint32) error {
-	if f.editor == nil {
-		return nil
-	}
-	offset := f.editor.Size()
-	err := f.editor.WriteAt(ctx, data, offset)
-	for _, changes := range f.changeSets {
-		if err == nil && changes.isWhole() && changes.author.credentials.UID == uid {
-			if changes.recordWrite(offset, offset+int64(len(data))); changes.editor != nil {
-				err = changes.editor.WriteAt(ctx, data, offset)
-			}
-		}
-	}
-	return tree.ClassifyBlockError(err)
 }
 
 // scheduleAppends commits the buffer in the background, and repeats that through an outage.
@@ -296,6 +280,7 @@ func (f *File) saveAppends(ctx context.Context) error {
 		}
 		switch kind := errkind.Of(err); kind {
 		case errkind.None:
+			f.followSavedAppend(ctx, saved)
 			f.finishAppends(ctx, saved, previous)
 		case errkind.Stale, errkind.LockLost, errkind.CheckedOut, errkind.QuotaExceeded:
 			if pending.mayBeCommitted {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/storage"
@@ -35,14 +36,24 @@ type changeSet struct {
 	sourceIdentities    []id.Identity
 	// editor has the written bytes once the File's view also has those of another set.
 	editor *version.FileEditor
-	// overwrittenBy has, for each other set of the File, the ranges that it has changed later than this one.
-	overwrittenBy map[*changeSet]*rangeSet
+	// movedAppends are where appends were committed that the set writes again at another offset.
+	movedAppends rangeSet
+	// order has the sequence numbers of the changes that overlap those of another set, and lastSequence the highest.
+	order        sequenceMap
+	lastSequence uint64
+	// rangeCount is the set's share of Table.rangeCount.
+	rangeCount int
 
 	// sharedLocks are the files whose locks let other processes join and acknowledge the set.
 	sharedLocks     []id.Identity
 	hasMappedWrites bool
 	// isAbandoned reports that a writer has died of a signal, and that nobody has written since.
 	isAbandoned bool
+	// isStrict reports that written has bytes of the view which nobody has changed. The set is then stale after any save
+	// that the view does not show.
+	isStrict bool
+	// isWALFile is Handle.isWALFile.
+	isWALFile bool
 	// ignoresBase marks the restart of a log by a process that has not read it.
 	ignoresBase bool
 	// isSuperseded reports a mere truncation that a later save of the same user has made pointless.
@@ -56,15 +67,40 @@ func (c *changeSet) isOnlyTruncation() bool { return c.isWhole() && c.size == 0 
 
 func (c *changeSet) recordWrite(start, end int64) {
 	c.written.add(start, end)
-	if count := len(c.written); count > maxRangeCount {
-		c.written = rangeSet{{c.written[0].start, c.written[count-1].end}}
-	}
 	c.size, c.isSuperseded = max(c.size, end), false
 }
 
 func (c *changeSet) recordTruncation(size int64) {
 	c.written.remove(size, endOfFile)
 	c.truncatedSize, c.size, c.isSuperseded = min(c.truncatedSize, size), size, false
+}
+
+// addSource records that the set shares blocks with versions of identities, which were current at index.
+func (c *changeSet) addSource(index id.CommitIndex, identities ...id.Identity) {
+	if index != 0 && (c.sourceIndex == 0 || index < c.sourceIndex) {
+		c.sourceIndex = index
+	}
+	c.sourceIdentities = appendMissing(c.sourceIdentities, identities...)
+}
+
+// limitRanges bounds the memory of the set, which is one of sets. The gaps between its ranges can be written too only
+// while the view has no bytes but those of its base and its own.
+func (c *changeSet) limitRanges(sets []*changeSet) error {
+	f := c.handle.file
+	if count := len(c.written); count > maxRangeCount && len(sets) == 1 && c.editor == nil && !f.isDiverged() && c.base == namespace.GetBase(f.getNode()) {
+		c.written, c.isStrict = rangeSet{{c.written[0].start, c.written[count-1].end}}, !c.isWhole()
+	}
+	if c.updateRangeCount() > maxTotalRangeCount && c.rangeCount > minRangeAllowance {
+		return errkind.NoSpace.Errorf("the unsaved writes of this workstation have over %d separate ranges; call fsync more often", maxTotalRangeCount)
+	}
+	return nil
+}
+
+// updateRangeCount returns the number of ranges in all sets of the Table.
+func (c *changeSet) updateRangeCount() int64 {
+	previousCount := c.rangeCount
+	c.rangeCount = len(c.written) + len(c.order)
+	return c.handle.file.table.rangeCount.Add(int64(c.rangeCount - previousCount))
 }
 
 // getChangedRanges returns the bytes that the changes overwrite or cut off.
@@ -81,6 +117,11 @@ func (c *changeSet) applyTo(ctx context.Context, target *version.FileEditor, sou
 	}
 	if err == nil && c.size > target.Size() {
 		err = target.Truncate(ctx, c.size)
+	}
+	for _, r := range c.movedAppends {
+		if err == nil {
+			err = target.ZeroRange(ctx, r.start, r.end-r.start)
+		}
 	}
 	if err == nil {
 		err = copyRanges(ctx, target, source, c.written)
@@ -159,6 +200,18 @@ func (f *File) flushChanges(ctx context.Context, changes *changeSet) (version.Co
 	return content, tree.ClassifyBlockError(err)
 }
 
+// separateEditor gives the set an editor of its own, which starts with the view.
+func (c *changeSet) separateEditor(ctx context.Context) error {
+	if c.editor != nil {
+		return nil
+	}
+	view, err := c.handle.file.flushView(ctx)
+	if err == nil {
+		c.editor = c.handle.file.newEditor(view)
+	}
+	return err
+}
+
 // addChangeSet starts the unsaved writes of handle. Once a File has two sets, each keeps its own bytes, so that
 // overlapping writes of one are never published by the other.
 func (f *File) addChangeSet(ctx context.Context, handle *Handle) (*changeSet, error) {
@@ -166,15 +219,11 @@ func (f *File) addChangeSet(ctx context.Context, handle *Handle) (*changeSet, er
 	if f.editor == nil {
 		f.editor = f.newEditor(node.Root.Content)
 	}
-	added := &changeSet{handle: handle, base: handle.base, truncatedSize: endOfFile}
+	added := &changeSet{handle: handle, base: handle.base, truncatedSize: endOfFile, isWALFile: handle.isWALFile(nil)}
 	if len(f.changeSets) > 0 {
-		view, err := f.flushView(ctx)
-		if err != nil {
-			return nil, err
-		}
 		for _, changes := range append(f.changeSets, added) {
-			if changes.editor == nil {
-				changes.editor = f.newEditor(view)
+			if err := changes.separateEditor(ctx); err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -193,68 +242,11 @@ func (f *File) removeChangeSet(removed *changeSet) {
 	if removed.editor != nil {
 		removed.editor.Close()
 	}
-	for _, other := range f.changeSets {
-		delete(other.overwrittenBy, removed)
-	}
+	f.table.rangeCount.Add(-int64(removed.rangeCount))
+	removed.written, removed.order, removed.rangeCount = nil, nil, 0
 	for _, handle := range f.getHandles() {
 		if handle.changes == removed {
 			handle.changes = nil
 		}
 	}
-}
-
-// recordOrder notes that newer has changed a range after every other set of the File.
-func (f *File) recordOrder(newer *changeSet, changed byteRange) {
-	for _, other := range f.changeSets {
-		if other == newer {
-			continue
-		}
-		if other.overwrittenBy == nil {
-			other.overwrittenBy = map[*changeSet]*rangeSet{}
-		}
-		if other.overwrittenBy[newer] == nil {
-			other.overwrittenBy[newer] = new(rangeSet)
-		}
-		if overwritten := other.overwrittenBy[newer]; len(*overwritten) < maxRangeCount {
-			overwritten.add(changed.start, changed.end)
-		}
-		if own := newer.overwrittenBy[other]; own != nil {
-			own.remove(changed.start, changed.end)
-		}
-	}
-}
-
-// followSavedChanges keeps the other sets of the saver's user from undoing what saved has changed after them. A set
-// that replaces the whole file keeps its own content, unless its opener reads what a child writes.
-func (f *File) followSavedChanges(ctx context.Context, saved *changeSet) error {
-	for _, other := range f.changeSets {
-		f.table.mu.Lock()
-		follows := other.author.credentials.UID == saved.author.credentials.UID &&
-			(!other.isWhole() || ((other.handle.intent.Reads || other.isOnlyTruncation()) && saved.author.isOrDescendsFrom(other.handle.opener)))
-		f.table.mu.Unlock()
-		if overwritten := other.overwrittenBy[saved]; follows && overwritten != nil && len(*overwritten) > 0 {
-			if err := other.withdrawRanges(ctx, *overwritten); err != nil {
-				return tree.ClassifyBlockError(err)
-			}
-		}
-	}
-	return nil
-}
-
-// withdrawRanges makes the changes leave ranges alone. A truncation before their end becomes zeros between them.
-func (c *changeSet) withdrawRanges(ctx context.Context, ranges rangeSet) error {
-	last := ranges[len(ranges)-1]
-	if c.truncatedSize < last.start {
-		if err := c.editor.Truncate(ctx, max(c.editor.Size(), last.start)); err != nil {
-			return err
-		}
-		c.recordWrite(c.truncatedSize, last.start)
-	}
-	for _, r := range ranges {
-		c.written.remove(r.start, r.end)
-	}
-	if c.truncatedSize = max(c.truncatedSize, last.end); last.end == endOfFile {
-		c.size = min(c.size, last.start)
-	}
-	return nil
 }

@@ -22,8 +22,16 @@ type save struct {
 	author   author
 	guards   []*heldLock
 	isAppend bool
-	update   namespace.ContentUpdate
+	// changes is nil for an append.
+	changes *changeSet
+	update  namespace.ContentUpdate
 }
+
+func (c *changeSet) newSave() save {
+	return save{handle: c.handle, author: c.author, guards: c.guards, changes: c}
+}
+
+func (s save) isReplacing() bool { return s.changes != nil && s.changes.isReplacing() }
 
 // commit is the only function that publishes the content of an open file. It applies only while the author's locks are
 // held, and advances the bases of the processes for which the author acts. previous is as in UpdateContent.
@@ -64,22 +72,27 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	defer t.mu.Unlock()
 	f.group.notifyWatchesLocked(f)
 	guardedFiles := getLockedFiles(s.guards, f.GetIdentity())
+	isOwn := func(handle *Handle) bool {
+		// Processes that hold locks on the same file and share pages see each other's writes.
+		return handle == s.handle || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
+			(handle.file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles))
+	}
 	for _, file := range f.group.files {
 		if file.openState == nil {
 			continue
 		}
 		for _, handle := range file.handles {
-			// Processes that hold locks on the same file and share pages see each other's writes.
-			isOwn := handle == s.handle || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
-				(file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles))
-			if handle.base == previous && isOwn {
+			if handle.base == previous && isOwn(handle) {
 				handle.base = next
 			}
-			if own := handle.ownVersion; handle.isReplacing() && (handle == s.handle || (file == f && (!own.Exists() || namespace.GetBase(own) == previous))) {
+			own := handle.ownVersion
+			isContinued := (file == f && !own.Exists()) || (own.Exists() && namespace.GetBase(own) == previous && (file == f || !s.isReplacing()))
+			if handle.isReplacing() && (handle == s.handle || isContinued) {
 				handle.ownVersion = saved
 			}
-			if changes := handle.changes; changes != nil && changes.base == previous && isOwn {
-				changes.base, changes.isSuperseded = next, file != f && changes.isOnlyTruncation()
+			if changes := handle.changes; changes != nil && changes.base == previous && isOwn(handle) && (file == f || !changes.isStrict) {
+				changes.base = next
+				changes.isSuperseded = changes.isSuperseded || (file != f && changes.isOnlyTruncation() && s.isReplacing())
 			}
 		}
 	}
@@ -100,6 +113,9 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 	var source version.Content
 	node := f.getNode()
 	err := cmp.Or(changes.handle.checkWALConnections(changes.guards), f.settleAppends(ctx))
+	if !slices.Contains(f.changeSets, changes) {
+		return changes.handle.failure // They could not follow the appends.
+	}
 	if err == nil {
 		f.group.waitForCluster(func() { source, err = f.flushChanges(ctx, changes) })
 	}
@@ -114,7 +130,8 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 	}
 	isViewSaved := false
 	if err == nil {
-		saved, previous, err = f.commit(ctx, save{handle: changes.handle, author: changes.author, guards: changes.guards, update: namespace.ContentUpdate{
+		s := changes.newSave()
+		s.update = namespace.ContentUpdate{
 			Upload: f.upload, SourceIndex: changes.sourceIndex,
 			GetContent: func(change *namespace.Change, current tree.Node) (version.Content, error) {
 				if err := f.checkChanges(ctx, changes, current); err != nil {
@@ -131,11 +148,12 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 				}
 				return mergeChanges(ctx, changes, source, change.NewFileEditor(target.Root.Content))
 			},
-		}})
+		}
+		saved, previous, err = f.commit(ctx, s)
 	}
 	switch {
 	case err == nil:
-		f.finishChanges(ctx, changes, saved, isViewSaved, previous.Root.ContentSequence == node.Root.ContentSequence)
+		f.finishChanges(ctx, changes, source, saved, isViewSaved, previous.Root.ContentSequence == node.Root.ContentSequence)
 	case !changes.handle.isDiscardingWrites():
 		return f.failChanges(ctx, changes, err, previous)
 	}
@@ -145,7 +163,10 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 // checkChanges fails with errkind.Stale if someone else has saved since the base of changes, unless every change is
 // inside a lock whose range is still as it was.
 func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tree.Node) error {
-	staleErr := f.table.checkBase(ctx, changes.author.credentials, base{Base: changes.base}, changes.handle.rule, current)
+	staleErr := changes.base.Check(current)
+	if staleErr != nil && !changes.isStrict {
+		staleErr = f.table.checkBase(ctx, changes.author.credentials, base{Base: changes.base}, changes.handle.rule, current)
+	}
 	if staleErr == nil || changes.ignoresBase {
 		changes.base = namespace.GetBase(current)
 		return nil
@@ -198,22 +219,17 @@ func mergeChanges(ctx context.Context, changes *changeSet, source version.Conten
 	return content, tree.ClassifyBlockError(err)
 }
 
-// finishChanges updates the File after changes were saved. isConsecutive states that saved has replaced the File's version.
-func (f *File) finishChanges(ctx context.Context, changes *changeSet, saved tree.Node, isViewSaved, isConsecutive bool) {
+// finishChanges updates the File after changes, whose bytes are in source, were saved. isConsecutive states that saved has
+// replaced the File's version.
+func (f *File) finishChanges(ctx context.Context, changes *changeSet, source version.Content, saved tree.Node, isViewSaved, isConsecutive bool) {
 	for _, lock := range f.findWriterLocks(changes) {
 		lock.content = saved.Root.Content
 	}
-	followErr := f.followSavedChanges(ctx, changes)
+	f.followSavedChanges(ctx, changes.newSave(), source, saved)
 	f.removeChangeSet(changes)
 	follows := isViewSaved
 	if len(f.changeSets) > 0 {
 		follows = isConsecutive && !f.isDiverged()
-		if followErr != nil {
-			for len(f.changeSets) > 0 {
-				_ = f.failChanges(ctx, f.changeSets[0], followErr, tree.Node{}) // Their handles report it.
-			}
-			follows = false
-		}
 	} else if !follows {
 		// A view that cannot be compared is not shown to later opens.
 		if view, err := f.flushView(ctx); err == nil && view.Size == saved.Root.Content.Size {

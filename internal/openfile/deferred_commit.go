@@ -158,8 +158,8 @@ func (f *File) saveDeferred(ctx context.Context, changes *changeSet, content ver
 	saved, err := d.commitFile(ctx, changes.author, changes.guards, file)
 	switch {
 	case saved.Exists():
-		f.recordSave(save{handle: changes.handle, author: changes.author, guards: changes.guards}, namespace.GetBase(state.Node), saved)
-		f.finishChanges(ctx, changes, saved, true, true)
+		f.recordSave(changes.newSave(), namespace.GetBase(state.Node), saved)
+		f.finishChanges(ctx, changes, content, saved, true, true)
 		f.table.mu.Lock()
 		defer f.table.mu.Unlock()
 		d.endLocked()

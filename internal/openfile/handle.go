@@ -89,6 +89,8 @@ type Handle struct {
 	// hadDescriptor reports any close. The kernel releases the handle without one if its opener is killed during the open.
 	hadDescriptor bool
 	changes       *changeSet
+	// hasTruncatedToZero reports that the handle has begun a save of the whole file by ftruncate.
+	hasTruncatedToZero bool
 	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change.
 	logOffset int64
 	// hasAppended reports a write that has gone to the File's appendBuffer.

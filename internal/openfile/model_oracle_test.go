@@ -82,6 +82,7 @@ type writeRecord struct {
 	guards      []*lockRecord
 
 	time time.Time
+	step int
 
 	// isUnacknowledged reports that the call which published the write failed with an unknown outcome.
 	hasFailed, isSuperseded, isUnacknowledged bool
@@ -120,6 +121,9 @@ type descriptionRecord struct {
 	isAbandoned, hasFailed         bool
 	// isReplacing reports a truncation to zero, after which a save publishes only the description's own content.
 	isReplacing bool
+	// hasRival reports that another such description has been saved since the open.
+	hasRival       bool
+	lastChangeStep int
 
 	// readPages must all be of one version, from firstVersion on. That has at most maxSize pages.
 	readPages             map[int]writeID
@@ -325,14 +329,16 @@ func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name strin
 // supersedeWrites exempts the unpublished writes that a change by p through d has overwritten, as on a local disk.
 func (o *oracle) supersedeWrites(p *fakeProcess, d *descriptionRecord, isOverwritten func(*writeRecord) bool) {
 	for _, earlier := range o.writes[1:] {
-		if earlier.description.inode == d.inode && (earlier.isDirty || earlier.publicationStep != 0 || earlier.description == d || p.isSameUser(earlier.writer)) && isOverwritten(earlier) {
+		isOwn := earlier.description.file == d.file && p.isSameUser(earlier.writer)
+		isShared := earlier.description.inode == d.inode && (earlier.isDirty || earlier.publicationStep != 0 || earlier.description == d)
+		if (isOwn || isShared) && isOverwritten(earlier) {
 			earlier.isSuperseded = true
 		}
 	}
 }
 
 func (o *oracle) recordChange(p *fakeProcess, d *descriptionRecord) {
-	d.writers, d.isAbandoned = appendMissing(d.writers, p), false
+	d.writers, d.isAbandoned, d.lastChangeStep = appendMissing(d.writers, p), false, o.stepIndex
 	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(p, d.file)...)
 }
 
@@ -340,11 +346,12 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 	d, write := o.descriptions[through], writeID(len(o.writes))
 	o.extendTrace(" w%d at %d", write, index)
 	if !d.intent.Appends {
-		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index })
+		shown := o.writes[d.inode.pages[index]] // An append may be at another index than its writer expected.
+		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index || earlier == shown })
 	}
 	d.file.failedPeers = nil
 	isLog := strings.HasSuffix(d.name, ".log")
-	record := &writeRecord{time: time.Now(), writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && (!d.intent.Reads || d.intent.Truncates))}
+	record := &writeRecord{time: time.Now(), step: o.stepIndex, writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && (!d.intent.Reads || d.intent.Truncates))}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
 		record.guards = slices.DeleteFunc(slices.Clone(o.locks), func(held *lockRecord) bool {
 			// The parent of an orphan cannot be found.
@@ -360,6 +367,10 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 func (o *oracle) recordWriteback(write writeID, through *description) {
 	record, d := o.writes[write], o.descriptions[through]
 	o.extendTrace(" (writeback of w%d through #%d)", write, d.id)
+	// The peer learns of the write only now.
+	o.supersedeWrites(record.writer, d, func(earlier *writeRecord) bool {
+		return earlier.index == record.index && earlier.description.inode != d.inode
+	})
 	record.description, record.isDirty, d.hasMappedWrites = d, false, true
 	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(d.opener, d.file)...)
 }
@@ -659,11 +670,17 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 			o.reportViolation("publication by a non-writer", "w%d was removed", write)
 		} else if !slices.ContainsFunc(savers, func(d *descriptionRecord) bool { return o.mayOverwrite(d, write) }) && !o.loadListedWrites()[write] {
 			o.reportViolation("silent overwrite", "the writer of #%d has not read w%d", savers[0].id, write)
-		} else if record := o.writes[write]; !record.isSuperseded && !record.mayBeAppend && !record.isUnacknowledged && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
-			return d.isReplacing || d.inode != record.description.inode || !d.opener.isSameUser(record.writer) || record.description.opener != record.writer && record.isMapped
+		} else if record := o.writes[write]; !record.isSuperseded && !record.isUnacknowledged && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
+			// Of two saves of the whole file, the one that is acknowledged last wins.
+			isLastOfTwo := d.isReplacing && (record.description.isReplacing || d.hasRival)
+			mayHaveOverwritten := record.mayBeAppend && d.lastChangeStep > record.step // The offset of an append is not known.
+			return isLastOfTwo || mayHaveOverwritten || !d.opener.isSameUser(record.writer) || record.isMapped || d.hasMappedWrites
 		}) {
 			o.reportViolation("undone write", "an older change through #%d has removed w%d", savers[0].id, write)
 		}
+	}
+	for _, d := range o.descriptions {
+		d.hasRival = d.hasRival || (d.file == file && slices.ContainsFunc(savers, func(saver *descriptionRecord) bool { return saver != d && saver.isReplacing }))
 	}
 	for _, reader := range o.descriptions {
 		if (reader.sharesWrites || reader.intent.Writes) && slices.ContainsFunc(savers, func(d *descriptionRecord) bool { return d.inode == reader.inode }) {
@@ -747,6 +764,14 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 	assert.NoError(o.t, err)
 	listed := map[writeID]bool{}
 	for _, conflict := range conflicts {
+		if conflict.Version.IsZero() && o.hasFaults { // The cluster had no space for the content.
+			for write, record := range o.writes {
+				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name {
+					listed[writeID(write)] = true
+				}
+			}
+			continue
+		}
 		root, err := o.observer.Tree.Versions.LoadRoot(o.t.Context(), conflict.Version)
 		assert.NoError(o.t, err)
 		pages := o.loadPages(tree.Node{Root: root})

@@ -291,7 +291,7 @@ func (m *model) checkNoLeak(k *fakeKernel) {
 	t := k.table
 	for resource, count := range map[string]int{
 		"file groups": len(t.groups), "append bytes": t.appendBytes, "processes": len(t.processes.byID), "open retries": len(t.retries),
-		"deferred creates": len(t.deferredCreates), "polled files": len(t.polledFiles), "uploads": int(m.storage.openUploadCount.Load()),
+		"ranges": int(t.rangeCount.Load()), "deferred creates": len(t.deferredCreates), "polled files": len(t.polledFiles), "uploads": int(m.storage.openUploadCount.Load()),
 		"pinned versions": reflect.ValueOf(k.namespace).Elem().FieldByName("openVersions").FieldByName("versions").Len(),
 	} {
 		if count != 0 {

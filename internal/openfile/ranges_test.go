@@ -49,8 +49,34 @@ func TestRangeSetMatchesBitmask(t *testing.T) {
 		}
 		require.Equal(t, masks[index], getCanonicalMask(t, sets[index]))
 		require.Equal(t, masks[0]&masks[1], getCanonicalMask(t, sets[0].intersect(sets[1])))
+		require.Equal(t, masks[0]&^masks[1], getCanonicalMask(t, sets[0].subtract(sets[1])))
 		tested := chooseRange(random)
 		require.Equal(t, newRangeMask(tested)&^masks[0] == 0, sets[0].contains(tested.start, tested.end))
 		require.Equal(t, masks[1]&newRangeMask(byteRange{0, tested.end})&^masks[0] == 0, sets[0].containsAll(sets[1], tested.end))
+	}
+}
+
+func TestSequenceMapMatchesArray(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var sequenceMaps [2]sequenceMap
+	var arrays [2][64]uint64
+	for range 20_000 {
+		index, changed, sequence := random.IntN(2), chooseRange(random), 1+random.Uint64N(4)
+		if random.IntN(20) == 0 {
+			sequenceMaps[index], arrays[index] = nil, [64]uint64{}
+		}
+		sequenceMaps[index].set(changed, sequence)
+		for offset := changed.start; offset < min(changed.end, 64); offset++ {
+			arrays[index][offset] = sequence
+		}
+		var actual [64]uint64
+		var expectedLater rangeMask
+		for offset := range actual {
+			if actual[offset] = sequenceMaps[index].get(int64(offset)); arrays[0][offset] > arrays[1][offset] {
+				expectedLater |= 1 << offset
+			}
+		}
+		require.Equal(t, arrays[index], actual)
+		require.Equal(t, expectedLater, getCanonicalMask(t, sequenceMaps[0].findLater(sequenceMaps[1])))
 	}
 }

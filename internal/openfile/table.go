@@ -112,6 +112,8 @@ type Table struct {
 	deferredCount   atomic.Int32
 	// polledFiles has the time until which each file is checked for appends. It is nil while no check is scheduled.
 	polledFiles map[*File]time.Time
+	// rangeCount is the number of ranges in all change sets.
+	rangeCount atomic.Int64
 	// appendBytes is the size of all append buffers.
 	appendBytes int
 }

@@ -118,7 +118,7 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 		return nil
 	}
 	return h.modify(ctx, edit{
-		writer: writer, affected: byteRange{offset, end},
+		writer: writer, affected: byteRange{min(offset, state.Size), end},
 		apply: func(editor *version.FileEditor) error {
 			if err := editor.ZeroRange(ctx, offset, end-offset); err != nil || end <= editor.Size() {
 				return err
@@ -138,12 +138,8 @@ func (h *Handle) CopyRange(ctx context.Context, caller Caller, source tree.Node,
 			return editor.CopyRange(ctx, source.Root.Content, sourceOffset, offset, length)
 		},
 		record: func(changes *changeSet) {
-			if changes.recordWrite(offset, offset+length); changes.sourceIndex == 0 || sourceIndex < changes.sourceIndex {
-				changes.sourceIndex = sourceIndex
-			}
-			if !slices.Contains(changes.sourceIdentities, source.Identity) {
-				changes.sourceIdentities = append(changes.sourceIdentities, source.Identity)
-			}
+			changes.recordWrite(offset, offset+length)
+			changes.addSource(sourceIndex, source.Identity)
 		},
 	})
 	h.file.group.editMu.Unlock()
@@ -191,7 +187,12 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 		return f.failChanges(ctx, changes, err, tree.Node{})
 	}
 	change.record(changes)
-	f.recordOrder(changes, change.affected)
+	sets := f.listGroupChanges()
+	changes.recordOrder(sets, change)
+	if err := changes.limitRanges(sets); err != nil {
+		return f.failChanges(ctx, changes, err, tree.Node{})
+	}
+	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && change.affected == byteRange{0, endOfFile})
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	changes.hasMappedWrites = changes.hasMappedWrites || change.isMapped
@@ -231,6 +232,9 @@ func (h *Handle) prepareChangeSet(ctx context.Context, sharedLocks []id.Identity
 	known := h.getOpenerBase()
 	if known.Base == namespace.GetBase(node) && !known.isUnconfirmed && known.ContentSequence > h.base.ContentSequence {
 		h.base = known.Base // The opener has read this version through another descriptor.
+		if h.ownVersion.Exists() {
+			h.ownVersion = node
+		}
 	}
 	if h.isUnchecked && !h.isDiscardingWrites() {
 		if err := h.checkOpenerBase(ctx, known, node); err != nil {
@@ -243,5 +247,5 @@ func (h *Handle) prepareChangeSet(ctx context.Context, sharedLocks []id.Identity
 
 // isSharedThrough reports whether a process that holds locks on the given files takes part in the set.
 func (c *changeSet) isSharedThrough(lockedFiles []id.Identity) bool {
-	return !c.isWhole() && slices.ContainsFunc(lockedFiles, func(locked id.Identity) bool { return slices.Contains(c.sharedLocks, locked) })
+	return (!c.isWhole() || c.isWALFile) && slices.ContainsFunc(lockedFiles, func(locked id.Identity) bool { return slices.Contains(c.sharedLocks, locked) })
 }
