@@ -21,6 +21,7 @@ linters:
           list-mode: lax
           deny: &module [{pkg: github.com/pumalo/pumalo, desc: it is not below this layer}]
           allow:
+            - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/receipt
             - github.com/pumalo/pumalo/internal/rpc
             - github.com/pumalo/pumalo/internal/atomicfile

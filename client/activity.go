@@ -30,7 +30,7 @@ func (c *Client) MeasureActivity(ctx context.Context, duration time.Duration) (A
 	request := &localapipb.ActivityRequest{DurationNanoseconds: int64(duration)}
 	ctx, cancel := context.WithTimeout(ctx, max(duration, 0)+c.timeout)
 	defer cancel()
-	err := classifyCallError(ctx, c.connection.Call(ctx, localapipb.MeasureActivityMethod, request, &response), true)
+	err := classifyCallError(ctx, c.callOnce(ctx, localapipb.MeasureActivityMethod, request, &response), true)
 	return Activity{decodeRates(response.Paths), decodeRates(response.Workstations), response.IsComplete}, err
 }
 

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -37,6 +39,7 @@ const (
 type Client struct {
 	connection *rpc.LocalClient
 	timeout    time.Duration
+	header     localapipb.RequestHeader
 	isClosed   atomic.Bool
 }
 
@@ -46,6 +49,14 @@ type Option func(*Client)
 // WithTimeout replaces DefaultTimeout. It limits each request, so a long transfer fails only if it stalls.
 func WithTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.timeout = timeout }
+}
+
+// WithPathCondition makes each call on path, or below it, fail with ErrStale unless path names the file or directory with
+// inodeNumber in the current tree. Use it for paths that derive from a working directory, whose name can be outdated.
+func WithPathCondition(path string, inodeNumber uint64) Option {
+	return func(c *Client) {
+		c.header.PathConditions = append(c.header.PathConditions, &localapipb.PathCondition{Path: []byte(path), InodeNumber: inodeNumber})
+	}
 }
 
 // Dial connects to the peer at socketPath. It fails at once with ErrNoPeer if none listens there.
@@ -74,6 +85,15 @@ func (c *Client) Close() error {
 	return c.connection.Close()
 }
 
+// callOnce sends request with the client's header, and without a timeout.
+func (c *Client) callOnce(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
+	if len(c.header.PathConditions) > 0 {
+		header, _ := c.header.MarshalVT() // bytes and integers always encode
+		request.(proto.Message).ProtoReflect().SetUnknown(header)
+	}
+	return c.connection.Call(ctx, method, request, response)
+}
+
 // callRead sends a request that changes nothing. It is repeated if the connection is lost.
 func (c *Client) callRead(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
 	return c.call(ctx, method, request, response, true)
@@ -86,7 +106,7 @@ func (c *Client) callWrite(ctx context.Context, method *rpc.Method, request, res
 
 // callWithoutTimeout sends a request that changes nothing in the tree and whose duration depends on the tree's size.
 func (c *Client) callWithoutTimeout(ctx context.Context, method *rpc.Method, request, response rpc.Message) error {
-	return classifyCallError(ctx, c.connection.Call(ctx, method, request, response), true)
+	return classifyCallError(ctx, c.callOnce(ctx, method, request, response), true)
 }
 
 // call sends a request within the timeout, and waits through a restart of the peer.
@@ -94,7 +114,7 @@ func (c *Client) call(ctx context.Context, method *rpc.Method, request, response
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for !c.isClosed.Load() {
-		err := classifyCallError(ctx, c.connection.Call(ctx, method, request, response), isReadOnly)
+		err := classifyCallError(ctx, c.callOnce(ctx, method, request, response), isReadOnly)
 		if !errors.Is(err, rpc.ErrTransport) || errkind.Of(err) != errkind.Unavailable {
 			return err
 		}
@@ -123,9 +143,8 @@ func classifyCallError(ctx context.Context, err error, isReadOnly bool) error {
 
 // handle is state in the peer that lasts until it is closed or its connection ends.
 type handle struct {
-	number     uint64
-	connection *rpc.LocalClient
-	timeout    time.Duration
+	number uint64
+	client *Client
 }
 
 // openHandle sends a request that changes nothing in the tree and whose response names a handle.
@@ -136,15 +155,15 @@ func (c *Client) openHandle(ctx context.Context, method *rpc.Method, request rpc
 	if err := c.callRead(ctx, method, request, response); err != nil {
 		return nil, err
 	}
-	return &handle{number: response.GetHandle(), connection: c.connection, timeout: c.timeout}, nil
+	return &handle{number: response.GetHandle(), client: c}, nil
 }
 
 // call sends a request once, since a lost connection ends the handle. isReadOnly states that it changes nothing in
 // the tree.
 func (h *handle) call(ctx context.Context, method *rpc.Method, request, response rpc.Message, isReadOnly bool) error {
-	ctx, cancel := context.WithTimeout(ctx, h.timeout)
+	ctx, cancel := context.WithTimeout(ctx, h.client.timeout)
 	defer cancel()
-	return classifyCallError(ctx, h.connection.Call(ctx, method, request, response), isReadOnly)
+	return classifyCallError(ctx, h.client.callOnce(ctx, method, request, response), isReadOnly)
 }
 
 // close releases the handle, also after ctx is canceled. On a failure the end of the connection releases it.
@@ -154,5 +173,5 @@ func (h *handle) close(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	_ = h.connection.Call(ctx, localapipb.CloseMethod, &localapipb.CloseRequest{Handle: h.number}, &localapipb.Empty{})
+	_ = h.client.callOnce(ctx, localapipb.CloseMethod, &localapipb.CloseRequest{Handle: h.number}, &localapipb.Empty{})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -158,7 +159,7 @@ func (c *Client) Restore(ctx context.Context, path, when string, options Restore
 		return nil
 	})
 	// The peer works between two reads, so even one that was never delivered leaves the outcome open.
-	if errors.Is(err, rpc.ErrTransport) || (err != nil && ctx.Err() != nil) {
+	if errors.Is(err, rpc.ErrTransport) || localapipb.IsClosedHandleError(err) || (err != nil && ctx.Err() != nil) {
 		err = errkind.OutcomeUnknown.Errorf("%w", err)
 	}
 	return result, classifyPartialFailure(err, result.CommitIndex)
@@ -169,9 +170,5 @@ func classifyPartialFailure(err error, lastCommit CommitIndex) error {
 	if err == nil || lastCommit == 0 {
 		return err
 	}
-	kind := errkind.Of(err)
-	if kind == errkind.Unavailable || kind == errkind.Overloaded {
-		kind = errkind.Internal
-	}
-	return kind.Errorf("stopped after saving a part, up to commit @%d; repeat it to continue: %w", lastCommit, err)
+	return errkind.MarkPartial(err, fmt.Sprintf("stopped after saving a part, up to commit @%d; repeat it to continue", lastCommit))
 }

@@ -67,7 +67,7 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (PurgePlan, error) 
 func (c *Client) Purge(ctx context.Context, path string, options PurgeOptions) (PurgeResult, error) {
 	var report purgepb.Report
 	request := &localapipb.PurgeRequest{Path: []byte(path), AcceptsDataLoss: options.AcceptDataLoss}
-	if err := classifyCallError(ctx, c.connection.Call(ctx, localapipb.PurgeMethod, request, &report), false); err != nil {
+	if err := classifyCallError(ctx, c.callOnce(ctx, localapipb.PurgeMethod, request, &report), false); err != nil {
 		return PurgeResult{}, err
 	}
 	result := PurgeResult{PurgePlan: decodePurgePlan(&report), UnsavedCopyCount: report.UnsavedCopyCount,

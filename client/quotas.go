@@ -23,7 +23,7 @@ func decodeQuota(status *quotapb.QuotaStatus) Quota {
 // does not apply. Only root and the peer's own user may call it.
 func (c *Client) SetQuota(ctx context.Context, path string, limitBytes int64) (Quota, error) {
 	var status quotapb.QuotaStatus
-	err := c.connection.Call(ctx, localapipb.SetQuotaMethod, &localapipb.QuotaRequest{Path: []byte(path), LimitBytes: limitBytes}, &status)
+	err := c.callOnce(ctx, localapipb.SetQuotaMethod, &localapipb.QuotaRequest{Path: []byte(path), LimitBytes: limitBytes}, &status)
 	return decodeQuota(&status), classifyCallError(ctx, err, false)
 }
 

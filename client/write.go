@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
@@ -160,19 +161,21 @@ func (c *Client) Remove(ctx context.Context, path string) error {
 }
 
 // RemoveAll removes path and everything below it. It takes many transactions, so after an error any part may be
-// removed. Unlike os.RemoveAll it fails with ErrNotFound if path does not exist. onProgress, which may be nil, is
-// called with the number of entries removed since its last call.
+// removed. It stops with ErrStale once path names another directory. Unlike os.RemoveAll it fails with ErrNotFound if
+// path does not exist. onProgress, which may be nil, is called with the number of entries removed since its last call.
 func (c *Client) RemoveAll(ctx context.Context, path string, onProgress func(removedCount int64)) error {
 	request := &localapipb.RemoveRequest{Path: []byte(path), IsRecursive: true}
-	for {
+	for hasChanged := false; ; hasChanged = true {
 		var response localapipb.RemoveResponse
-		if err := c.callWrite(ctx, localapipb.RemoveMethod, request, &response); err != nil {
+		if err := c.callWrite(ctx, localapipb.RemoveMethod, request, &response); err != nil && hasChanged {
+			return errkind.MarkPartial(addPath(err, path), "stopped after removing a part")
+		} else if err != nil {
 			return addPath(err, path)
 		}
 		if onProgress != nil {
 			onProgress(response.RemovedCount)
 		}
-		if !response.HasMore {
+		if request.Identity = response.Identity; !response.HasMore {
 			return nil
 		}
 	}

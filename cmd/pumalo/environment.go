@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
 
 	"github.com/pumalo/pumalo/client"
-	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 // environment is what every command shares: its streams, the global flags and its connections to peers.
@@ -40,11 +40,24 @@ func (e *environment) connectToPath(ctx context.Context, argument string) (*clie
 
 // connectToPaths is connectToPath for several PATH arguments, which must not be in mounts of different peers.
 func (e *environment) connectToPaths(ctx context.Context, arguments []string) (*client.Client, []string, error) {
-	treePaths, mountSocketPath, err := translatePaths(arguments)
+	table, workingDirectory, err := loadMountTable()
 	if err != nil {
 		return nil, nil, err
 	}
-	peer, err := client.Dial(ctx, mounttable.ChooseSocket(e.socketPath, mountSocketPath), client.WithTimeout(e.timeout))
+	treePaths, mountSocketPath, err := table.TranslatePaths(workingDirectory, arguments)
+	if err != nil {
+		return nil, nil, err
+	}
+	socketPath, socketErr := table.ChooseSocket(e.socketPath, mountSocketPath)
+	conditions, err := table.FindPathConditions(workingDirectory, arguments)
+	if err := cmp.Or(socketErr, err); err != nil {
+		return nil, nil, err
+	}
+	options := []client.Option{client.WithTimeout(e.timeout)}
+	for _, condition := range conditions {
+		options = append(options, client.WithPathCondition(condition.Path, condition.InodeNumber))
+	}
+	peer, err := client.Dial(ctx, socketPath, options...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -138,3 +138,11 @@ func reportError(ctx context.Context, stderr io.Writer, command *cobra.Command, 
 	}
 	return exitCode
 }
+
+// markPartial keeps the failure of a command that has completed doneCount of its arguments from claiming that nothing was changed.
+func markPartial(err error, doneCount int) error {
+	if doneCount == 0 {
+		return err
+	}
+	return errkind.MarkPartial(err, fmt.Sprintf("stopped after %d of the arguments", doneCount))
+}

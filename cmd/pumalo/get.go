@@ -43,7 +43,7 @@ reports the version that it copied, for a later put --replaces.`,
 	command.MarkFlagsMutuallyExclusive("at", "version")
 	env.addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options := getOptions{pathArgument: getDefaultPath(), at: getAt(), versionID: version.VersionID, localPath: "-"}
+		options := getOptions{pathArgument: "/", at: getAt(), versionID: version.VersionID, localPath: "-"}
 		if version.IsZero() {
 			if len(arguments) == 0 {
 				return newUsageError("expected PATH or --version")

@@ -26,11 +26,11 @@ func newMkdirCommand(env *environment) *cobra.Command {
 			if shouldCreateParents {
 				createDirectory = peer.MkdirAll
 			}
-			for _, treePath := range treePaths {
+			for index, treePath := range treePaths {
 				if err := createDirectory(command.Context(), treePath, applyUmask(0o777)); errors.Is(err, client.ErrNotFound) {
 					return addHint(err, "Pass -p to create the parent directories too.")
 				} else if err != nil {
-					return err
+					return markPartial(err, index)
 				}
 			}
 			return nil

@@ -66,7 +66,7 @@ func runMove(ctx context.Context, env *environment, arguments []string, options 
 		}
 		sourcesByName[path.Base(source)] = source
 	}
-	for _, source := range sources {
+	for index, source := range sources {
 		newPath, rename := destination, peer.Rename
 		if isIntoDirectory {
 			newPath = strings.TrimSuffix(destination, "/") + "/" + path.Base(source)
@@ -75,7 +75,7 @@ func runMove(ctx context.Context, env *environment, arguments []string, options 
 			rename = peer.RenameNoReplace
 		}
 		if err := rename(ctx, source, newPath); err != nil {
-			return err
+			return markPartial(err, index)
 		}
 	}
 	return nil

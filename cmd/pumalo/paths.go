@@ -6,20 +6,25 @@ import (
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
+// loadMountTable also returns the working directory, which is empty if it was removed.
+func loadMountTable() (table mounttable.Table, workingDirectory string, err error) {
+	table, err = mounttable.Load()
+	workingDirectory, _ = unix.Getwd() // Unlike os.Getwd, this does not stat the working directory, which may be in a mount.
+	return table, workingDirectory, err
+}
+
 // translatePaths is mounttable.Table.TranslatePaths for this process.
 func translatePaths(arguments []string) (treePaths []string, socketPath string, err error) {
-	table, err := mounttable.Load()
+	table, workingDirectory, err := loadMountTable()
 	if err != nil {
 		return nil, "", err
 	}
-	// Unlike os.Getwd, this does not stat the working directory, which may be in a mount. It is empty if that was removed.
-	workingDirectory, _ := unix.Getwd()
 	return table.TranslatePaths(workingDirectory, arguments)
 }
 
-// getDefaultPath returns the PATH of the working directory if that is inside a mount, and otherwise the tree's root.
+// getDefaultPath returns the tree's root if the working directory is known to be outside of every mount, and otherwise ".".
 func getDefaultPath() string {
-	if _, _, err := translatePaths([]string{"."}); err != nil {
+	if _, _, err := translatePaths([]string{"."}); err != nil && !mounttable.HasDetachedWorkingDirectory() {
 		return "/"
 	}
 	return "."

@@ -50,7 +50,7 @@ func runRemove(ctx context.Context, env *environment, arguments []string, option
 	}
 	status := env.startProgress("rm")
 	defer status.stop()
-	for _, treePath := range treePaths {
+	for index, treePath := range treePaths {
 		if options.isRecursive {
 			err = peer.RemoveAll(ctx, treePath, status.addFiles)
 		} else {
@@ -61,7 +61,7 @@ func runRemove(ctx context.Context, env *environment, arguments []string, option
 		case errors.Is(err, client.ErrNotEmpty) && !options.isRecursive:
 			return addHint(err, "Pass -r to remove the directory with its contents.")
 		default:
-			return err
+			return markPartial(err, index)
 		}
 	}
 	return nil

@@ -17,6 +17,9 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
+// ErrDirectoryMoved ends an operation of several steps whose path has stopped naming the directory of its first step.
+var ErrDirectoryMoved = errkind.Stale.Errorf("the directory was renamed, replaced or removed during the operation")
+
 // Action is what an Entry does to its name.
 type Action uint8
 

@@ -20,9 +20,10 @@ const (
 
 var errUnlistable = errors.New("a block of the directory is lost")
 
-// RemoveSubtree commits one step of a recursive removal. A directory that is emptied within the step is only
+// RemoveSubtree commits one step of the recursive removal of directory, which entry must name. A directory that is emptied within the step is only
 // deleted, never rewritten, so a step stores few blocks however many entries it removes.
-func RemoveSubtree(ctx context.Context, n *namespace.Namespace, credentials *namespace.Credentials, entry namespace.Entry) (removedCount int64, isComplete bool, err error) {
+func RemoveSubtree(ctx context.Context, n *namespace.Namespace, credentials *namespace.Credentials, entry namespace.Entry, directory id.Identity,
+) (removedCount int64, isComplete bool, err error) {
 	_, _, err = n.Update(ctx, credentials, func(change *namespace.Change) error {
 		top, err := change.LookupEntry(ctx, entry)
 		if err != nil {
@@ -30,6 +31,8 @@ func RemoveSubtree(ctx context.Context, n *namespace.Namespace, credentials *nam
 		}
 		if !top.Node.Exists() {
 			return errkind.NotFound
+		} else if top.Node.Identity != directory {
+			return ErrDirectoryMoved
 		}
 		step := removalStep{change: change, versions: n.Tree.Versions, credentials: credentials}
 		isComplete, err = step.removeEntry(ctx, top, entry.Name)

@@ -69,7 +69,7 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		return nil, errkind.TooLarge.Errorf("the batch has %d entries; the limit is %d", len(request.Entries), localapipb.MaxBatchEntries)
 	}
 	// The trailing slash follows a symlink to a directory.
-	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(caller),
+	batch := &stagedBatch{files: map[uint32]*stagedFile{}, Batch: bulk.Batch{Namespace: s.Namespace, Credentials: s.getCredentials(ctx, caller),
 		Path: strings.TrimRight(string(request.Path), "/") + "/", Entries: make([]bulk.Entry, len(request.Entries)), SkipsRefusals: !request.IsAtomic}}
 	for index, entry := range request.Entries {
 		batch.Entries[index] = decodeTransferEntry(entry)

@@ -34,7 +34,7 @@ func (s *Server) listBlocks(ctx context.Context, caller *rpc.Caller, request *lo
 		return blockPage{}, err
 	}
 	// Whoever knows a block's hash can confirm a guess of its content, so hashes need read permission.
-	if err := s.getCredentials(caller).CheckAccess(location.Node.Root, namespace.AccessRead); err != nil {
+	if err := s.getCredentials(ctx, caller).CheckAccess(location.Node.Root, namespace.AccessRead); err != nil {
 		return blockPage{}, err
 	}
 	page := blockPage{versionID: location.Node.Pointer.Version}

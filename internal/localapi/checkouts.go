@@ -44,7 +44,7 @@ func (s *Server) handleCheckOut(ctx context.Context, caller *rpc.Caller, request
 	if err != nil {
 		return nil, err
 	}
-	return encodeCheckouts(checkout.New(s.Namespace).CheckOut(ctx, s.getCredentials(caller), paths, string(request.Message)))
+	return encodeCheckouts(checkout.New(s.Namespace).CheckOut(ctx, s.getCredentials(ctx, caller), paths, string(request.Message)))
 }
 
 func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request *localapipb.CheckoutRequest) (*localapipb.CheckoutList, error) {
@@ -55,7 +55,7 @@ func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request 
 	if err != nil {
 		return nil, err
 	}
-	return encodeCheckouts(checkout.New(s.Namespace).CheckIn(ctx, s.getCredentials(caller), paths, request.IsForced))
+	return encodeCheckouts(checkout.New(s.Namespace).CheckIn(ctx, s.getCredentials(ctx, caller), paths, request.IsForced))
 }
 
 func (s *Server) handleListCheckouts(ctx context.Context, caller *rpc.Caller, request *localapipb.CheckoutRequest) (*localapipb.CheckoutList, error) {
@@ -63,5 +63,5 @@ func (s *Server) handleListCheckouts(ctx context.Context, caller *rpc.Caller, re
 	if err != nil {
 		return nil, err
 	}
-	return encodeCheckouts(checkout.New(s.Namespace).List(ctx, s.getCredentials(caller), paths[0]))
+	return encodeCheckouts(checkout.New(s.Namespace).List(ctx, s.getCredentials(ctx, caller), paths[0]))
 }

@@ -16,7 +16,7 @@ func init() {
 }
 
 func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.ConflictList, error) {
-	saves, err := s.Namespace.ListConflicts(ctx, s.getCredentials(caller))
+	saves, err := s.Namespace.ListConflicts(ctx, s.getCredentials(ctx, caller))
 	slices.SortFunc(saves, func(a, b namespace.Conflict) int { return b.Time.Compare(a.Time) })
 	response := &localapipb.ConflictList{}
 	for _, save := range saves {

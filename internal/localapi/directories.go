@@ -35,7 +35,7 @@ func (s *Server) createDirectory(ctx context.Context, caller *rpc.Caller, path [
 	if location.Node.Exists() {
 		return errkind.Exists
 	}
-	_, err = s.Namespace.Create(ctx, s.getCredentials(caller), getEntry(location), namespace.NewNode{Kind: version.KindDirectory, Mode: mode})
+	_, err = s.Namespace.Create(ctx, s.getCredentials(ctx, caller), getEntry(location), namespace.NewNode{Kind: version.KindDirectory, Mode: mode})
 	return err
 }
 
@@ -47,7 +47,9 @@ func (s *Server) createDirectoryWithParents(ctx context.Context, caller *rpc.Cal
 		if err = s.createDirectoryWithParents(ctx, caller, path[:separator], mode|ownerWriteAndSearch); err != nil {
 			return err
 		}
-		err = s.createDirectory(ctx, caller, path, mode)
+		if err = s.createDirectory(ctx, caller, path, mode); errors.Is(err, errkind.Unavailable) || errors.Is(err, errkind.Overloaded) {
+			return errkind.MarkPartial(err, "stopped after creating the parent directories")
+		}
 	}
 	if errors.Is(err, errkind.Exists) {
 		if location, resolveErr := s.resolveWritable(ctx, caller, path, true); resolveErr != nil || location.Node.IsDirectory() {
@@ -71,6 +73,6 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if request.NoReplace {
 		mode = namespace.RenameNoReplace
 	}
-	_, err = s.Namespace.Rename(ctx, s.getCredentials(caller), getEntry(source), getEntry(target), mode)
+	_, err = s.Namespace.Rename(ctx, s.getCredentials(ctx, caller), getEntry(source), getEntry(target), mode)
 	return &localapipb.Empty{}, err
 }

@@ -85,7 +85,7 @@ func getResource[Resource resource](table *handleTable, caller *rpc.Caller, numb
 	defer table.mu.Unlock()
 	opened, isOpen := table.mu.connections[caller.Disconnected][number].(Resource)
 	if !isOpen {
-		return opened, errkind.Unavailable.Errorf("handle %d is not open: it was closed, or the connection to the peer was lost", number)
+		return opened, localapipb.NewClosedHandleError(number)
 	}
 	return opened, nil
 }

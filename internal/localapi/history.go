@@ -41,7 +41,10 @@ func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, me
 		return history.Request{}, 0, errkind.Invalid.Errorf("expected a path; a version ID names neither a history nor a tree")
 	}
 	index, err := s.resolveWhenOrNow(ctx, target.When)
-	return history.Request{Credentials: s.getCredentials(caller), Path: string(target.Path), StepTimeout: time.Duration(message.StepTimeoutNanoseconds)}, index, err
+	if err == nil {
+		err = s.Namespace.CheckPathConditions(ctx, s.getCredentials(ctx, caller), string(target.Path))
+	}
+	return history.Request{Credentials: s.getCredentials(ctx, caller), Path: string(target.Path), StepTimeout: time.Duration(message.StepTimeoutNanoseconds)}, index, err
 }
 
 func (s *Server) openStream(caller *rpc.Caller, from, target id.CommitIndex, produce eventProducer) (*localapipb.Stream, error) {

@@ -18,7 +18,7 @@ func init() {
 }
 
 func (s *Server) decodePurgeRequest(ctx context.Context, caller *rpc.Caller, request *localapipb.PurgeRequest) (purge.Request, error) {
-	return purge.Request{Credentials: s.getCredentials(caller), Path: string(request.Path), AcceptsDataLoss: request.AcceptsDataLoss},
+	return purge.Request{Credentials: s.getCredentials(ctx, caller), Path: string(request.Path), AcceptsDataLoss: request.AcceptsDataLoss},
 		cmp.Or(requireAdministrator(caller), s.CheckUpgraded(ctx), checkWritablePath(request.Path))
 }
 

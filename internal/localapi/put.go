@@ -67,7 +67,7 @@ func (s *Server) handleOpenUpload(ctx context.Context, caller *rpc.Caller, desti
 		err = newStaleError(location.Node, replaces)
 	}
 	if err == nil {
-		err = s.Namespace.Policy.CheckOpen(ctx, s.getCredentials(caller), policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node)
+		err = s.Namespace.Policy.CheckOpen(ctx, s.getCredentials(ctx, caller), policy.Entry{Directory: location.Parent.Identity, Name: location.Name}, location.Node)
 	}
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (s *Server) handleWrite(ctx context.Context, caller *rpc.Caller, request *l
 		return nil, err
 	}
 	s.recordActivity(activity.Write, nil, int64(len(request.Data)))
-	if err := s.Namespace.Policy.CheckWrite(ctx, s.getCredentials(caller), upload.directory, upload.byteCount.Add(int64(len(request.Data)))); err != nil {
+	if err := s.Namespace.Policy.CheckWrite(ctx, s.getCredentials(ctx, caller), upload.directory, upload.byteCount.Add(int64(len(request.Data)))); err != nil {
 		upload.mu.Lock()
 		upload.failure = cmp.Or(upload.failure, err)
 		upload.mu.Unlock()
@@ -119,7 +119,7 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 	}
 
 	var saved tree.Node
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	save := namespace.SaveRequest{Replaces: location.Node, RequireExactVersion: true, Content: content, Upload: upload.upload,
 		Directory: location.Parent.Identity, Path: string(request.Destination.GetPath())}
 	node := namespace.NewNode{Kind: version.KindFile, Mode: decodeMode(request.Destination.GetMode()), Content: content, Upload: upload.upload}
@@ -152,7 +152,7 @@ func (s *Server) resolveDestination(ctx context.Context, caller *rpc.Caller, des
 	}
 	// As with O_EXCL, a new file is never created through a symbolic link.
 	location, err = s.resolveWritable(ctx, caller, destination.GetPath(), !replaces.IsZero())
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	switch {
 	case err != nil:
 	case !location.Node.Exists():

@@ -20,18 +20,18 @@ func (s *Server) handleSetQuota(ctx context.Context, caller *rpc.Caller, request
 	if err := cmp.Or(requireAdministrator(caller), checkWritablePath(request.Path), s.CheckUpgraded(ctx)); err != nil {
 		return nil, err
 	}
-	return s.Quotas.SetQuota(ctx, s.getCredentials(caller), string(request.Path), request.LimitBytes)
+	return s.Quotas.SetQuota(ctx, s.getCredentials(ctx, caller), string(request.Path), request.LimitBytes)
 }
 
 func (s *Server) handleRemoveQuota(ctx context.Context, caller *rpc.Caller, request *localapipb.QuotaRequest) (*localapipb.Empty, error) {
 	if err := cmp.Or(requireAdministrator(caller), checkWritablePath(request.Path)); err != nil {
 		return nil, err
 	}
-	return &localapipb.Empty{}, s.Quotas.RemoveQuota(ctx, s.getCredentials(caller), string(request.Path))
+	return &localapipb.Empty{}, s.Quotas.RemoveQuota(ctx, s.getCredentials(ctx, caller), string(request.Path))
 }
 
 func (s *Server) handleListQuotas(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*quotapb.QuotaList, error) {
-	return s.Quotas.ListQuotas(ctx, s.getCredentials(caller))
+	return s.Quotas.ListQuotas(ctx, s.getCredentials(ctx, caller))
 }
 
 func (s *Server) handleGetDiskUsage(ctx context.Context, caller *rpc.Caller, request *localapipb.DiskUsageRequest) (*quotapb.DiskUsage, error) {
@@ -44,5 +44,5 @@ func (s *Server) handleGetDiskUsage(ctx context.Context, caller *rpc.Caller, req
 	if err != nil {
 		return nil, err
 	}
-	return s.Quotas.GetDiskUsage(ctx, s.getCredentials(caller), string(request.Path))
+	return s.Quotas.GetDiskUsage(ctx, s.getCredentials(ctx, caller), string(request.Path))
 }

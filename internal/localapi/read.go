@@ -30,7 +30,7 @@ func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *loc
 	if err != nil {
 		return nil, err
 	}
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	info := encodeFileInfo(credentials, location.Name, location.Node)
 	if location.Past != nil && location.Node.IsDirectory() {
 		err = s.hidePastActivity(ctx, credentials, []*localapipb.FileInfo{info}, []*namespace.PastEntry{location.Past})
@@ -49,7 +49,7 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, err
 	}
 	// The entries carry attributes, which need search permission.
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	if err := credentials.CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	if err != nil {
 		return nil, err
 	}
-	node, credentials := location.Node, s.getCredentials(caller)
+	node, credentials := location.Node, s.getCredentials(ctx, caller)
 	if err := checkRegularFile(credentials, node, namespace.AccessRead); err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (s *Server) handleRead(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, errkind.Invalid.Errorf("read of length %d at offset %d: expected an offset of at least 0 and a length of at most %d",
 			request.Length, request.Offset, localapipb.MaxChunkSize)
 	}
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	node, err := s.loadVersion(ctx, credentials, request.Version)
 	if err == nil {
 		err = checkRegularFile(credentials, node, namespace.AccessRead)

@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"path/filepath"
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -32,6 +33,8 @@ func expandControlPath(target *localapipb.Target) (*localapipb.Target, error) {
 	switch {
 	case len(target.When) > 0:
 		return nil, errkind.Invalid.Errorf("the path already selects a time or version, so it cannot be read at %q", target.When)
+	case !filepath.IsLocal("./" + rest):
+		return nil, errkind.Invalid.Errorf("%q leaves a past tree by \"..\"; give an absolute path", target.Path)
 	case directory == "at" && name != "":
 		return &localapipb.Target{Path: []byte("/" + rest), When: []byte(name), NoFollow: target.NoFollow}, nil
 	case directory == "versions" && name != "" && rest == "":
@@ -48,7 +51,7 @@ func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *
 	if err != nil {
 		return namespace.Location{}, err
 	}
-	credentials := s.getCredentials(caller)
+	credentials := s.getCredentials(ctx, caller)
 	switch {
 	case len(target.GetVersion()) > 0:
 		node, err := s.loadVersion(ctx, credentials, target.Version)
@@ -74,10 +77,13 @@ func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *loca
 	default:
 		snapshot, err = s.openSnapshot(ctx, string(target.GetWhen()))
 	}
+	if err == nil {
+		err = s.Namespace.CheckPathConditions(ctx, s.getCredentials(ctx, caller), string(target.GetPath()))
+	}
 	if err != nil {
 		return nil, namespace.Location{}, err
 	}
-	location, err := requireExisting(s.Namespace.ResolvePast(ctx, snapshot, s.getCredentials(caller), string(target.GetPath()), !target.GetNoFollow(), access))
+	location, err := requireExisting(s.Namespace.ResolvePast(ctx, snapshot, s.getCredentials(ctx, caller), string(target.GetPath()), !target.GetNoFollow(), access))
 	return snapshot, location, err
 }
 
@@ -125,7 +131,7 @@ func (s *Server) resolveWritable(ctx context.Context, caller *rpc.Caller, path [
 	if err := checkWritablePath(path); err != nil {
 		return namespace.Location{}, err
 	}
-	return s.Namespace.Resolve(ctx, s.getCredentials(caller), string(path), followSymlink)
+	return s.Namespace.Resolve(ctx, s.getCredentials(ctx, caller), string(path), followSymlink)
 }
 
 func checkWritablePath(path []byte) error {

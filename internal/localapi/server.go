@@ -38,6 +38,10 @@ func addMethod[Request any, RequestPointer interface {
 				ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/5, maxReplyMargin)))
 				defer cancel()
 			}
+			ctx, err := addRequestHeader(ctx, request)
+			if err != nil {
+				return *new(Response), err
+			}
 			return handle(server, ctx, caller, request)
 		})
 	})

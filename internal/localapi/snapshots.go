@@ -23,12 +23,12 @@ func (s *Server) handleCreateSnapshot(ctx context.Context, caller *rpc.Caller, r
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := s.getHistory().CreateSnapshot(ctx, s.getCredentials(caller), string(request.Name), index)
+	snapshot, err := s.getHistory().CreateSnapshot(ctx, s.getCredentials(ctx, caller), string(request.Name), index)
 	return encodeSnapshot(snapshot), err
 }
 
 func (s *Server) handleDeleteSnapshot(ctx context.Context, caller *rpc.Caller, request *localapipb.SnapshotRequest) (*localapipb.Empty, error) {
-	return &localapipb.Empty{}, s.getHistory().DeleteSnapshot(ctx, s.getCredentials(caller), string(request.Name))
+	return &localapipb.Empty{}, s.getHistory().DeleteSnapshot(ctx, s.getCredentials(ctx, caller), string(request.Name))
 }
 
 func (s *Server) handleListSnapshots(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.SnapshotList, error) {

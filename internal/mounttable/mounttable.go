@@ -12,6 +12,9 @@ import (
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/errkind"
 )
 
 const (
@@ -36,8 +39,16 @@ func NewUsageError(format string, arguments ...any) error {
 }
 
 // ChooseSocket returns the socket of a command's peer, given its --socket and the result of TranslatePaths.
-func ChooseSocket(flagValue, mountSocketPath string) string {
-	return cmp.Or(flagValue, os.Getenv(SocketVariable), mountSocketPath, DefaultSocketPath)
+func (t Table) ChooseSocket(flagValue, mountSocketPath string) (string, error) {
+	if explicit := cmp.Or(flagValue, os.Getenv(SocketVariable)); explicit != "" || mountSocketPath == "" {
+		return cmp.Or(explicit, DefaultSocketPath), nil
+	}
+	for _, entry := range t {
+		if entry.SocketPath == mountSocketPath && !entry.IsForeign {
+			return mountSocketPath, nil
+		}
+	}
+	return "", NewUsageError("the mount with the socket %q belongs to another user; to trust that peer, name it with --socket", mountSocketPath)
 }
 
 // Entry is a Pumalo mount of this machine. The zero value is another file system that covers a part of one.
@@ -46,6 +57,8 @@ type Entry struct {
 	TreePath   string // what the mount point shows, from the tree's root
 	// IsTaskView marks the read-only tree of a task of `pumalo run`.
 	IsTaskView bool
+	// IsForeign marks a mount of neither root nor the caller. Any user can give a FUSE mount any type and source.
+	IsForeign bool
 }
 
 // Table maps a mount point to its mount.
@@ -102,16 +115,24 @@ func (t Table) findMountPoint(localPath string) (mountPoint string, isFound bool
 // newEntry interprets the source, root and superblock options of mountinfo. root is "/" except in a bind mount.
 func newEntry(source, root, options string) Entry {
 	root = strings.TrimSuffix(root, "/")
+	isForeign := slices.ContainsFunc(strings.Split(options, ","), func(option string) bool {
+		return strings.HasPrefix(option, "user_id=") && option != "user_id=0" && option != fmt.Sprint("user_id=", os.Geteuid())
+	})
 	// The source of a pinned mount ends with @ and its commit index.
 	if prefix := strings.TrimRight(source, "0123456789"); prefix != source && len(prefix) > 1 && strings.HasSuffix(prefix, "@") {
-		return Entry{SocketPath: prefix[:len(prefix)-1], TreePath: "/.pumalo/at/" + source[len(prefix)-1:] + root}
+		return Entry{SocketPath: prefix[:len(prefix)-1], TreePath: "/.pumalo/at/" + source[len(prefix)-1:] + root, IsForeign: isForeign}
 	}
-	return Entry{SocketPath: source, TreePath: root, IsTaskView: strings.HasPrefix(options+",", "ro,")}
+	return Entry{SocketPath: source, TreePath: root, IsTaskView: strings.HasPrefix(options+",", "ro,"), IsForeign: isForeign}
 }
 
 // FindMount resolves the absolute localPath as the kernel would, until it enters a mount, and returns that mount and
 // the rest of the path. It makes no call into a mount, which would block while the mount's peer is paused.
 func (t Table) FindMount(localPath string) (mount Entry, rest string, isFound bool) {
+	mountPoint, rest, isFound := t.resolveMountPoint(localPath)
+	return t[mountPoint], rest, isFound
+}
+
+func (t Table) resolveMountPoint(localPath string) (mountPoint, rest string, isFound bool) {
 	directory, rest := "/", localPath
 	for symlinkCount := 0; symlinkCount <= maxSymlinkCount; {
 		if _, isFound = t[directory]; isFound {
@@ -120,7 +141,7 @@ func (t Table) FindMount(localPath string) (mount Entry, rest string, isFound bo
 				if inner, _ := t.findMountPoint(cleanPath); inner != directory {
 					directory, rest = inner, strings.TrimPrefix(cleanPath[len(inner):], "/")
 				}
-				return t[directory], rest, true
+				return directory, rest, true
 			}
 			rest = filepath.Clean("./" + rest) // begins with "..", which leaves the mount
 		}
@@ -141,7 +162,7 @@ func (t Table) FindMount(localPath string) (mount Entry, rest string, isFound bo
 			}
 		}
 	}
-	return Entry{}, "", false
+	return "", "", false
 }
 
 // TranslatePaths converts PATH arguments to paths from the tree's root. socketPath belongs to the mount that contains
@@ -151,6 +172,8 @@ func (t Table) TranslatePaths(workingDirectory string, arguments []string) (tree
 	for _, argument := range arguments {
 		if argument == "" {
 			return nil, "", NewUsageError("PATH is empty; the tree's root is /")
+		} else if len(argument) > unix.PathMax {
+			return nil, "", errkind.NameTooLong.Errorf("PATH has %d bytes; the limit is %d", len(argument), unix.PathMax)
 		}
 		localPath := argument
 		if !filepath.IsAbs(argument) {

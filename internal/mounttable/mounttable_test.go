@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/moby/sys/mountinfo"
@@ -78,4 +79,21 @@ func TestTableHasTheVisibleMountsInAnyOrder(t *testing.T) {
 		random.Shuffle(len(mounts), func(i, j int) { mounts[i], mounts[j] = mounts[j], mounts[i] })
 		require.Equal(t, expected, NewTable(mounts))
 	}
+}
+
+func TestSocketOfAnotherUsersMountMustBeNamed(t *testing.T) {
+	t.Setenv(SocketVariable, "")
+	table := Table{"/own": newEntry("/own.sock", "/", "rw,user_id=0"), "/other": newEntry("/other.sock", "/", "rw,user_id=61234")}
+	socketPath, err := table.ChooseSocket("", "/own.sock")
+	require.NoError(t, err)
+	assert.Equal(t, "/own.sock", socketPath)
+	_, err = table.ChooseSocket("", "/other.sock")
+	assert.ErrorContains(t, err, "belongs to another user")
+	_, err = table.ChooseSocket("/other.sock", "/other.sock")
+	assert.NoError(t, err)
+}
+
+func TestOversizedPathIsRefusedBeforeItIsResolved(t *testing.T) {
+	_, _, err := Table{}.TranslatePaths("/", []string{strings.Repeat("/d", 60_000)})
+	assert.ErrorContains(t, err, "the limit is 4096")
 }

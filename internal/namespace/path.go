@@ -62,6 +62,9 @@ func (n *Namespace) Resolve(ctx context.Context, credentials *Credentials, path 
 // missing. Symlinks are followed, the final one only with followSymlink. An absolute one must lead into this peer's
 // mount, and continues at the root of snapshot.
 func (n *Namespace) ResolveAt(ctx context.Context, snapshot *tree.Snapshot, credentials *Credentials, path string, followSymlink bool) (Location, error) {
+	if err := n.checkPathConditions(ctx, snapshot, credentials, path); err != nil {
+		return Location{}, err
+	}
 	return (&pathWalk{Namespace: n, snapshot: snapshot, credentials: credentials}).resolvePath(ctx, path, followSymlink)
 }
 

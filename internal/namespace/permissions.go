@@ -17,6 +17,8 @@ type Credentials struct {
 	User     string // the name that versions record as their author
 	// LockSession, if set, makes every change with these credentials fail with filelock.ErrSessionLost once it has expired.
 	LockSession *filelock.Session
+	// PathConditions apply to each path that is resolved with these credentials.
+	PathConditions []PathCondition
 }
 
 // NewCredentials returns the credentials of a local user. One without an account is named by the decimal UID.

@@ -68,7 +68,7 @@ func (p *Purger) Plan(ctx context.Context, request Request) (*purgepb.Report, er
 }
 
 func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, error) {
-	targets, err := p.findTargets(ctx, request.Path)
+	targets, err := p.findTargets(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -42,13 +42,14 @@ type targets struct {
 // covers reports whether candidate is the path, below it, or one of its backup names.
 func (t targets) covers(candidate string) bool { return policy.CoversPath(t.path, candidate) }
 
-func (p *Purger) findTargets(ctx context.Context, requestedPath string) (targets, error) {
+func (p *Purger) findTargets(ctx context.Context, request Request) (targets, error) {
 	snapshot, err := p.pinTree(ctx)
 	if err != nil {
 		return targets{}, err
 	}
 	found := targets{filePaths: map[id.Identity]string{}}
-	if found.path, err = p.Namespace.FindCanonicalPath(ctx, snapshot, superuser, requestedPath, false); err != nil {
+	resolver := &namespace.Credentials{PathConditions: request.Credentials.PathConditions}
+	if found.path, err = p.Namespace.FindCanonicalPath(ctx, snapshot, resolver, request.Path, false); err != nil {
 		return found, err
 	}
 	if found.path == "/" {

@@ -120,6 +120,9 @@ func (c *LocalClient) dial(ctx context.Context, socketPath string) (*stream, err
 	if err != nil {
 		return nil, err
 	}
+	if err := checkServerUser(connection.(*net.UnixConn)); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
 	return openDialedStream(ctx, connection, nil, c.pool.metrics)
 }
 

@@ -3,12 +3,15 @@ package rpc
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumalo/pumalo/internal/process"
 )
 
 // withShortSocketPath calls use with a name for socketPath that fits the 108 bytes of a socket address.
@@ -52,4 +55,17 @@ func getPeerGroups(descriptor uintptr) ([]uint32, error) {
 			return nil, errno
 		}
 	}
+}
+
+// checkServerUser keeps an ordinary user from talking to another one's socket. Root chooses whom to trust.
+func checkServerUser(connection *net.UnixConn) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	server, err := getLocalCaller(raw)
+	if err == nil && os.Geteuid() != 0 && !process.IsRootOrSelf(server.UID) {
+		err = fmt.Errorf("the socket belongs to uid %d, expected root or uid %d", server.UID, os.Geteuid())
+	}
+	return err
 }

@@ -192,3 +192,17 @@ func TestTaskInANewCluster(t *testing.T) {
 	_, sh := startCluster(t)
 	sh.AssertOutput(`pumalo run -- ls $A; pumalo run --write $A -- touch $A/first; pumalo run -- ls $A`, "first")
 }
+
+func TestBindMountsThatTheTreeLacksNeverShowTheLiveTree(t *testing.T) {
+	_, root := startCluster(t)
+	aliases := testcluster.MakeDirectory(t)
+	root = root.WithVariable("ALIASES", aliases)
+	root.Cleanup(`umount -l $ALIASES/*`)
+	root.MustRun(`chmod 755 $ALIASES; cd $ALIASES; mkdir later renamed $A/renamed; touch file later-file; echo old >$A/file; touch $A/renamed/f
+		pumalo snapshot create old; echo new >$A/file; mkdir $A/later; touch $A/later/f; echo new >$A/later-file
+		for name in *; do mount --bind $A/$name $name; done; mv $B/renamed $B/other; test ! -e $A/renamed`)
+	for _, sh := range []testshell.Shell{root, root.WithUser(testshell.OrdinaryUID)} {
+		sh.AssertOutput(`pumalo run --at old -- sh -c 'cd $ALIASES; cat file; ls later renamed | grep -x f; cat later-file || touch later/g || echo refused' 2>/dev/null`,
+			"old\nrefused")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
@@ -106,4 +107,16 @@ func TestDescriptorKeepsTheViewOfATaskInAUserNamespace(t *testing.T) {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/scene", directory.Fd()))
 	require.NoError(t, err)
 	require.Equal(t, "old\n", string(content))
+}
+
+func TestCommandsRefuseTheSocketOfAnotherUser(t *testing.T) {
+	_, root := startCluster(t)
+	directory := testcluster.MakeDirectory(t)
+	root = root.WithVariable("SOCKETS", directory)
+	root.MustRun(`chmod 777 $SOCKETS`)
+	listener := root.WithUser(testshell.OrdinaryUID + 1).NewCommand(`umask 0; exec python3 -c '
+import os, signal, socket
+listener = socket.socket(socket.AF_UNIX); listener.bind(os.environ["SOCKETS"] + "/peer.sock"); listener.listen(); open(os.environ["SOCKETS"] + "/ready", "w"); signal.pause()'`)
+	require.NoError(t, listener.Start())
+	root.WithUser(testshell.OrdinaryUID).AssertFailure(`until test -e $SOCKETS/ready; do sleep 0.05; done; pumalo stat / --socket $SOCKETS/peer.sock`, 4, "belongs to uid 61002")
 }

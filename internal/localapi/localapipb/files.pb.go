@@ -59,6 +59,104 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{0}
 }
 
+// RequestHeader may be appended to any request, so no request uses its field numbers.
+type RequestHeader struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PathConditions []*PathCondition       `protobuf:"bytes,1000,rep,name=path_conditions,json=pathConditions,proto3" json:"path_conditions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RequestHeader) Reset() {
+	*x = RequestHeader{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestHeader) ProtoMessage() {}
+
+func (x *RequestHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestHeader.ProtoReflect.Descriptor instead.
+func (*RequestHeader) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestHeader) GetPathConditions() []*PathCondition {
+	if x != nil {
+		return x.PathConditions
+	}
+	return nil
+}
+
+// PathCondition refuses a request on path, or below it, unless path names that inode in the current tree.
+type PathCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	InodeNumber   uint64                 `protobuf:"fixed64,2,opt,name=inode_number,json=inodeNumber,proto3" json:"inode_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathCondition) Reset() {
+	*x = PathCondition{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathCondition) ProtoMessage() {}
+
+func (x *PathCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathCondition.ProtoReflect.Descriptor instead.
+func (*PathCondition) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PathCondition) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathCondition) GetInodeNumber() uint64 {
+	if x != nil {
+		return x.InodeNumber
+	}
+	return 0
+}
+
 // FileInfo describes one version.
 type FileInfo struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -84,7 +182,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[1]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +194,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[1]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +207,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{1}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileInfo) GetName() []byte {
@@ -237,7 +335,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[2]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +347,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[2]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +360,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{2}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Target) GetPath() []byte {
@@ -303,7 +401,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[3]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +413,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[3]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +426,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{3}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRequest) GetTarget() *Target {
@@ -355,7 +453,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[4]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +465,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[4]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +478,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{4}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListResponse) GetEntries() []*FileInfo {
@@ -408,7 +506,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[5]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +518,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[5]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +531,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{5}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenRequest) GetTarget() *Target {
@@ -470,7 +568,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[6]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +580,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[6]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +593,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{6}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenResponse) GetInfo() *FileInfo {
@@ -543,7 +641,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +653,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[7]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +666,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{7}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -598,7 +696,7 @@ type FetchBase struct {
 
 func (x *FetchBase) Reset() {
 	*x = FetchBase{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +708,7 @@ func (x *FetchBase) String() string {
 func (*FetchBase) ProtoMessage() {}
 
 func (x *FetchBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[8]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +721,7 @@ func (x *FetchBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchBase.ProtoReflect.Descriptor instead.
 func (*FetchBase) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{8}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchBase) GetDirectory() uint64 {
@@ -666,7 +764,7 @@ type FetchRecord struct {
 
 func (x *FetchRecord) Reset() {
 	*x = FetchRecord{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +776,7 @@ func (x *FetchRecord) String() string {
 func (*FetchRecord) ProtoMessage() {}
 
 func (x *FetchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[9]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +789,7 @@ func (x *FetchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRecord.ProtoReflect.Descriptor instead.
 func (*FetchRecord) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{9}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchRecord) GetFormatVersion() uint32 {
@@ -727,7 +825,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +837,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[10]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +850,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{10}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetVersion() []byte {
@@ -792,7 +890,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +902,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +915,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetSlices() [][]byte {
@@ -836,7 +934,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +946,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +959,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -883,7 +981,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +993,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1006,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Destination) GetPath() []byte {
@@ -941,7 +1039,7 @@ type OpenUploadResponse struct {
 
 func (x *OpenUploadResponse) Reset() {
 	*x = OpenUploadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1051,7 @@ func (x *OpenUploadResponse) String() string {
 func (*OpenUploadResponse) ProtoMessage() {}
 
 func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1064,7 @@ func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadResponse.ProtoReflect.Descriptor instead.
 func (*OpenUploadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenUploadResponse) GetHandle() uint64 {
@@ -987,7 +1085,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1097,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1110,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteRequest) GetHandle() uint64 {
@@ -1047,7 +1145,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1157,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1170,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutRequest) GetDestination() *Destination {
@@ -1107,7 +1205,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1217,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1230,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MkdirRequest) GetPath() []byte {
@@ -1167,7 +1265,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1277,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1290,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenameRequest) GetOldPath() []byte {
@@ -1220,13 +1318,14 @@ type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	IsRecursive   bool                   `protobuf:"varint,2,opt,name=is_recursive,json=isRecursive,proto3" json:"is_recursive,omitempty"`
+	Identity      []byte                 `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"` // from the previous response; path must still name it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1337,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1350,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1268,17 +1367,25 @@ func (x *RemoveRequest) GetIsRecursive() bool {
 	return false
 }
 
+func (x *RemoveRequest) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type RemoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RemovedCount  int64                  `protobuf:"varint,1,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // a recursive removal is unfinished: repeat the request
+	Identity      []byte                 `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`               // of the directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1397,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1410,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -1320,6 +1427,13 @@ func (x *RemoveResponse) GetHasMore() bool {
 	return false
 }
 
+func (x *RemoveResponse) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 // BlockPageRequest selects the blocks of a version, in tree order, after the first skip_count.
 type BlockPageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,7 +1445,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1457,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1470,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -1383,7 +1497,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1509,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1522,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -1436,7 +1550,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1562,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1575,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -1495,7 +1609,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1621,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1634,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -1542,7 +1656,12 @@ var File_internal_localapi_localapipb_files_proto protoreflect.FileDescriptor
 const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\n" +
 	"(internal/localapi/localapipb/files.proto\x12\x0fpumalo.localapi\"\a\n" +
-	"\x05Empty\"\xda\x03\n" +
+	"\x05Empty\"Y\n" +
+	"\rRequestHeader\x12H\n" +
+	"\x0fpath_conditions\x18\xe8\a \x03(\v2\x1e.pumalo.localapi.PathConditionR\x0epathConditions\"F\n" +
+	"\rPathCondition\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
+	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\xda\x03\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x18\n" +
@@ -1628,13 +1747,15 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\x12\x1d\n" +
 	"\n" +
-	"no_replace\x18\x03 \x01(\bR\tnoReplace\"F\n" +
+	"no_replace\x18\x03 \x01(\bR\tnoReplace\"b\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\"P\n" +
+	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12\x1a\n" +
+	"\bidentity\x18\x03 \x01(\fR\bidentity\"l\n" +
 	"\x0eRemoveResponse\x12#\n" +
 	"\rremoved_count\x18\x01 \x01(\x03R\fremovedCount\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"b\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
+	"\bidentity\x18\x03 \x01(\fR\bidentity\"b\n" +
 	"\x10BlockPageRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12\x1d\n" +
 	"\n" +
@@ -1663,51 +1784,54 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
-	(*FileInfo)(nil),           // 1: pumalo.localapi.FileInfo
-	(*Target)(nil),             // 2: pumalo.localapi.Target
-	(*ListRequest)(nil),        // 3: pumalo.localapi.ListRequest
-	(*ListResponse)(nil),       // 4: pumalo.localapi.ListResponse
-	(*OpenRequest)(nil),        // 5: pumalo.localapi.OpenRequest
-	(*OpenResponse)(nil),       // 6: pumalo.localapi.OpenResponse
-	(*Extent)(nil),             // 7: pumalo.localapi.Extent
-	(*FetchBase)(nil),          // 8: pumalo.localapi.FetchBase
-	(*FetchRecord)(nil),        // 9: pumalo.localapi.FetchRecord
-	(*ReadRequest)(nil),        // 10: pumalo.localapi.ReadRequest
-	(*ReadResponse)(nil),       // 11: pumalo.localapi.ReadResponse
-	(*CloseRequest)(nil),       // 12: pumalo.localapi.CloseRequest
-	(*Destination)(nil),        // 13: pumalo.localapi.Destination
-	(*OpenUploadResponse)(nil), // 14: pumalo.localapi.OpenUploadResponse
-	(*WriteRequest)(nil),       // 15: pumalo.localapi.WriteRequest
-	(*PutRequest)(nil),         // 16: pumalo.localapi.PutRequest
-	(*MkdirRequest)(nil),       // 17: pumalo.localapi.MkdirRequest
-	(*RenameRequest)(nil),      // 18: pumalo.localapi.RenameRequest
-	(*RemoveRequest)(nil),      // 19: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 20: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 21: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 22: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 23: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 24: pumalo.localapi.WarmResponse
+	(*RequestHeader)(nil),      // 1: pumalo.localapi.RequestHeader
+	(*PathCondition)(nil),      // 2: pumalo.localapi.PathCondition
+	(*FileInfo)(nil),           // 3: pumalo.localapi.FileInfo
+	(*Target)(nil),             // 4: pumalo.localapi.Target
+	(*ListRequest)(nil),        // 5: pumalo.localapi.ListRequest
+	(*ListResponse)(nil),       // 6: pumalo.localapi.ListResponse
+	(*OpenRequest)(nil),        // 7: pumalo.localapi.OpenRequest
+	(*OpenResponse)(nil),       // 8: pumalo.localapi.OpenResponse
+	(*Extent)(nil),             // 9: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 10: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 11: pumalo.localapi.FetchRecord
+	(*ReadRequest)(nil),        // 12: pumalo.localapi.ReadRequest
+	(*ReadResponse)(nil),       // 13: pumalo.localapi.ReadResponse
+	(*CloseRequest)(nil),       // 14: pumalo.localapi.CloseRequest
+	(*Destination)(nil),        // 15: pumalo.localapi.Destination
+	(*OpenUploadResponse)(nil), // 16: pumalo.localapi.OpenUploadResponse
+	(*WriteRequest)(nil),       // 17: pumalo.localapi.WriteRequest
+	(*PutRequest)(nil),         // 18: pumalo.localapi.PutRequest
+	(*MkdirRequest)(nil),       // 19: pumalo.localapi.MkdirRequest
+	(*RenameRequest)(nil),      // 20: pumalo.localapi.RenameRequest
+	(*RemoveRequest)(nil),      // 21: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 22: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 23: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 24: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 25: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 26: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
-	2,  // 0: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
-	1,  // 1: pumalo.localapi.ListResponse.entries:type_name -> pumalo.localapi.FileInfo
-	3,  // 2: pumalo.localapi.ListResponse.next:type_name -> pumalo.localapi.ListRequest
-	2,  // 3: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
-	1,  // 4: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
-	8,  // 5: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
-	7,  // 6: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
-	8,  // 7: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
-	13, // 8: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	2,  // 9: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	22, // 10: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
+	4,  // 1: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
+	3,  // 2: pumalo.localapi.ListResponse.entries:type_name -> pumalo.localapi.FileInfo
+	5,  // 3: pumalo.localapi.ListResponse.next:type_name -> pumalo.localapi.ListRequest
+	4,  // 4: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
+	3,  // 5: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
+	10, // 6: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
+	9,  // 7: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
+	10, // 8: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
+	15, // 9: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	4,  // 10: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	24, // 11: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -1721,7 +1845,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,13 @@
 // checking, checkouts, quotas and purge 850-869, node administration 870-899.
 package localapipb
 
-import "github.com/pumalo/pumalo/internal/rpc"
+import (
+	"errors"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
 
 // MaxChunkSize limits the file bytes in one request or response.
 const MaxChunkSize = 1 << 20
@@ -48,3 +54,15 @@ var (
 	MountPinnedMethod     = NewMethod(734, "MountPinned")         // MountPinnedRequest -> MountPinnedResponse
 	UnmountPinnedMethod   = NewMethod(735, "UnmountPinned")       // UnmountPinnedRequest -> Empty
 )
+
+const closedHandleText = "is not open: it was closed, or the connection to the peer was lost"
+
+// NewClosedHandleError answers a request whose handle the connection does not have.
+func NewClosedHandleError(handle uint64) error {
+	return errkind.Unavailable.Errorf("handle %d %s", handle, closedHandleText)
+}
+
+// IsClosedHandleError reports whether a peer has answered with NewClosedHandleError. Only the kind and the text are transmitted.
+func IsClosedHandleError(err error) bool {
+	return errors.Is(err, errkind.Unavailable) && strings.HasSuffix(err.Error(), closedHandleText)
+}

@@ -19,7 +19,7 @@ import (
 
 // The attacher is a child of root's peer that mounts a view in a namespace from package launcher. Of its input, the
 // caller has chosen only the write paths, each of which stays at its own path. It takes the mount points from the
-// kernel's table, covers only directories of the peer's file systems, copies other file systems only to their own mount points, and
+// kernel's table, covers only mounts of the peer's file systems, copies other file systems only to their own mount points, and
 // resolves paths with the caller's permissions.
 
 // AttacherName is the attacher's only argument. It reads an Attachment, and writes a result for DecodeAttacherResult.

@@ -71,10 +71,7 @@ func (p *plan) attachView(m mounter) (err error) {
 		}
 	}
 	for index, alias := range p.Aliases {
-		mount, err := m.cloneMounts(p.MountPoint + p.AliasPaths[index])
-		if err == nil {
-			err = m.attachMount(mount, alias)
-		}
+		err := m.pinAlias(alias, p.MountPoint+p.AliasPaths[index])
 		isInner := isWithin(alias, p.MountPoint) || isWithinAny(alias, p.Aliases[:index])
 		if err != nil && (!isInner || !isUnreachable(err)) {
 			return fmt.Errorf("pin the bind mount %q: %w", alias, err)
@@ -119,16 +116,21 @@ func readDevice(descriptor int) uint64 {
 	return unix.Mkdev(status.Dev_major, status.Dev_minor)
 }
 
-// withDirectory calls use with a descriptor of path, which must have no symlink: the pinned tree may have one where
-// the live tree has a directory.
+// withDirectory is withPath for a directory.
 func (m mounter) withDirectory(path string, use func(directory int) error) error {
-	directory, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	return m.withPath(path, unix.O_DIRECTORY, use)
+}
+
+// withPath calls use with a descriptor of path, which must have no symlink: the pinned tree may have one where
+// the live tree has a directory.
+func (m mounter) withPath(path string, flags uint64, use func(descriptor int) error) error {
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC | flags, Resolve: unix.RESOLVE_NO_SYMLINKS})
 	if err == nil {
-		defer unix.Close(directory)
-		if device := readDevice(directory); m.devices != nil && (device == 0 || !slices.Contains(m.devices, device)) {
+		defer unix.Close(descriptor)
+		if device := readDevice(descriptor); m.devices != nil && (device == 0 || !slices.Contains(m.devices, device)) {
 			return fmt.Errorf("directory %q: %w", path, errOtherFileSystem)
 		}
-		err = use(directory)
+		err = use(descriptor)
 	}
 	if err != nil {
 		return fmt.Errorf("mount directory %q: %w", path, err)
@@ -139,14 +141,20 @@ func (m mounter) withDirectory(path string, use func(directory int) error) error
 // cloneMounts returns a detached copy of the directory at path. It includes the mounts below, so it uncovers nothing.
 func (m mounter) cloneMounts(path string) (mount int, err error) {
 	err = m.withDirectory(path, func(directory int) (err error) {
-		mount, err = unix.OpenTree(directory, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		mount, err = cloneDescriptor(directory)
 		return err
 	})
 	return mount, err
 }
 
 func (m mounter) attachMount(mount int, path string) error {
-	return m.withDirectory(path, func(directory int) error {
-		return unix.MoveMount(mount, "", directory, "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH)
-	})
+	return m.withDirectory(path, func(directory int) error { return moveMount(mount, directory) })
+}
+
+func cloneDescriptor(descriptor int) (int, error) {
+	return unix.OpenTree(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+}
+
+func moveMount(mount, target int) error {
+	return unix.MoveMount(mount, "", target, "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH)
 }

@@ -30,6 +30,8 @@ type plan struct {
 	arguments, environment []string
 	timeout                uint64 // in nanoseconds
 
+	// workingInodeNumber, if not zero, is the inode that WorkingDirectory must name in the task.
+	workingInodeNumber uint64
 	// These are descriptors, or -1. program is this program.
 	connection, sentinel, view, program int
 }
@@ -38,7 +40,7 @@ var errMalformedPlan = errors.New("the plan of the task is malformed")
 
 func (p *plan) listFields() ([]*int, []*uint64, []*string, []*[]string) {
 	return []*int{&p.connection, &p.sentinel, &p.view, &p.program},
-		[]*uint64{&p.timeout, &p.ignoredSignals, &p.blockedSignals, &p.stackLimit, &p.parentDeathSignal, &p.personality},
+		[]*uint64{&p.timeout, &p.ignoredSignals, &p.blockedSignals, &p.stackLimit, &p.parentDeathSignal, &p.personality, &p.workingInodeNumber},
 		[]*string{&p.MountPoint, &p.WorkingDirectory, &p.stagingDirectory},
 		[]*[]string{&p.WritePaths, &p.Aliases, &p.AliasPaths, &p.OtherMounts, &p.arguments, &p.environment}
 }

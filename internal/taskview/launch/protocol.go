@@ -5,6 +5,7 @@ package launch
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/process"
 )
 
 // docs/formats/task-socket.md describes the messages.
@@ -168,6 +170,14 @@ func connect(socketPath string) (taskSocket, error) {
 		return taskSocket{}, err
 	}
 	if err := WithTaskSocketAddress(socketPath, func(address string) error { return unix.Connect(descriptor, &unix.SockaddrUnix{Name: address}) }); err != nil {
+		return taskSocket{}, errors.Join(err, unix.Close(descriptor))
+	}
+	// The caller executes and mounts the descriptors of the reply.
+	server, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err == nil && !process.IsRootOrSelf(server.Uid) {
+		err = fmt.Errorf("the socket belongs to uid %d, expected root or uid %d", server.Uid, os.Geteuid())
+	}
+	if err != nil {
 		return taskSocket{}, errors.Join(err, unix.Close(descriptor))
 	}
 	return taskSocket{descriptor}, nil

@@ -22,6 +22,8 @@ const controlPath = "/.pumalo"
 // ErrNoPeer means that the task socket accepts no connection.
 var ErrNoPeer = errors.New("cannot connect to a peer")
 
+var errWorkingDirectoryMoved = mounttable.NewUsageError("the working directory was renamed, replaced or removed; change to it again")
+
 // Options is the command line of `pumalo run`.
 type Options struct {
 	// SocketPath and When may be empty.
@@ -39,18 +41,27 @@ func Run(options Options) error {
 	if err != nil {
 		return err
 	}
-	workingDirectory, _ := unix.Getwd() // It is empty if the directory was removed.
+	workingDirectory, _ := unix.Getwd()           // It is empty if the directory was removed.
+	if mounttable.HasDetachedWorkingDirectory() { // The task would keep it, in the live tree.
+		return errWorkingDirectoryMoved
+	}
 	treePaths, mountSocketPath, err := table.TranslatePaths(workingDirectory, options.WriteDirectories)
 	if err != nil {
 		return err
 	}
-	socketPath := mounttable.ChooseSocket(options.SocketPath, mountSocketPath)
+	socketPath, err := table.ChooseSocket(options.SocketPath, mountSocketPath)
+	if err != nil {
+		return err
+	}
 	if _, err := os.Stat(socketPath); err != nil {
 		return errkind.Unavailable.Errorf("%w at %q: %w", ErrNoPeer, socketPath, errors.Unwrap(err))
 	}
 	layout, socketPath := findLayout(table, socketPath, workingDirectory)
 	if layout.MountPoint == "" {
 		return errkind.NotFound.Errorf("the peer at %q has no mount of the whole tree here; set `mount` in its configuration", socketPath)
+	}
+	if err := checkWritePathConditions(table, layout.MountPoint, workingDirectory, options.WriteDirectories); err != nil {
+		return err
 	}
 	if layout.WritePaths, err = resolveWritePaths(layout.MountPoint, treePaths); err != nil {
 		return err
@@ -60,6 +71,11 @@ func Run(options Options) error {
 	}
 	p := plan{processState: callerState, arguments: options.Arguments, environment: os.Environ(),
 		timeout: uint64(options.Timeout), program: -1}
+	if layout.WorkingDirectory != "" && isCurrentInTask(table, layout, options.When) {
+		if p.workingInodeNumber, err = mounttable.ReadInodeNumber(""); err != nil {
+			return err
+		}
+	}
 	if options.When == "" && table[layout.MountPoint].IsTaskView { // A nested task stays in the outer one's namespace.
 		return p.executeCommand()
 	}
@@ -82,7 +98,7 @@ func findLayout(t mounttable.Table, socketPath, workingDirectory string) (layout
 			continue // It is the staged view of a task that is starting.
 		}
 		other, err := os.Stat(entry.SocketPath)
-		if err != nil || !os.SameFile(socket, other) || isWithin(entry.TreePath, controlPath) {
+		if err != nil || entry.IsForeign || !os.SameFile(socket, other) || isWithin(entry.TreePath, controlPath) {
 			if isWithinAny(mountPoint, mountPoints) && !isWithinAny(mountPoint, layout.OtherMounts) {
 				layout.OtherMounts = append(layout.OtherMounts, mountPoint)
 			}
@@ -108,6 +124,26 @@ func isAtItsOwnPath(t mounttable.Table, mountPoint string, outerMountPoints []st
 	return slices.ContainsFunc(outerMountPoints, func(outer string) bool {
 		return isWithin(mountPoint, outer) && t[outer].TreePath+mountPoint[len(outer):] == t[mountPoint].TreePath
 	})
+}
+
+// isCurrentInTask reports whether the task must find today's directory at the path of the working directory.
+func isCurrentInTask(table mounttable.Table, layout Layout, when string) bool {
+	mount, rest, _ := table.FindMount(layout.WorkingDirectory)
+	return when == "" || isWithinAny(mounttable.RemoveRedundantComponents(mount.TreePath+"/"+rest), layout.WritePaths)
+}
+
+// checkWritePathConditions refuses write directories that start at a working directory or bind mount with an outdated name.
+func checkWritePathConditions(table mounttable.Table, mountPoint, workingDirectory string, writeDirectories []string) error {
+	conditions, err := table.FindPathConditions(workingDirectory, writeDirectories)
+	for _, condition := range conditions {
+		var status unix.Stat_t
+		if err := unix.Stat(mountPoint+condition.Path, &status); err != nil && !errors.Is(err, unix.ENOENT) {
+			return &os.PathError{Op: "stat", Path: mountPoint + condition.Path, Err: err}
+		} else if status.Ino != condition.InodeNumber {
+			return mounttable.NewUsageError("a --write directory starts at %q, which was renamed, replaced or removed; change to it again", condition.Path)
+		}
+	}
+	return err
 }
 
 // resolveWritePaths returns treePaths without symlinks, and without those that are inside another.

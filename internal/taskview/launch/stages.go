@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 // Creating a mount namespace needs CAP_SYS_ADMIN. A caller that lacks it executes the peer's launcher, which creates one
@@ -125,6 +126,9 @@ func (p *plan) executeCommand() error {
 	if p.WorkingDirectory != "" {
 		if err := unix.Chdir(p.WorkingDirectory); err != nil {
 			return fmt.Errorf("enter the working directory %q in the pinned tree: %w", p.WorkingDirectory, err)
+		}
+		if entered, err := mounttable.ReadInodeNumber(""); p.workingInodeNumber != 0 && entered != p.workingInodeNumber {
+			return cmp.Or(err, errWorkingDirectoryMoved)
 		}
 	}
 	if err := p.restore(); err != nil {
