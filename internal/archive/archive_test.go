@@ -392,3 +392,12 @@ func TestPlansOfTwoPartitionsMerge(t *testing.T) {
 		require.Equal(t, len(hashes), f.countReconstructed(hashes))
 	})
 }
+
+func TestDrainThatCannotMoveFragmentsIsRefused(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8}, func(t *testing.T, f *fixture) {
+		f.archiveBlocks(60, largeSize)
+		f.killPeers(f.Peers[:3]...)
+		time.Sleep(2 * time.Minute)
+		require.ErrorContains(t, f.archives[f.Peers[3]].Drain(t.Context()), "too few peers are running")
+	})
+}

@@ -88,7 +88,7 @@ func (c *census) evaluate(current *view, last *census, acceptsLoss bool) (*place
 	policy := placement.Policy{GroupCount: 1 << c.groupBits, RepairGracePeriod: c.RepairGracePeriod}
 	plan, machineCount := policy.Revise(current.plan, placement.Census{
 		Time: c.time, Peers: c.peers, Absences: absences, MayGrow: c.time.Sub(c.growthTime) >= minCensusInterval, AcceptsLoss: acceptsLoss,
-		HasDivergentPlan: c.hasDivergentPlan(current.plan),
+		HasDivergentPlan: c.hasDivergentPlan(current.plan), Revoked: c.ListRevokedPeers(),
 	})
 
 	alwaysOnCount := len(sliceutil.Filter(c.peers, func(present placement.Peer) bool { return present.IsAlwaysOn }))
@@ -129,8 +129,10 @@ func (c *census) computeTokens(plan *placement.Plan) (tokens []uint64) {
 // getState describes the worst group.
 func (c *census) getState(plan *placement.Plan, machineCount int, hasFragments bool) archivepb.State {
 	state := archivepb.State_STATE_STARTING
+	hasAbsentMember := slices.ContainsFunc(plan.ListMembers(), func(member placement.Member) bool { return c.replies[member.ID] == nil })
 	for group, slots := range plan.Groups {
 		presentCount, acceptingCount, mirroredCount := 0, 0, 0
+		toleratedCount, vacantCount := plan.Code.Width-plan.Code.GetArchivedCount(), plan.CountVacancies(group)
 		for index, member := range slots {
 			if reply := c.replies[member.ID]; reply != nil {
 				if presentCount++; reply.SpareBytes > 0 {
@@ -142,9 +144,9 @@ func (c *census) getState(plan *placement.Plan, machineCount int, hasFragments b
 		}
 		c.hasReadableGroup = c.hasReadableGroup || hasFragments && presentCount+mirroredCount >= plan.Code.DataCount
 		switch quorum := plan.Code.GetWriteQuorum(); {
-		case presentCount < quorum:
+		case presentCount < quorum || vacantCount > toleratedCount && (plan.IsShortage() || hasAbsentMember):
 			state = archivepb.State_STATE_PEERS_ABSENT
-		case acceptingCount < quorum || presentCount-acceptingCount > plan.Code.Width-plan.Code.GetSafeCount():
+		case acceptingCount < quorum || presentCount-acceptingCount+vacantCount > toleratedCount:
 			state = max(state, archivepb.State_STATE_TOO_FULL)
 		default:
 			state = max(state, archivepb.State_STATE_ACTIVE)

@@ -22,6 +22,7 @@ type comparison struct {
 	digest       uint64
 	storedBytes  int64
 	answeredMask uint64
+	vacantCount  int // zero in a mirror round, whose plan omits most slots
 
 	work       []*blockWork
 	removals   []*removal
@@ -49,10 +50,10 @@ type removal struct {
 	isMoved bool // as opposed to garbage
 }
 
-// isUnarchived reports whether a block lacks more than half of its parity on the holders that answered. The absent ones
-// are presumed to have what the others have, because no fragment is sent while many are absent.
+// isUnarchived reports whether a block has fewer than GetArchivedCount fragments. The absent holders are presumed to
+// have what the others have, because no fragment is sent while many are absent. A vacant slot has nothing.
 func (c *comparison) isUnarchived(lackingMask uint64, code fragment.Code) bool {
-	return bits.OnesCount64(lackingMask) > code.Width-code.GetSafeCount() || lackingMask == c.answeredMask
+	return bits.OnesCount64(lackingMask)+c.vacantCount > code.Width-code.GetArchivedCount() || lackingMask == c.answeredMask
 }
 
 func (c *comparison) hasUnsentNewBlock() bool {
@@ -179,7 +180,7 @@ func (r *round) planSending(c *comparison, entries []blockstore.Entry, presentMa
 	}
 	for index, entry := range entries {
 		lackingMask := c.answeredMask &^ presentMasks[index]
-		if lackingMask == 0 && c.answeredMask != 0 {
+		if lackingMask == 0 && !c.isUnarchived(0, r.code) {
 			continue
 		}
 		work := &blockWork{Entry: entry, bucket: c, lackingMask: lackingMask, isNew: c.isUnarchived(lackingMask, r.code)}

@@ -66,6 +66,9 @@ func (c *coordinator) handleAnnouncement(_ context.Context, payload []byte) []by
 			c.signal.Notify()
 		}
 	}
+	if c.Store.GetDiskFailure() != nil {
+		return nil // This peer counts as absent.
+	}
 	reply, _ := c.holder.describeSelf().MarshalVT() // cannot fail
 	return reply
 }

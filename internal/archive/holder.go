@@ -143,6 +143,9 @@ func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archive
 	if !bytes.Equal(request.Target, h.self.ID[:]) {
 		return nil, errkind.Unavailable.Errorf("the request is for node %x, but %s is node %s", request.Target, h.self.Address, h.self.ID)
 	}
+	if err := h.Store.GetDiskFailure(); err != nil {
+		return nil, err
+	}
 	response := &archivepb.SurveyResponse{IsDraining: h.isDraining.Load()}
 	if len(request.Buckets) == 0 {
 		response.HasNewBlocks = h.hasNewBlocks()

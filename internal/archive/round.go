@@ -78,7 +78,11 @@ type round struct {
 func newRound(e *encoder, current *view, buckets []uint32, options roundOptions) *round {
 	r := &round{encoder: e, roundOptions: options, view: current, code: current.plan.Code}
 	for _, number := range buckets {
-		r.buckets = append(r.buckets, &comparison{number: number, slots: make([]*remoteSet, r.code.Width)})
+		compared := &comparison{number: number, slots: make([]*remoteSet, r.code.Width)}
+		if !options.isForMirrors {
+			compared.vacantCount = current.plan.CountVacancies(r.getGroup(number))
+		}
+		r.buckets = append(r.buckets, compared)
 	}
 	return r
 }

@@ -56,6 +56,8 @@ type Config struct {
 	Overlay   *overlay.Node
 	Store     *blockstore.Store
 	Replicas  Replicas
+	// ListRevokedPeers returns peers that will never answer again. It must not block. Nil means that there are none.
+	ListRevokedPeers func() []overlay.ID
 
 	FS        vfs.FS // nil: the operating system's
 	Directory string
@@ -118,6 +120,9 @@ type Service struct {
 func New(config Config) (_ *Service, err error) {
 	if config.Delay < 0 {
 		return nil, errkind.Invalid.Errorf("archive delay is %s, and must not be negative", config.Delay)
+	}
+	if config.ListRevokedPeers == nil {
+		config.ListRevokedPeers = func() []overlay.ID { return nil }
 	}
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

@@ -40,8 +40,11 @@ func (v *view) isAbsent(peer overlay.ID) bool {
 
 // hasWriteQuorum reports whether the last census found enough holders of a group to send them fragments.
 func (v *view) hasWriteQuorum(group int) bool {
-	present := sliceutil.Filter(v.plan.GetSlots(group), func(member placement.Member) bool { return !member.IsVacant() && !v.isAbsent(member.ID) })
-	return len(present) >= v.plan.Code.GetWriteQuorum()
+	return v.countPresentHolders(group) >= v.plan.Code.GetWriteQuorum()
+}
+
+func (v *view) countPresentHolders(group int) int {
+	return len(sliceutil.Filter(v.plan.GetSlots(group), func(member placement.Member) bool { return !member.IsVacant() && !v.isAbsent(member.ID) }))
 }
 
 func (v *view) getToken(group int) uint64 {

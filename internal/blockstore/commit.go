@@ -174,6 +174,12 @@ func (s *Store) applyFailedRecordLocked(r *record) {
 func (s *Store) applyRecordLocked(r *record, segmentNumber uint32) {
 	before, after := s.index.apply(r, segmentNumber)
 	wasStored, isStored := before.segment != 0, after.segment != 0
+	if before.segment != after.segment || before.offset != after.offset {
+		delete(s.mu.unreadable, r.hash)
+	}
+	if _, wasQuarantined := s.mu.quarantined[r.hash]; wasQuarantined && isStored {
+		s.forgetQuarantinedLocked(r.hash)
+	}
 	if isStored {
 		s.accountEntryLocked(after, 1)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -29,7 +28,7 @@ func (s *Store) runMaintenance() {
 		if err := s.resizeBallast(); err != nil {
 			s.config.Logger.Warn("cannot allocate the ballast file", "error", err)
 		}
-		if err := errors.Join(s.compactSegments(), s.writeIndexFiles()); err != nil && s.lifetime.Err() == nil {
+		if err := errors.Join(s.compactSegments(), s.writeIndexFiles(), s.saveQuarantineList(s.lifetime)); err != nil && s.lifetime.Err() == nil {
 			s.config.Logger.Warn("block store maintenance failed and will be retried", "error", err)
 			goroutine.Sleep(s.lifetime, maintenanceRetryDelay)
 			s.maintenanceSignal.Notify()
@@ -60,6 +59,9 @@ func (s *Store) compactSegments() error {
 	type candidate struct {
 		*segment
 		cost int64
+	}
+	if err := s.GetDiskFailure(); err != nil {
+		return err
 	}
 	var candidates []candidate
 	s.mu.RLock()
@@ -178,10 +180,10 @@ func (s *Store) moveRecords(victim *segment, records []record) error {
 			}
 			if r.kind == blockRecord {
 				var err error
-				if r.data, err = s.Get(r.hash); errors.Is(err, errkind.Corrupt) || errors.Is(err, errkind.NotFound) {
-					continue
-				} else if err != nil {
+				if r.data, err = s.Get(r.hash); errors.Is(err, errClosed) {
 					return err
+				} else if err != nil {
+					continue // an unreadable block stays live, and keeps its segment
 				}
 			}
 			batch = append(batch, r)

@@ -2,42 +2,105 @@ package blockstore
 
 import (
 	"errors"
+	"io"
 
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
-const (
-	// readAttempts keeps a transient read error from discarding a good copy.
-	readAttempts = 3
-)
+// readAttempts keeps a transient read error from failing a read.
+const readAttempts = 3
 
-// Get returns a block that it has verified against its hash. It fails with errkind.NotFound, or with errkind.Corrupt
-// after it has quarantined the block, which is then absent.
+// Get returns a block that it has verified against its hash. It fails with errkind.NotFound; with errkind.Corrupt after
+// it has quarantined the block, which is then absent; or with errkind.Unavailable after an I/O error. Such a copy may be
+// intact, so it stays, but is unreadable (see unreadable.go).
 func (s *Store) Get(hash id.Hash) ([]byte, error) {
 	entry, segment, err := s.acquireSegment(hash)
 	if err != nil {
 		return nil, err
 	}
 	defer segment.release()
+	data, err := s.readBlock(segment.file, segment, entry)
+	if errors.Is(err, errkind.Corrupt) { // only the disk's bytes justify a deletion
+		data, err = s.readBlock(atomicfile.NewDirectReader(segment.file), segment, entry)
+	}
+	return s.finishRead(entry, data, err)
+}
+
+// Verify reads a block from the disk, bypassing the page cache, and fails as Get does. If only the page cache has the
+// intact block, Verify stores it again and still reports the damage.
+func (s *Store) Verify(hash id.Hash) error {
+	entry, segment, err := s.acquireSegment(hash)
+	if err != nil {
+		return err
+	}
+	defer segment.release()
+	data, err := s.readBlock(atomicfile.NewDirectReader(segment.file), segment, entry)
+	if err != nil {
+		if cached, cacheErr := s.readBlock(segment.file, segment, entry); cacheErr == nil && s.rewriteBlock(segment, entry, cached, err) == nil {
+			return err
+		}
+	}
+	_, err = s.finishRead(entry, data, err)
+	return err
+}
+
+// RepairCopy replaces the stored copy of a block with data, which the caller has verified, unless the disk has it intact.
+// It does nothing if the block is not stored.
+func (s *Store) RepairCopy(hash id.Hash, data []byte) error {
+	if !s.Contains(hash) {
+		return nil
+	}
+	entry, segment, err := s.acquireSegment(hash)
+	if errors.Is(err, errkind.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer segment.release()
+	if _, err := s.readBlock(atomicfile.NewDirectReader(segment.file), segment, entry); err != nil {
+		return s.rewriteBlock(segment, entry, data, err)
+	}
+	s.setUnreadable(entry, false)
+	return nil
+}
+
+// readBlock reads entry through reader. With errkind.Corrupt it also returns the damaged bytes.
+func (s *Store) readBlock(reader io.ReaderAt, segment *segment, entry indexEntry) (data []byte, err error) {
 	stored := make([]byte, recordHeaderSize+entry.Size)
-	data := stored[recordHeaderSize:]
+	data = stored[recordHeaderSize:]
+	var kind errkind.Kind
 	for range readAttempts {
 		var length int
-		if length, err = segment.file.ReadAt(stored, int64(entry.offset)); length < len(stored) {
-			continue
-		}
-		if id.HashBlock(data) == hash {
+		switch length, err = reader.ReadAt(stored, int64(entry.offset)); {
+		case length < len(stored) && errors.Is(err, io.EOF):
+			kind = errkind.Corrupt
+		case length < len(stored):
+			kind = errkind.Unavailable
+		case id.HashBlock(data) != entry.Hash:
+			kind, err = errkind.Corrupt, errors.New("the data does not match the hash")
+		default:
 			if _, isValid := decodeHeader(stored, segment.salt, entry.offset); !isValid {
-				s.rewriteBlock(segment, entry, data)
+				// A scan of the segment would skip the block. The next read tries again.
+				_ = s.rewriteBlock(segment, entry, data, errors.New("the record header is damaged"))
 			}
 			return data, nil
 		}
-		err = errors.New("the data does not match the hash")
 	}
-	err = errkind.Corrupt.Errorf("read block %s at offset %d of segment %s: %w", hash, entry.offset, segment.getName(), err)
-	s.quarantineBlock(entry, data, err)
-	return nil, err
+	return data, kind.Errorf("read block %s at offset %d of segment %s: %w", entry.Hash, entry.offset, segment.getName(), err)
+}
+
+// finishRead records the result of readBlock, and returns that of Get.
+func (s *Store) finishRead(entry indexEntry, data []byte, err error) ([]byte, error) {
+	if errors.Is(err, errkind.Corrupt) {
+		s.quarantineBlock(entry, data, err)
+		return nil, err
+	}
+	if s.setUnreadable(entry, err != nil); err != nil {
+		return nil, s.reportDiskError(err)
+	}
+	return data, nil
 }
 
 // ReadUnverified fills buffer with the bytes of a block from offset. The caller must verify them, and call Get if they
@@ -77,10 +140,15 @@ func (s *Store) acquireSegment(hash id.Hash) (indexEntry, *segment, error) {
 	}
 }
 
-// rewriteBlock appends an intact block whose record header is damaged, since a scan of its segment would skip it.
-func (s *Store) rewriteBlock(source *segment, entry indexEntry, data []byte) {
+// rewriteBlock appends data in place of the damaged record of entry, and has compaction empty the record's segment.
+func (s *Store) rewriteBlock(source *segment, entry indexEntry, data []byte, cause error) error {
 	err := s.replaceRecords(source, []plannedRecord{{record: entry.getRecord(), data: data}})
-	s.config.Logger.Warn("rewrote a block with a damaged record header", "block", entry.Hash, "segment", source.getName(), "error", err)
+	s.config.Logger.Warn("rewrote a damaged block", "block", entry.Hash, "segment", source.getName(), "cause", cause, "error", err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	source.hasStrayCopies = source.hasStrayCopies || err == nil
+	s.maintenanceSignal.Notify()
+	return err
 }
 
 // Contains reports whether a block is stored.

@@ -15,10 +15,10 @@ const (
 	minScrubCost = 32 << 10
 )
 
-// runScrub verifies every block periodically. Each pass starts at a random hash, so that interrupted passes together
+// runScrub verifies every block periodically, and after a read error. Each pass starts at a random hash, so that interrupted passes together
 // cover the whole store without a stored cursor.
 func (s *Store) runScrub() {
-	for delay := min(s.config.ScrubInterval, maxFirstScrubDelay); goroutine.Sleep(s.lifetime, delay); delay = s.config.ScrubInterval {
+	for delay := min(s.config.ScrubInterval, maxFirstScrubDelay); s.scrubSignal.WaitWithTimeout(s.lifetime, delay); delay = s.config.ScrubInterval {
 		var start id.Hash
 		rand.Read(start[:])
 		s.scrubRange(start, lastHash)
@@ -29,10 +29,10 @@ func (s *Store) runScrub() {
 func (s *Store) scrubRange(first, last id.Hash) {
 	var cost int64
 	for entry := range s.index.iterateRange(first, last) {
-		if s.lifetime.Err() != nil {
+		if s.lifetime.Err() != nil || s.GetDiskFailure() != nil {
 			return
 		}
-		_, _ = s.Get(entry.Hash) // Get quarantines and reports a corrupt block
+		_ = s.Verify(entry.Hash) // it records and logs any damage
 		cost += max(int64(entry.Size), minScrubCost)
 		if cost >= s.config.ScrubBytesPerSecond {
 			goroutine.Sleep(s.lifetime, time.Duration(cost)*time.Second/time.Duration(s.config.ScrubBytesPerSecond))

@@ -16,6 +16,7 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,15 +96,21 @@ type Store struct {
 		liveBytes   int64
 		diskBytes   int64
 		diskReading diskReading
-		quarantined []Entry // the newest maxQuarantinedCount
+		quarantined map[id.Hash]Entry // at most maxQuarantinedCount
+		unreadable  map[id.Hash]bool  // true if the copy is lost
+
+		isQuarantineListDirty bool // quarantined differs from its file
 
 		lastErasedSegment uint32 // the newest when EraseDeleted last returned
 	}
 
-	maintenanceSignal goroutine.Signal
-	lifetime          context.Context
-	stop              context.CancelFunc
-	background        sync.WaitGroup
+	diskFailure atomic.Pointer[error]
+
+	maintenanceSignal, scrubSignal, probeSignal goroutine.Signal
+
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
 }
 
 var errClosed = errkind.Unavailable.Errorf("the block store is closed")
@@ -132,18 +139,23 @@ func Open(config Config) (*Store, error) {
 		syncLock:          make(semaphore, 1),
 		quarantineLock:    make(semaphore, 1),
 		maintenanceSignal: goroutine.NewSignal(),
+		scrubSignal:       goroutine.NewSignal(),
+		probeSignal:       goroutine.NewSignal(),
 	}
 	s.mu.segments = map[uint32]*segment{}
 	s.mu.pending = map[id.Hash]*commit{}
+	s.mu.unreadable = map[id.Hash]bool{}
 	s.config.Capacity = cmp.Or(config.Capacity, s.readDisk().totalBytes/2)
 	if err := s.recoverSegments(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", config.Directory, err), s.closeFiles())
 	}
+	s.loadQuarantineList()
 	s.metrics = newMetrics(s)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.maintenanceSignal.Notify()
 	s.background.Go(s.runMaintenance)
 	s.background.Go(s.runScrub)
+	s.background.Go(s.runProbes)
 	return s, nil
 }
 
@@ -151,6 +163,9 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() error {
 	s.stop()
 	s.background.Wait()
+	if err := s.saveQuarantineList(context.Background()); err != nil {
+		s.config.Logger.Warn("cannot save the list of quarantined blocks", "error", err)
+	}
 	s.appendLock <- struct{}{}
 	defer s.appendLock.release()
 	if s.writer.isClosed {

@@ -15,9 +15,12 @@ const (
 	maxHashesPerChange = 8192
 )
 
-// Put stores blocks and returns once they are synced. A block that exists only has its stamp raised. After an error,
-// which is errkind.NoSpace if the store or its file system is full, any subset of blocks may be stored.
+// Put stores blocks and returns once they are synced. A block that is intact on the disk only has its stamp raised. After
+// an error, which is errkind.NoSpace if the store or its file system is full, any subset of blocks may be stored.
 func (s *Store) Put(ctx context.Context, blocks []Block) error {
+	if err := s.GetDiskFailure(); err != nil {
+		return err
+	}
 	for i := range blocks {
 		if size := len(blocks[i].Data); size > MaxBlockSize {
 			return errkind.TooLarge.Errorf("block %s has %d bytes, and the limit is %d", blocks[i].Hash, size, MaxBlockSize)
@@ -25,6 +28,11 @@ func (s *Store) Put(ctx context.Context, blocks []Block) error {
 	}
 	for batch := range slices.Chunk(blocks, maxBlocksPerChange) {
 		batch, hashes := mergeDuplicates(batch)
+		for _, block := range batch {
+			if err := s.RepairCopy(block.Hash, block.Data); err != nil {
+				return err
+			}
+		}
 		if err := s.change(ctx, hashes, func() ([]plannedRecord, error) { return s.planPut(batch) }); err != nil {
 			return err
 		}
@@ -75,15 +83,18 @@ func appendStamp(planned []plannedRecord, entry indexEntry, epoch id.Epoch) []pl
 	return append(planned, plannedRecord{record: record{kind: stampRecord, hash: entry.Hash, epoch: epoch}})
 }
 
-// Confirm reports for each hash whether the block is stored and synced. Each such block is durably stamped with at
-// least epoch when Confirm returns.
+// Confirm reports for each hash whether the block is stored and synced, and not unreadable. Each stored block is durably
+// stamped with at least epoch when Confirm returns.
 func (s *Store) Confirm(ctx context.Context, hashes []id.Hash, epoch id.Epoch) ([]bool, error) {
+	if err := s.GetDiskFailure(); err != nil {
+		return nil, err
+	}
 	areStored := make([]bool, 0, len(hashes))
 	for batch := range slices.Chunk(hashes, maxHashesPerChange) {
 		err := s.change(ctx, batch, func() (planned []plannedRecord, _ error) {
 			for _, hash := range batch {
 				entry, isStored := s.index.get(hash)
-				areStored = append(areStored, isStored)
+				areStored = append(areStored, isStored && !s.isUnreadable(hash))
 				if isStored {
 					planned = appendStamp(planned, entry, epoch)
 				}

@@ -165,6 +165,7 @@ func (s *Store) reportDiskError(err error) error {
 	s.metrics.diskErrors.Inc()
 	s.config.Logger.Error("block store disk failure", "error", err)
 	if errkind.Of(err) != errkind.NoSpace {
+		s.probeSignal.Notify()
 		return err
 	}
 	return errkind.NoSpace.Errorf("%w", errors.Join(err, s.removeFile(ballastName)))

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -42,7 +43,7 @@ func (c *check) verifyStores(ctx context.Context) error {
 			if err := c.Transport.Call(ctx, address, verifyStoreMethod, &fsckpb.VerifyStoreRequest{}, &response); err != nil {
 				c.addProblem(unverifiedPeer, subject{}, "peer %s did not finish reading its blocks: %v", name, err)
 			} else if response.CorruptCount > 0 {
-				c.addProblem(corruptCopy, subject{}, "peer %s quarantined %d copies that failed their hashes", name, response.CorruptCount)
+				c.addProblem(corruptCopy, subject{}, "peer %s found %d copies that are unreadable or fail their hashes", name, response.CorruptCount)
 			}
 			if response.CorruptFragmentCount > 0 {
 				c.addProblem(corruptFragment, subject{}, "peer %s dropped %d fragments that failed their hashes", name, response.CorruptFragmentCount)
@@ -59,13 +60,13 @@ func (c *check) verifyStores(ctx context.Context) error {
 func (c *Checker) handleVerifyStore(ctx context.Context, _ *rpc.Caller, _ *fsckpb.VerifyStoreRequest) (*fsckpb.VerifyStoreResponse, error) {
 	response := &fsckpb.VerifyStoreResponse{}
 	for entry := range c.config.Store.All() {
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), c.config.Store.GetDiskFailure()); err != nil {
 			return nil, err
 		}
-		switch _, err := c.config.Store.Get(entry.Hash); errkind.Of(err) {
+		switch err := c.config.Store.Verify(entry.Hash); errkind.Of(err) {
 		case errkind.None:
 			response.VerifiedBytes += int64(entry.Size)
-		case errkind.Corrupt:
+		case errkind.Corrupt, errkind.Unavailable:
 			response.CorruptCount++
 		case errkind.NotFound: // deleted since the scan
 		default:

@@ -80,7 +80,7 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 		addBlock(entry)
 		blockCount++
 	}
-	for _, entry := range c.config.Archive.ListOrphans() {
+	for _, entry := range slices.Concat(c.config.Archive.ListOrphans(), c.config.Store.ListQuarantined()) {
 		addBlock(entry)
 	}
 	if request.IsErasing && c.config.Archive.VisitFragments(addBlock) != nil {

@@ -63,6 +63,7 @@ func (c *Collector) handleSweep(ctx context.Context, _ *rpc.Caller, request *gcp
 	// Repair must know the mark first, or it would fetch the deleted blocks from the holders that sweep later.
 	c.lastMark.Store(mark)
 	c.saveMarkFile(mark)
+	c.config.Store.ForgetQuarantined(func(entry blockstore.Entry) bool { return c.isGarbage(mark, entry) })
 	if request.PurgeToken != 0 {
 		c.eraser.fence.SetRequiredToken(purgefence.Token(request.PurgeToken))
 	}

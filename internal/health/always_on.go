@@ -12,7 +12,7 @@ const (
 func (s *Storage) findAlwaysOnProblems() (problems problemList) {
 	machines, spaceBytes := map[string]bool{}, int64(0)
 	for _, peer := range s.Peers {
-		if peer.IsAlwaysOn && !peer.IsDraining {
+		if peer.IsAlwaysOn && peer.acceptsBlocks() {
 			machines[peer.Machine], spaceBytes = true, spaceBytes+peer.UsedBytes+peer.FreeBytes
 		}
 	}

@@ -89,7 +89,11 @@ func (r *Ring) FindProblems() []Problem {
 func (s *Storage) findStorageProblems() (problems problemList) {
 	machines, writableMachines := map[string]bool{}, map[string]bool{}
 	for _, peer := range s.Peers {
-		if !peer.IsDraining {
+		if peer.DiskError != "" {
+			problems.add(Warning, "Its buckets move to other peers. Stop it, repair or replace the disk, and start it again.",
+				"Peer %s stores no blocks, because %s.", peer.Name, peer.DiskError)
+		}
+		if peer.acceptsBlocks() {
 			machines[peer.Machine] = true
 			if peer.FreeBytes >= minWritableFreeBytes {
 				writableMachines[peer.Machine] = true

@@ -92,7 +92,10 @@ type Peer struct {
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	IsDraining    bool    `json:"is_draining"`
 	IsAlwaysOn    bool    `json:"is_always_on"`
+	DiskError     string  `json:"disk_error,omitempty"` // set while its disk has failed
 }
+
+func (p *Peer) acceptsBlocks() bool { return !p.IsDraining && p.DiskError == "" }
 
 // Severity tells how urgent a Problem is.
 type Severity string

@@ -33,6 +33,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/seal"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/taskview"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -152,7 +153,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.addCleanup(p.blocks.Close)
 	p.setPhase("opening the archive")
 	p.archive, err = archive.New(archive.Config{Transport: p.endpoint, Overlay: p.overlay, Store: p.store, Replicas: p.blocks,
-		Directory: filepath.Join(directory, "archive"), Delay: time.Duration(settings.ArchiveDelay), AllowSameMachine: p.config.Cluster.AllowSameMachine,
+		ListRevokedPeers: func() []overlay.ID { return sliceutil.Map(p.credentials.ListRevokedKeys(), overlay.HashID) },
+		Directory:        filepath.Join(directory, "archive"), Delay: time.Duration(settings.ArchiveDelay), AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate), Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
@@ -247,6 +249,10 @@ func (p *peer) Drain(ctx context.Context) error {
 	err := p.archive.Drain(ctx)
 	if err == nil {
 		err = p.blocks.Drain(ctx)
+	}
+	if err == nil {
+		// A plan that was made meanwhile may not record the drain. The fragments have moved, so an error changes nothing.
+		_ = p.archive.Drain(ctx)
 	}
 	if err != nil {
 		p.archive.CancelDrain()

@@ -78,7 +78,7 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		hasAnswered[contact.Name] = true
 		storage.Peers = append(storage.Peers, health.Peer{Name: contact.Name, Address: contact.Address, Zone: contact.Zone, Machine: contact.Machine,
 			BucketCount: answer.BucketCount, UsedBytes: answer.UsedBytes, FreeBytes: answer.FreeBytes,
-			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining, IsAlwaysOn: answer.IsAlwaysOn})
+			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining, IsAlwaysOn: answer.IsAlwaysOn, DiskError: answer.DiskError})
 		if answer.IsAlwaysOn {
 			storage.AlwaysOnPeerCount++
 		}

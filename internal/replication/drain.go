@@ -42,7 +42,7 @@ func (s *Service) checkDrainable(ctx context.Context) error {
 	var others []*peers.Peer
 	var freeBytes int64
 	for _, other := range status.Peers {
-		if other.Contact.ID != s.peers.Self.ID && !other.IsDraining {
+		if other.Contact.ID != s.peers.Self.ID && !other.IsDraining && other.DiskError == "" {
 			others, freeBytes = append(others, s.peers.GetPeer(other.Contact)), freeBytes+other.FreeBytes
 		}
 	}

@@ -148,6 +148,7 @@ func (s *Service) Start(ctx context.Context) error {
 	})
 	s.loops.Go(func() { s.holdings.RunSaveLoop(s.lifetime) })
 	s.loops.Go(s.maintainer.RunRounds)
+	s.loops.Go(s.copier.RunUnreadableRepair)
 	s.loops.Go(s.fetcher.RunUnmarkLoop)
 	s.loops.Go(s.placer.RunRebalanceLoop)
 	s.loops.Go(s.placer.RunAlwaysOnLoop)

@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 // corruptionBugs run with the scenario corrupt-peers, because the random faults seldom damage a block that is then read.
 var corruptionBugs = []plantedBug{
 	{"skipping the hash check", []patch{
-		{"internal/blockstore/read.go", "id.HashBlock(data) == hash", "true"},
+		{"internal/blockstore/read.go", "id.HashBlock(data) != entry.Hash", "false"},
 		{"internal/blockslice/slice.go", "id.HashBlock(s.Data) == hash", "len(s.Data) > 0"},
 	}},
 	{"skipping the slice check", []patch{

@@ -126,6 +126,7 @@ type Plan struct {
 	RecentPeerCount    uint32                 `protobuf:"varint,7,opt,name=recent_peer_count,json=recentPeerCount,proto3" json:"recent_peer_count,omitempty"`          // the number of present peers after its last large change
 	TransitionTimeUnix int64                  `protobuf:"varint,8,opt,name=transition_time_unix,json=transitionTimeUnix,proto3" json:"transition_time_unix,omitempty"` // when that change was, or zero if it is old or left almost all of the usual peers present
 	Mirrors            []uint32               `protobuf:"varint,9,rep,packed,name=mirrors,proto3" json:"mirrors,omitempty"`                                            // empty, or like slots: the always-on peer that stores the slot's fragments too
+	DrainingPeers      [][]byte               `protobuf:"bytes,10,rep,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`                  // those of the last census, which usual_peer_count no longer includes
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -219,6 +220,13 @@ func (x *Plan) GetTransitionTimeUnix() int64 {
 func (x *Plan) GetMirrors() []uint32 {
 	if x != nil {
 		return x.Mirrors
+	}
+	return nil
+}
+
+func (x *Plan) GetDrainingPeers() [][]byte {
+	if x != nil {
+		return x.DrainingPeers
 	}
 	return nil
 }
@@ -1449,7 +1457,7 @@ var File_internal_archive_archivepb_archive_proto protoreflect.FileDescriptor
 const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
 	"(internal/archive/archivepb/archive.proto\x12\x0epumalo.archive\"\a\n" +
-	"\x05Empty\"\xde\x02\n" +
+	"\x05Empty\"\x85\x03\n" +
 	"\x04Plan\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.pumalo.archive.PlanIDR\x02id\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x120\n" +
@@ -1459,7 +1467,9 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x13shortage_start_unix\x18\x06 \x01(\x03R\x11shortageStartUnix\x12*\n" +
 	"\x11recent_peer_count\x18\a \x01(\rR\x0frecentPeerCount\x120\n" +
 	"\x14transition_time_unix\x18\b \x01(\x03R\x12transitionTimeUnix\x12\x18\n" +
-	"\amirrors\x18\t \x03(\rR\amirrors\"8\n" +
+	"\amirrors\x18\t \x03(\rR\amirrors\x12%\n" +
+	"\x0edraining_peers\x18\n" +
+	" \x03(\fR\rdrainingPeers\"8\n" +
 	"\x06PlanID\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +

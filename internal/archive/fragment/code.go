@@ -1,6 +1,10 @@
 package fragment
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/replication/bucket"
+)
 
 const (
 	// MinWidth is the width of the narrowest code, which survives the loss of a bucket's three holders.
@@ -38,6 +42,10 @@ func (c Code) GetRepairThreshold() int { return max(1, c.getParityCount()/4) }
 
 // GetWriteQuorum returns the least number of holders to which it is worth sending a block's fragments.
 func (c Code) GetWriteQuorum() int { return c.DataCount + max(1, c.getParityCount()/8) }
+
+// GetArchivedCount returns the number of fragments from which a block counts as archived: GetSafeCount, and enough to
+// survive the three peers that have its whole copies.
+func (c Code) GetArchivedCount() int { return max(c.GetSafeCount(), c.DataCount+bucket.CopyCount) }
 
 // GetSafeCount returns the number of fragments that include half of the parity.
 func (c Code) GetSafeCount() int { return c.Width - c.getParityCount()/2 }

@@ -24,8 +24,7 @@ func (s *Store) visitSegments(weight int64, visit func([]location) error) (err e
 			number = visited.number
 			entries, err := visited.listEntries()
 			if err != nil {
-				visited.isSuspect.Store(true)
-				s.changeSignal.Notify()
+				s.reportIndexError(visited, err)
 				return err
 			}
 			locations := make([]location, len(entries))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +25,11 @@ const (
 	firstScrubDelay     = 10 * time.Minute
 	scrubInterval       = 6 * time.Hour
 	scrubBytesPerSecond = 2 << 20
+	// minScrubInterval separates the passes that damage and read errors start.
+	minScrubInterval = 10 * time.Second
+
+	// readErrorTimeout is how long unreadable fragments are kept.
+	readErrorTimeout = 10 * time.Minute
 )
 
 func (s *Store) runMaintenance() {
@@ -38,21 +44,24 @@ func (s *Store) runMaintenance() {
 	}
 }
 
-// syncActiveSegment drops the segment if that fails, because the kernel may have discarded any of its recent writes.
+// syncActiveSegment lets readers continue during the sync. Only the maintenance loop may call it.
 func (s *Store) syncActiveSegment() error {
-	var synced *segment
 	err := s.runLocked(shared, func() error {
-		if synced = s.active; synced == nil {
+		synced := s.active
+		if synced == nil || synced.syncError != nil {
 			return nil
 		}
-		return synced.file.SyncData()
+		if synced.syncError = synced.file.SyncData(); synced.syncError == nil {
+			synced.syncedCount = synced.entryCount
+		}
+		return synced.syncError
 	})
-	if err == nil || synced == nil {
-		return err
+	if err == nil {
+		return nil
 	}
 	return errors.Join(err, s.runLocked(exclusive, func() error {
-		if synced.file != nil {
-			s.dropSegment(synced)
+		if s.active != nil && s.active.syncError != nil {
+			s.sealSegment(s.active)
 		}
 		return nil
 	}))
@@ -95,8 +104,7 @@ func (s *Store) visitBatches(visited *segment, visit func([]location) error) err
 			return nil
 		}
 		if entries, err = visited.listEntries(); err != nil {
-			visited.isSuspect.Store(true)
-			s.changeSignal.Notify()
+			s.reportIndexError(visited, err)
 		}
 		return err
 	})
@@ -116,7 +124,7 @@ func (s *Store) visitBatches(visited *segment, visit func([]location) error) err
 func (s *Store) compactSegment(victim *segment) error {
 	err := s.runLocked(exclusive, func() error {
 		if victim == s.active {
-			s.active = nil
+			s.sealSegment(victim)
 		}
 		return nil
 	})
@@ -127,19 +135,23 @@ func (s *Store) compactSegment(victim *segment) error {
 		startTime := time.Now()
 		defer func() { goroutine.Sleep(s.lifetime, 3*time.Since(startTime)) }()
 		return s.runLocked(exclusive, func() error {
-			fragments, corrupt := s.readLocations(batch)
-			if err := s.appendFragments(fragments); err != nil {
+			fragments, corrupt, unreadableCount := s.readLocations(batch, false)
+			if unreadableCount > 0 {
+				return fmt.Errorf("compact segment %s: %d fragments are unreadable", victim.getName(), unreadableCount)
+			}
+			err := s.appendFragments(fragments)
+			if err == nil && len(fragments) > 0 {
+				err = s.syncSegment(s.active)
+			}
+			if err != nil {
 				return err
 			}
-			s.markDeleted(batch) // not on disk, where the new copies are not yet durable
+			s.markDeleted(batch) // not on disk: List deletes the duplicates after a restart
 			s.lossCount.Add(int64(len(corrupt)))
 			return nil
 		})
 	})
 	if err != nil {
-		return err
-	}
-	if err := s.syncActiveSegment(); err != nil {
 		return err
 	}
 	return s.runLocked(exclusive, func() error {
@@ -153,10 +165,11 @@ func (s *Store) compactSegment(victim *segment) error {
 func (s *Store) runScrub() {
 	for delay := firstScrubDelay; s.scrubSignal.WaitWithTimeout(s.lifetime, delay); delay = scrubInterval {
 		_, _, _ = s.verifySegments(s.lifetime, time.Second/scrubBytesPerSecond) // it logs and drops what is damaged
+		goroutine.Sleep(s.lifetime, minScrubInterval)
 	}
 }
 
-// Verify reads every fragment at full speed, and drops the corrupt ones.
+// Verify reads every fragment from the disk at full speed, and drops the corrupt ones. corruptCount includes the unreadable ones.
 func (s *Store) Verify(ctx context.Context) (verifiedBytes, corruptCount int64, err error) {
 	return s.verifySegments(ctx, 0)
 }
@@ -169,11 +182,13 @@ func (s *Store) verifySegments(ctx context.Context, pausePerByte time.Duration) 
 		return nil
 	})
 	for _, position := range rand.Perm(len(segments)) {
+		previousCount := corruptCount
 		visitErr := s.visitBatches(segments[position], func(batch []location) error {
 			var fragments []fragment.Fragment
 			var corrupt []location
+			var unreadableCount int
 			err := s.runLocked(shared, func() error {
-				fragments, corrupt = s.readLocations(batch)
+				fragments, corrupt, unreadableCount = s.readLocations(batch, true)
 				return nil
 			})
 			s.dropCorrupt(corrupt)
@@ -181,14 +196,17 @@ func (s *Store) verifySegments(ctx context.Context, pausePerByte time.Duration) 
 			for _, f := range fragments {
 				size += len(f.Encoded)
 			}
-			verifiedBytes, corruptCount = verifiedBytes+int64(size), corruptCount+int64(len(corrupt))
+			verifiedBytes, corruptCount = verifiedBytes+int64(size), corruptCount+int64(len(corrupt)+unreadableCount)
 			goroutine.Sleep(ctx, time.Duration(size)*pausePerByte)
 			return cmp.Or(err, ctx.Err())
 		})
-		if visitErr != nil && (ctx.Err() != nil || s.lifetime.Err() != nil) {
+		switch {
+		case visitErr != nil && (ctx.Err() != nil || s.lifetime.Err() != nil):
 			return verifiedBytes, corruptCount, visitErr
-		} else if visitErr != nil {
+		case visitErr != nil:
 			corruptCount++ // the index is damaged
+		case corruptCount == previousCount:
+			segments[position].readErrorTime.Store(nil)
 		}
 	}
 	return verifiedBytes, corruptCount, err

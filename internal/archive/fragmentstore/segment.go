@@ -12,10 +12,12 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pumalo/pumalo/internal/archive/fragment"
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -72,8 +74,13 @@ type segment struct {
 	liveBytes  int64
 	// mustRewrite is set by Erase.
 	mustRewrite bool
-	// isSuspect is set when a read of the index has failed.
+	// syncedCount entries of an unsealed segment are durable.
+	syncedCount int
+	syncError   error // the first failed sync
+	// isSuspect is set when the index is damaged.
 	isSuspect atomic.Bool
+	// readErrorTime is when the first read failed since the scrub last read the whole segment, or nil.
+	readErrorTime atomic.Pointer[time.Time]
 }
 
 func (s *segment) getName() string { return fmt.Sprintf("%010d", s.number) }
@@ -138,7 +145,7 @@ func (s *segment) readPages(start, end int) ([]byte, error) {
 	}
 	data := make([]byte, (min(end*entriesPerPage, s.entryCount)-start*entriesPerPage)*entrySize)
 	if length, err := s.file.ReadAt(data, s.end+int64(start*entriesPerPage*entrySize)); length < len(data) {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	if !slices.Equal(summarizePages(data), s.pages[start:end]) {
 		return nil, errkind.Corrupt.Errorf("one of the pages %d to %d fails its checksum", start, end-1)
@@ -159,10 +166,20 @@ func summarizePages(encodedEntries []byte) []page {
 	return pages
 }
 
-func (s *segment) readFragment(e entry) (fragment.Fragment, error) {
+// errReadFailed marks an I/O error, which says nothing about the stored bytes.
+var errReadFailed = errors.New("the read failed")
+
+func classifyReadError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errReadFailed, err)
+}
+
+func readFragment(reader io.ReaderAt, e entry) (fragment.Fragment, error) {
 	data := make([]byte, e.GetSize())
-	if length, err := s.file.ReadAt(data, int64(e.offset)); length < len(data) {
-		return fragment.Fragment{}, err
+	if length, err := reader.ReadAt(data, int64(e.offset)); length < len(data) {
+		return fragment.Fragment{}, classifyReadError(err)
 	}
 	f, err := fragment.Parse(data)
 	if err == nil && f.Header != e.Header {
@@ -171,12 +188,9 @@ func (s *segment) readFragment(e entry) (fragment.Fragment, error) {
 	return f, err
 }
 
-// seal moves the entries from memory to the end of the file. After an error they are still in memory.
+// seal moves the entries, whose fragments must be synced, from memory to the end of the file. After an error they are
+// still in memory.
 func (s *segment) seal() error {
-	// The index must not reach the disk before the fragments that it lists.
-	if err := s.file.SyncData(); err != nil {
-		return err
-	}
 	info, err := s.file.Stat() // a torn or failed write may have left bytes after s.end
 	if err != nil {
 		return err
@@ -218,18 +232,25 @@ func (s *segment) loadIndex(fileSize int64) bool {
 }
 
 // scanFragments rebuilds the entries from the fragments, up to the first that is torn or corrupt.
-func (s *segment) scanFragments(fileSize int64) {
+func (s *segment) scanFragments(fileSize int64) error {
+	// The scan must not find fragments that a failed sync has left in the page cache.
+	if err := atomicfile.SyncAndEvict(s.file); err != nil {
+		return err
+	}
 	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, fileSize), 64<<10)
 	for {
 		data, readErr := reader.Peek(fragment.HeaderSize)
 		h, err := fragment.DecodeHeader(data)
-		if err != nil || readErr != nil {
-			return
+		if err == nil && readErr == nil {
+			data = make([]byte, h.GetSize())
+			_, readErr = io.ReadFull(reader, data)
+			_, err = fragment.Parse(data)
 		}
-		data = make([]byte, h.GetSize())
-		_, readErr = io.ReadFull(reader, data)
-		if _, err := fragment.Parse(data); errors.Join(readErr, err) != nil {
-			return
+		if readErr != nil && errors.Is(classifyReadError(readErr), errReadFailed) {
+			return readErr
+		} else if err != nil || readErr != nil {
+			s.syncedCount = s.entryCount
+			return nil
 		}
 		s.addEntry(h)
 	}

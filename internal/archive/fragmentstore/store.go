@@ -11,12 +11,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -138,7 +140,9 @@ func (s *Store) recoverSegment(recovered *segment) (err error) {
 		return errors.Join(err, recovered.file.Close())
 	}
 	if !recovered.loadIndex(info.Size()) {
-		recovered.scanFragments(info.Size())
+		if err := recovered.scanFragments(info.Size()); err != nil {
+			return errors.Join(err, recovered.file.Close())
+		}
 		s.sealSegment(recovered)
 	}
 	deletions, _ := atomicfile.ReadFile(s.config.FS, s.getPath(recovered, deletionSuffix)) // most segments have none
@@ -295,7 +299,7 @@ func (s *Store) isLive(l location) bool {
 }
 
 // findLocations returns the fragments whose hash prefixes are from first to last inclusive, in the order of the log.
-// The caller holds s.lock. An unreadable segment is skipped, and the maintenance loop is told to drop it.
+// The caller holds s.lock. An unreadable segment is skipped.
 func (s *Store) findLocations(first, last uint64, isSelected func(fragment.Header) bool) (found []location) {
 	for _, searched := range s.segments {
 		err := searched.visitEntries(first, last, func(e entry) {
@@ -304,11 +308,31 @@ func (s *Store) findLocations(first, last uint64, isSelected func(fragment.Heade
 			}
 		})
 		if err != nil {
-			searched.isSuspect.Store(true)
-			s.changeSignal.Notify()
+			s.reportIndexError(searched, err)
 		}
 	}
 	return found
+}
+
+// isDamage reports whether err, from a read of source, justifies dropping fragments. An I/O error does so only once
+// the segment has had them for readErrorTimeout, because it may pass, and the fragments may be all that is left of a block.
+func (s *Store) isDamage(source *segment, err error) bool {
+	if !errors.Is(err, errReadFailed) {
+		return true
+	}
+	s.scrubSignal.Notify()
+	now := time.Now()
+	first := cmp.Or(source.readErrorTime.Load(), &now)
+	source.readErrorTime.CompareAndSwap(nil, first)
+	return now.Sub(*first) >= readErrorTimeout
+}
+
+// reportIndexError has the maintenance loop drop a segment whose index is damaged.
+func (s *Store) reportIndexError(source *segment, err error) {
+	if s.isDamage(source, err) {
+		source.isSuspect.Store(true)
+		s.changeSignal.Notify()
+	}
 }
 
 func (s *Store) findSet(set Set) []location {
@@ -361,7 +385,7 @@ func (s *Store) List(set Set) (headers []fragment.Header, digest uint64, err err
 func (s *Store) Get(hash id.Hash) (fragments []fragment.Fragment, err error) {
 	var corrupt []location
 	err = s.runLocked(shared, func() error {
-		fragments, corrupt = s.readLocations(s.findBlock(hash))
+		fragments, corrupt, _ = s.readLocations(s.findBlock(hash), false)
 		return nil
 	})
 	if s.dropCorrupt(corrupt); len(corrupt) > 0 {
@@ -370,24 +394,33 @@ func (s *Store) Get(hash id.Hash) (fragments []fragment.Fragment, err error) {
 	return fragments, err
 }
 
-// readLocations reads those of locations that are live. The caller holds s.lock.
-func (s *Store) readLocations(locations []location) (fragments []fragment.Fragment, corrupt []location) {
+// readLocations reads those of locations that are live; with isDirect, from the disk and not the page cache.
+// unreadableCount of them are in neither list. The caller holds s.lock.
+func (s *Store) readLocations(locations []location, isDirect bool) (fragments []fragment.Fragment, corrupt []location, unreadableCount int) {
 	for _, l := range locations {
 		if !s.isLive(l) {
 			continue
 		}
-		f, err := l.segment.readFragment(l.entry)
-		if err != nil {
-			f, err = l.segment.readFragment(l.entry) // a transient error must not drop an intact fragment
+		var reader io.ReaderAt = l.segment.file
+		if isDirect {
+			reader = atomicfile.NewDirectReader(l.segment.file)
 		}
+		f, err := readFragment(reader, l.entry)
 		if err != nil {
+			f, err = readFragment(atomicfile.NewDirectReader(l.segment.file), l.entry) // a transient error must not drop an intact fragment
+		}
+		switch {
+		case err != nil && !s.isDamage(l.segment, err):
+			s.config.Logger.Warn("cannot read a fragment", "segment", l.segment.getName(), "offset", l.offset, "error", err)
+			unreadableCount++
+		case err != nil:
 			s.config.Logger.Error("dropping a corrupt fragment", "segment", l.segment.getName(), "offset", l.offset, "error", err)
 			corrupt = append(corrupt, l)
-		} else {
+		default:
 			fragments = append(fragments, f)
 		}
 	}
-	return fragments, corrupt
+	return fragments, corrupt, unreadableCount
 }
 
 func (s *Store) dropCorrupt(corrupt []location) {

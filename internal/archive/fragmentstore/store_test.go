@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/archive/archivetest"
@@ -32,6 +34,8 @@ type fixture struct {
 	disk   *vfs.MemFS
 	random *rand.Rand
 	model  map[fragment.Header]bool
+
+	failSyncs, failReads atomic.Bool // of segments
 }
 
 func runWithFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) {
@@ -45,7 +49,7 @@ func runWithFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) 
 
 func (f *fixture) open() {
 	var err error
-	f.Store, err = fragmentstore.Open(fragmentstore.Config{FS: f.disk, Directory: "archive", BucketBits: bucketBits, Capacity: 2 << 20})
+	f.Store, err = fragmentstore.Open(fragmentstore.Config{FS: errorfs.Wrap(f.disk, errorfs.InjectorFunc(f.injectError)), Directory: "archive", BucketBits: bucketBits, Capacity: 2 << 20})
 	require.NoError(f.t, err)
 }
 

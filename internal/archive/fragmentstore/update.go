@@ -67,7 +67,7 @@ func (s *Store) getSegmentSizeLimit() int64 {
 }
 
 func (s *Store) prepareActiveSegment() (err error) {
-	if s.active != nil && (s.active.end >= s.getSegmentSizeLimit() || s.active.entryCount >= maxSegmentEntries) {
+	if s.active != nil && (s.active.syncError != nil || s.active.end >= s.getSegmentSizeLimit() || s.active.entryCount >= maxSegmentEntries) {
 		s.sealSegment(s.active)
 	}
 	if s.active != nil {
@@ -89,12 +89,34 @@ func (s *Store) prepareActiveSegment() (err error) {
 
 // sealSegment ends the writes to a segment. After a failure its entries stay in memory.
 func (s *Store) sealSegment(sealed *segment) {
+	err := s.syncSegment(sealed)
 	if sealed == s.active {
 		s.active = nil
 	}
-	if err := sealed.seal(); err != nil {
-		s.config.Logger.Warn("cannot write the index of a fragment segment", "segment", sealed.getName(), "error", err)
+	if err := errors.Join(err, sealed.seal()); err != nil {
+		s.config.Logger.Warn("cannot seal a fragment segment", "segment", sealed.getName(), "error", err)
 	}
+}
+
+// syncSegment makes the fragments of an unsealed segment durable. The caller holds s.lock exclusively.
+func (s *Store) syncSegment(synced *segment) error {
+	if synced.syncedCount == synced.entryCount {
+		return nil
+	}
+	if synced.syncError == nil {
+		synced.syncError = synced.file.SyncData()
+	}
+	if synced.syncError == nil {
+		synced.syncedCount = synced.entryCount
+		return nil
+	}
+	// The kernel may have discarded any write since the last sync, and reports that only once.
+	for _, discarded := range synced.entries[synced.syncedCount:] {
+		s.markDeleted([]location{{synced, discarded}}) // so that no earlier listing takes it for live
+	}
+	synced.entries, synced.entryCount = synced.entries[:synced.syncedCount], synced.syncedCount
+	s.lossCount.Add(1)
+	return synced.syncError
 }
 
 // Remove deletes the fragments that have one of headers, and returns their count. A power loss may restore them.

@@ -55,6 +55,16 @@ type Plan struct {
 	Mirrors [][]Member
 
 	Presence
+	// drainingPeers are those of the last census, in ascending order. Presence no longer counts them.
+	drainingPeers []overlay.ID
+}
+
+// IsDraining reports whether the last census found peer draining.
+func (p *Plan) IsDraining(peer overlay.ID) bool { return slices.Contains(p.drainingPeers, peer) }
+
+// CountVacancies returns the number of slots of a group that have no peer.
+func (p *Plan) CountVacancies(group int) int {
+	return len(p.GetSlots(group)) - countOccupied(p.GetSlots(group))
 }
 
 // GetSlots returns the members of a group by index.
@@ -88,6 +98,9 @@ func (p *Plan) Encode() *archivepb.Plan {
 		Id: p.ID.Encode(), Width: uint32(p.Code.Width), UsualPeerCount: uint32(p.usualPeerCount), RecentPeerCount: uint32(p.recentPeerCount),
 		ShortageStartUnix: p.shortageStartUnix, TransitionTimeUnix: p.transitionTimeUnix,
 	}
+	for _, peer := range p.drainingPeers {
+		message.DrainingPeers = append(message.DrainingPeers, peer[:])
+	}
 	numbers := map[overlay.ID]uint32{}
 	for _, member := range p.ListMembers() {
 		message.Members = append(message.Members, &archivepb.Member{Id: member.ID[:], Address: member.Address, IsAlwaysOn: member.IsAlwaysOn})
@@ -113,6 +126,12 @@ func DecodePlan(message *archivepb.Plan, groupCount int) (*Plan, error) {
 	}
 	if len(message.Mirrors) != 0 && len(message.Mirrors) != len(message.Slots) {
 		return nil, errkind.Invalid.Errorf("archive plan has %d mirrors, expected 0 or %d", len(message.Mirrors), len(message.Slots))
+	}
+	for _, peer := range message.DrainingPeers {
+		if len(peer) != len(overlay.ID{}) {
+			return nil, errkind.Invalid.Errorf("archive plan has a draining peer whose node ID has %d bytes", len(peer))
+		}
+		plan.drainingPeers = append(plan.drainingPeers, overlay.ID(peer))
 	}
 	slots := make([]Member, len(message.Slots)+len(message.Mirrors))
 	for position, number := range slices.Concat(message.Slots, message.Mirrors) {

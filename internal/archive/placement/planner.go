@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type Census struct {
 	AcceptsLoss bool
 	// HasDivergentPlan is set if a peer has the current plan's ID with other mirrors, so that the plan needs a new ID.
 	HasDivergentPlan bool
+	// Revoked are peers that will never answer again.
+	Revoked []overlay.ID
 }
 
 // Policy has the cluster's settings.
@@ -92,7 +95,7 @@ type revision struct {
 // present or expected back.
 func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCount int) {
 	r := newRevision(p, current, census)
-	r.plan.applyCensus(census, p.RepairGracePeriod)
+	r.plan.applyCensus(census, len(r.candidates), r.recordDrainingPeers()+r.removeRevokedPeers(), p.RepairGracePeriod)
 	machineCount = r.countMachines(func(Member) bool { return true })
 	r.assignNightSlots() // first, so that the lost slots move only once
 	code := fragment.ChooseCode(machineCount)
@@ -106,7 +109,7 @@ func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCoun
 	}
 	r.assignMirrors()
 	isUnchanged := r.plan.Presence == current.Presence && slices.EqualFunc(r.plan.Groups, current.Groups, slices.Equal) &&
-		slices.EqualFunc(r.plan.Mirrors, current.Mirrors, slices.Equal)
+		slices.EqualFunc(r.plan.Mirrors, current.Mirrors, slices.Equal) && slices.Equal(r.plan.drainingPeers, current.drainingPeers)
 	if r.plan.Code.Width == 0 || isUnchanged && !census.HasDivergentPlan {
 		return current, machineCount
 	}
@@ -146,12 +149,44 @@ func newRevision(policy Policy, current *Plan, census Census) *revision {
 	return r
 }
 
+// recordDrainingPeers returns the number of peers that have begun to drain.
+func (r *revision) recordDrainingPeers() (newCount int) {
+	var draining []overlay.ID
+	for _, peer := range r.Peers {
+		if peer.IsDraining {
+			if draining = append(draining, peer.ID); !r.plan.IsDraining(peer.ID) {
+				newCount++
+			}
+		}
+	}
+	slices.SortFunc(draining, func(a, b overlay.ID) int { return bytes.Compare(a[:], b[:]) })
+	r.plan.drainingPeers = draining
+	return newCount
+}
+
+// removeRevokedPeers vacates the slots of the revoked peers that are absent, and returns the number of those that had one.
+func (r *revision) removeRevokedPeers() int {
+	removed := map[overlay.ID]bool{}
+	for _, slots := range r.plan.Groups {
+		for index, member := range slots {
+			if r.isRevoked(member) {
+				removed[member.ID], slots[index] = true, Member{}
+			}
+		}
+	}
+	return len(removed)
+}
+
+func (r *revision) isRevoked(member Member) bool {
+	return r.present[member.ID] == nil && slices.Contains(r.Revoked, member.ID)
+}
+
 // isLost reports whether member is a vacancy, or a peer that is no longer expected back.
 func (r *revision) isLost(member Member) bool {
 	switch {
 	case r.present[member.ID] != nil:
 		return false
-	case member.IsVacant() || r.AcceptsLoss:
+	case member.IsVacant() || r.AcceptsLoss || r.isRevoked(member):
 		return true
 	}
 	return r.Absences[member.ID] >= AbsenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || !r.plan.IsShortage())

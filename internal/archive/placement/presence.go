@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A shortage is a time at which fewer than shortagePercent of the usual peers are present: a night, a weekend or a
-	// partition. Peers that leave for good are replaced by new ones, and cause none. It lasts for at most
+	// partition. Peers that were drained or revoked no longer count as usual. It lasts for at most
 	// shortageGraceFactor repair grace periods, four days by default.
 	shortagePercent     = 80
 	shortageGraceFactor = 96 * AbsenceGraceFactor
@@ -18,7 +18,7 @@ const (
 
 // Presence is what the censuses remember of the number of present peers. A time of zero means that there is none.
 type Presence struct {
-	usualPeerCount    int // the peak
+	usualPeerCount    int // the peak, less the peers that were drained or revoked since
 	shortageStartUnix int64
 
 	recentPeerCount    int // after the last change by more than the tolerance
@@ -31,8 +31,9 @@ func (p Presence) IsShortage() bool { return p.shortageStartUnix != 0 }
 // ExpectsAbsentPeers reports a shortage or a transition.
 func (p Presence) ExpectsAbsentPeers() bool { return p.IsShortage() || p.transitionTimeUnix != 0 }
 
-func (p *Presence) applyCensus(census Census, repairGracePeriod time.Duration) {
-	count := len(census.Peers)
+// applyCensus takes the number of present peers that are not draining, and that of the peers retired since the last call.
+func (p *Presence) applyCensus(census Census, count, retiredCount int, repairGracePeriod time.Duration) {
+	p.usualPeerCount -= retiredCount
 	// A clock that has stepped back must not extend either period.
 	hasExpired := func(startUnix int64, graceFactor time.Duration) bool {
 		return startUnix != 0 && census.Time.Sub(time.Unix(startUnix, 0)).Abs() > graceFactor*repairGracePeriod

@@ -11,10 +11,15 @@ import (
 // maxQuarantinedCount limits the hashes in one peer's reply.
 const maxQuarantinedCount = 256
 
-// listQuarantinedHashes returns retained blocks of this peer's buckets whose corrupt copies have not been replaced.
+// listQuarantinedHashes returns retained blocks of this peer's buckets whose corrupt or unreadable copies have not been replaced.
 func (r *Reporter) listQuarantinedHashes() (hashes []id.Hash) {
 	for _, entry := range r.Store.ListQuarantined() {
 		if len(hashes) < maxQuarantinedCount && !r.IsGarbage(entry) && r.Holdings.GetState(r.Layout.GetBucket(entry.Hash)).IsMember() {
+			hashes = append(hashes, entry.Hash)
+		}
+	}
+	if r.Store.GetDiskFailure() == nil { // a failed disk is reported as a whole
+		for _, entry := range r.Store.ListUnreadable(maxQuarantinedCount) {
 			hashes = append(hashes, entry.Hash)
 		}
 	}

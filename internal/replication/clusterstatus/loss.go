@@ -3,6 +3,7 @@ package clusterstatus
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
@@ -56,7 +57,8 @@ func (r *Reporter) handleAcceptLoss(_ context.Context, payload []byte) []byte {
 		return nil
 	}
 	buckets, _ := r.Layout.DecodeNumbers(request.Buckets) // a malformed request names no bucket
-	r.Store.ForgetQuarantined()
+	r.Store.ForgetQuarantined(func(blockstore.Entry) bool { return true })
+	r.Store.MarkUnreadableLost()
 	for _, b := range buckets {
 		r.Holdings.MarkContinuous(b)
 	}

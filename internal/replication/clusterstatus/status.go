@@ -58,6 +58,7 @@ type PeerStatus struct {
 	Uptime        time.Duration
 	IsDraining    bool
 	IsAlwaysOn    bool
+	DiskError     string // not empty if its disk has failed
 }
 
 // ClusterStatus describes the reachable peers and their buckets.
@@ -185,7 +186,7 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 	c.status.Peers = append(c.status.Peers, PeerStatus{
 		Contact: reply.Contact, BucketCount: int(load.GetBucketCount()), BlockCount: load.GetBlockCount(), UsedBytes: load.GetLiveBytes(),
 		FreeBytes: load.GetFreeBytes(), CapacityBytes: load.GetCapacityBytes(), Uptime: time.Duration(load.GetUptimeSeconds()) * time.Second,
-		IsDraining: load.GetIsDraining(), IsAlwaysOn: load.GetIsAlwaysOn(),
+		IsDraining: load.GetIsDraining() && load.GetDiskError() == "", IsAlwaysOn: load.GetIsAlwaysOn(), DiskError: load.GetDiskError(),
 	})
 	c.status.UsedBytes += load.GetLiveBytes()
 	c.status.FreeBytes += load.GetFreeBytes()
@@ -249,9 +250,9 @@ func (c *replySummary) listLostBuckets() []bucket.Number {
 func (r *Reporter) handleStatus(context.Context, []byte) []byte {
 	reply := &replicationpb.StatusReply{
 		Load:            r.Holdings.GetLoad(),
-		CompleteBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() })),
+		CompleteBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && !held.IsBehind })),
 		MovingBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool {
-			return held.State != bucket.None && held.State != bucket.Complete
+			return held.State != bucket.None && (held.State != bucket.Complete || held.IsBehind)
 		})),
 		DiscontinuousBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool {
 			return held.State != bucket.None && !held.IsContinuous

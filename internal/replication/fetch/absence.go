@@ -9,7 +9,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/replication/locator"
 )
 
 // Any peer may have stored a block as a substitute without the knowledge of its bucket's members. A block is therefore
@@ -46,9 +45,8 @@ func (c *Client) listAbsentPeers(ctx context.Context, s *search) ([]string, erro
 
 // checkAbsence fails with errkind.Unavailable unless s proves that no peer has the block of f.
 func (f *fetch) checkAbsence(s *search) error {
-	locations := s.locations[f.Hash]
-	if index := slices.IndexFunc(locations, func(holder locator.Location) bool { return !f.isDeniedBy(holder.Peer) }); index >= 0 {
-		return errkind.Unavailable.Errorf("block %s is on peer %s, which did not send it", f.Hash, locations[index].Name)
+	if locations := s.locations[f.Hash]; len(locations) > 0 { // a peer also denies a copy that it cannot read
+		return errkind.Unavailable.Errorf("block %s is on peer %s, which did not send it", f.Hash, locations[0].Name)
 	}
 	if err := s.checkAllAnswered(); err != nil {
 		return fmt.Errorf("block %s is on no reachable peer, and %w", f.Hash, err)

@@ -138,7 +138,7 @@ func (s *server) readForPeer(request blockslice.Request, mode replicationpb.Fetc
 func (s *server) handleSearch(_ context.Context, payload []byte) []byte {
 	hashes, _ := replicationpb.DecodeHashes(payload) // a malformed request names no block
 	found := sliceutil.Filter(hashes, func(hash id.Hash) bool {
-		return s.Store.Contains(hash) || s.Cache.Contains(blockslice.NewWholeRequest(hash))
+		return s.Store.Contains(hash) && !s.Store.IsLost(hash) || s.Cache.Contains(blockslice.NewWholeRequest(hash))
 	})
 	return replicationpb.EncodeHashes(append(found, searchTerminator))
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Holding struct {
 	Digest      uint64
 	writeCount  int  // stores in progress, which keep an empty partial bucket from being withdrawn
 	isReleasing bool // see reconcile.Copier.HandOverBucket
+	// IsBehind is set while a member has no space for blocks that another member has.
+	IsBehind bool
 
 	publication
 }
@@ -142,7 +145,7 @@ func (t *Table) SelectBuckets(isSelected func(*Holding) bool) []bucket.Number {
 func (t *Table) setStateLocked(b bucket.Number, state bucket.State) {
 	held := &t.buckets[b]
 	if held.State.IsMember() != state.IsMember() {
-		held.MemberSince, held.IsContinuous, held.LastMembers = time.Now().Unix(), false, nil
+		held.MemberSince, held.IsContinuous, held.LastMembers, held.IsBehind = time.Now().Unix(), false, nil, false
 		t.saveSignal.Notify()
 	}
 	if held.State.IsMember() || state.IsMember() {
@@ -160,6 +163,13 @@ func (t *Table) ChangeState(b bucket.Number, from, to bucket.State) {
 	if t.buckets[b].State == from {
 		t.setStateLocked(b, to)
 	}
+}
+
+// SetBehind sets Holding.IsBehind, if this peer is a member of b.
+func (t *Table) SetBehind(b bucket.Number, isBehind bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buckets[b].IsBehind = isBehind && t.buckets[b].State.IsMember()
 }
 
 // WithdrawIfEmpty ends the holding of a partial bucket without blocks, and reports whether it did.
@@ -259,12 +269,12 @@ func (t *Table) EndWrite(buckets []bucket.Number) {
 	}
 }
 
-// JoinBuckets makes this peer a member of buckets in the given state, unless it is draining or is already a member
-// of more than maxBucketCount.
+// JoinBuckets makes this peer a member of buckets in the given state, unless it is draining, has a failed disk, or is
+// already a member of more than maxBucketCount.
 func (t *Table) JoinBuckets(buckets []bucket.Number, state bucket.State, isContinuous bool, partners []*peers.Peer, maxBucketCount int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.isDraining || t.stateCounts[bucket.Joining]+t.stateCounts[bucket.Complete] > maxBucketCount {
+	if t.isDraining || t.Store.GetDiskFailure() != nil || t.stateCounts[bucket.Joining]+t.stateCounts[bucket.Complete] > maxBucketCount {
 		return false
 	}
 	for _, b := range buckets {
@@ -309,10 +319,14 @@ func (t *Table) IsReleasing(b bucket.Number) bool {
 func (t *Table) GetLoad() *replicationpb.Load {
 	usage := t.Store.GetUsage()
 	counts, isDraining := t.GetStateCounts()
-	return &replicationpb.Load{
+	load := &replicationpb.Load{
 		Contact: t.Peers.Self.Encoded, BucketCount: uint32(counts[bucket.Joining] + counts[bucket.Complete]), BucketBits: uint32(t.Layout.Bits),
 		BlockCount: usage.BlockCount, LiveBytes: usage.LiveBytes, FreeBytes: usage.FreeBytes, CapacityBytes: usage.Capacity,
 		UptimeSeconds: int64(t.Peers.GetUptime().Seconds()), IsDraining: isDraining, IsClusterInitialized: t.IsClusterInitialized(),
 		IsCatchingUp: counts[bucket.Joining] > 0, IsAlwaysOn: t.Peers.Self.IsAlwaysOn.Load(),
 	}
+	if err := t.Store.GetDiskFailure(); err != nil {
+		load.DiskError, load.IsDraining, load.FreeBytes = strings.ToValidUTF8(err.Error(), "?"), true, 0
+	}
+	return load
 }

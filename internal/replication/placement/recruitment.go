@@ -19,6 +19,7 @@ type Recruitment struct {
 	Members       []*peers.Peer // the reachable members that stay
 	ReplacesSelf  bool          // this peer is a member, and leaves
 	RequiredBytes int64
+	ExtraBytes    int64 // a recruit needs this much free space beyond RequiredBytes, however many buckets it takes
 	// ExpectsAbsentMembers limits the recruitment to a second copy, and to the always-on copies that are lacking.
 	ExpectsAbsentMembers bool
 
@@ -67,7 +68,7 @@ func (p *Placer) recruitMembers(ctx context.Context, r Recruitment, candidates [
 // zone without a member.
 func (p *Placer) chooseCandidate(r Recruitment, candidates []*candidate) *candidate {
 	eligible := sliceutil.Filter(candidates, func(c *candidate) bool {
-		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.RequiredBytes &&
+		return c.load != nil && !c.load.IsDraining && c.load.FreeBytes >= r.RequiredBytes+r.ExtraBytes &&
 			p.Peers.IsIndependent(c.Peer, r.Members) && (!r.ReplacesSelf || c.Peer != p.Peers.Self)
 	})
 	if len(eligible) == 0 {

@@ -49,7 +49,7 @@ func (c *Copier) handleList(_ context.Context, _ *rpc.Caller, request *replicati
 }
 
 // PullBucket copies the blocks of b that sources have and this peer lacks. A joining member is then complete, or
-// gives up its membership if the blocks do not fit.
+// gives up its membership if the blocks do not fit. A complete member is then behind.
 func (c *Copier) PullBucket(ctx context.Context, b bucket.Number, sources, continuousMembers []*peers.Peer) (err error) {
 	for _, source := range sources {
 		pullErr := c.pullRange(ctx, source, b, c.Layout.GetRange(b))
@@ -60,8 +60,10 @@ func (c *Copier) PullBucket(ctx context.Context, b bucket.Number, sources, conti
 	}
 	if err == nil {
 		c.Holdings.ChangeState(b, bucket.Joining, bucket.Complete)
+		c.Holdings.SetBehind(b, false)
 	} else if errors.Is(err, errkind.NoSpace) {
 		c.Holdings.ChangeState(b, bucket.Joining, bucket.Partial)
+		c.Holdings.SetBehind(b, true)
 	}
 	return err
 }

@@ -11,9 +11,9 @@ import (
 
 const (
 	// A peer that misses at least minimumAbsentCount of its partners, and a third of them, suspects a shortage. It then
-	// gives the archive shortageDetectionTime to count the peers.
-	minimumAbsentCount    = 2
-	shortageDetectionTime = 5 * time.Minute
+	// gives the archive time to count the peers: its censuses are a fraction of the repair grace period apart.
+	minimumAbsentCount                     = 2
+	detectionGraceFactor, minDetectionTime = 5, 25 * time.Second
 )
 
 // Archive is what repair needs to know of the erasure-coded copies. Its methods do not block.
@@ -49,5 +49,5 @@ func suspectsShortage(views []*bucketView, self *peers.Peer) bool {
 // recruits a second copy and the always-on copies that it lacks.
 func (p *roundPlan) expectsAbsentMembers(view *bucketView, age time.Duration) bool {
 	return p.isArchiveActive && p.Peers.CountAlwaysOnCopies(view.listSuccessors()) > 0 &&
-		(p.expectsAbsentPeers || p.suspectsShortage && age < shortageDetectionTime)
+		(p.expectsAbsentPeers || p.suspectsShortage && age < max(detectionGraceFactor*p.RepairGracePeriod, minDetectionTime))
 }

@@ -3,13 +3,14 @@ package repair
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/placement"
 	"github.com/pumalo/pumalo/internal/replication/reconcile"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -32,6 +33,7 @@ type roundPlan struct {
 	*Config
 	now             time.Duration
 	isDraining      bool
+	hasDiskFailed   bool
 	hasSurplusSpace bool
 
 	isArchiveActive, expectsAbsentPeers, suspectsShortage bool
@@ -44,6 +46,7 @@ func newRoundPlan(config *Config, views []*bucketView) *roundPlan {
 	load, archive := config.Holdings.GetLoad(), config.GetArchive()
 	return &roundPlan{
 		Config: config, now: config.Peers.GetUptime(), isDraining: load.IsDraining, hasSurplusSpace: load.FreeBytes > load.LiveBytes/3,
+		hasDiskFailed:   load.DiskError != "",
 		isArchiveActive: archive.IsActive(), expectsAbsentPeers: archive.ExpectsAbsentPeers(), suspectsShortage: suspectsShortage(views, config.Peers.Self),
 		recruitments: map[recruitmentKey]*placement.Recruitment{},
 	}
@@ -64,6 +67,9 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	case state == bucket.Partial:
 		p.planPartial(view, history, age)
 		return
+	case p.hasDiskFailed: // the others then replace this peer as they would an absent one
+		p.Holdings.ChangeState(view.bucket, state, bucket.Partial)
+		return
 	case state == bucket.Leaving:
 		p.planLeaving(view, hasDeficit && age >= 2*p.RepairGracePeriod)
 	case hasSurplus && age > 0 && p.shouldResign(view, age):
@@ -71,15 +77,26 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	case state == bucket.Joining:
 		p.planJoining(view, age)
 	case p.isDraining:
-		others := slices.DeleteFunc(staying, func(member *peers.Peer) bool { return member == p.Peers.Self })
-		p.addRecruitment(view, placement.Recruitment{Members: others, ReplacesSelf: true})
+		p.planReplacement(view, staying)
 		return
 	default:
 		p.planReconciliation(view, history)
+		if !hasDeficit && p.Holdings.GetHolding(view.bucket).IsBehind {
+			p.planReplacement(view, staying)
+		}
 	}
 	if hasDeficit && (!expectsAbsentMembers || p.Peers.LacksAlwaysOnCopy(staying)) && p.shouldRecruit(view, age) {
 		p.addRecruitment(view, placement.Recruitment{Members: staying, ExpectsAbsentMembers: expectsAbsentMembers})
 	}
+}
+
+// planReplacement has another peer take this one's place among staying.
+func (p *roundPlan) planReplacement(view *bucketView, staying []*peers.Peer) {
+	template := placement.Recruitment{Members: sliceutil.Filter(staying, func(member *peers.Peer) bool { return member != p.Peers.Self }), ReplacesSelf: true}
+	if !p.isDraining {
+		template.ExtraBytes = blockstore.MaxBlockSize // this peer's count of bytes omits the blocks that it lacks
+	}
+	p.addRecruitment(view, template)
 }
 
 // listSuccessors returns the complete members that are not leaving.
@@ -105,7 +122,7 @@ func (p *roundPlan) planPartial(view *bucketView, history *bucketHistory, age ti
 			}
 			return err
 		}})
-	case len(view.members) == 0 && age >= p.RepairGracePeriod:
+	case len(view.members) == 0 && age >= p.RepairGracePeriod && !p.hasDiskFailed:
 		p.Holdings.ChangeState(view.bucket, bucket.Partial, bucket.Joining) // no member is left to repair these blocks
 		if !p.Holdings.IsClusterInitialized() {
 			p.Holdings.MarkContinuous(view.bucket)
@@ -175,7 +192,9 @@ func (p *roundPlan) planReconciliation(view *bucketView, history *bucketHistory)
 	if len(sources) > 0 && history.hadMismatch {
 		p.addPull(view, sources)
 	}
-	history.hadMismatch = len(sources) > 0
+	if history.hadMismatch = len(sources) > 0; len(sources) == 0 {
+		p.Holdings.SetBehind(view.bucket, false)
+	}
 }
 
 func (p *roundPlan) addPull(view *bucketView, sources []*peers.Peer) {

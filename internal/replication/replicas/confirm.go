@@ -140,6 +140,5 @@ func (s *Service) verifyForRelease(hash id.Hash) bool {
 	if s.Holdings.IsReleasing(s.Layout.GetBucket(hash)) {
 		return false
 	}
-	_, err := s.Store.Get(hash)
-	return err == nil
+	return s.Store.Verify(hash) == nil
 }

@@ -798,6 +798,7 @@ type Load struct {
 	IsCatchingUp         bool                   `protobuf:"varint,11,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // it has a joining bucket
 	IsAlwaysOn           bool                   `protobuf:"varint,12,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	AlwaysOnBucketLimit  uint32                 `protobuf:"varint,13,opt,name=always_on_bucket_limit,json=alwaysOnBucketLimit,proto3" json:"always_on_bucket_limit,omitempty"` // up to which bucket_count it is preferred for being always on
+	DiskError            string                 `protobuf:"bytes,14,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`                                    // not empty while its disk has failed; is_draining is then set too, so that it gets no bucket
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -921,6 +922,13 @@ func (x *Load) GetAlwaysOnBucketLimit() uint32 {
 		return x.AlwaysOnBucketLimit
 	}
 	return 0
+}
+
+func (x *Load) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
 }
 
 type AssignRequest struct {
@@ -1604,7 +1612,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"are_stored\x18\x01 \x03(\bR\tareStored\"X\n" +
 	"\rCreateRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12-\n" +
-	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\x82\x04\n" +
+	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\xa1\x04\n" +
 	"\x04Load\x125\n" +
 	"\acontact\x18\x01 \x01(\v2\x1b.pumalo.replication.ContactR\acontact\x12!\n" +
 	"\fbucket_count\x18\x02 \x01(\rR\vbucketCount\x12\x1f\n" +
@@ -1625,7 +1633,9 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\v \x01(\bR\fisCatchingUp\x12 \n" +
 	"\fis_always_on\x18\f \x01(\bR\n" +
 	"isAlwaysOn\x123\n" +
-	"\x16always_on_bucket_limit\x18\r \x01(\rR\x13alwaysOnBucketLimit\"\xdc\x01\n" +
+	"\x16always_on_bucket_limit\x18\r \x01(\rR\x13alwaysOnBucketLimit\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\x0e \x01(\tR\tdiskError\"\xdc\x01\n" +
 	"\rAssignRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x125\n" +
