@@ -1,10 +1,12 @@
 package enrollment
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,7 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -46,7 +51,7 @@ func (r certifyingRegistry) Register(method *rpc.Method, handler rpc.Handler) {
 func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 	f := &fixture{t: t, authority: pki.NewAuthority(), ring: ringtest.Start(t, ringtest.Options{})}
 	for _, node := range enrolledNodes {
-		require.NoError(t, registerNode(t.Context(), f.ring.NewClient(nil), node))
+		require.NoError(t, registerNode(t.Context(), f.ring.NewClient(nil), node, true))
 	}
 	for _, address := range serverAddresses {
 		identity, transport := f.newNode(address, rpc.RoleRing)
@@ -121,6 +126,36 @@ func TestOnlyAMajorityRefusesBucketBits(t *testing.T) {
 			agent.RequireBucketBits(bucketBits, func(err error) { mismatch = err })
 			agent.FindSeeds(t.Context())
 			require.Equal(t, isRefused, mismatch != nil, "bucket bits %d: %v", bucketBits, mismatch)
+		}
+	})
+}
+
+// restoredRing is a ring that a restore formed at commit index 1.
+type restoredRing struct{ pointer.Ring }
+
+func (restoredRing) GetRestoredIndex() id.CommitIndex { return 1 }
+
+func TestRevocationAfterARestoreCoversForgottenKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring := restoredRing{ringtest.Start(t, ringtest.Options{}).NewClient(nil)}
+		newNode := func(name string) Node {
+			return Node{Name: name, Role: rpc.RolePeer, PublicKey: pki.GetPublicKey(pki.GenerateKey()), FormatLevel: pki.MaxFormatLevel}
+		}
+		backedUp, reinstalled, added, readmitted := newNode("peer1"), newNode("peer1"), newNode("peer2"), newNode("peer1")
+		require.NoError(t, registerNode(t.Context(), ring, backedUp, true))
+		require.NoError(t, RevokeNode(t.Context(), ring, "peer1"))
+		require.ErrorIs(t, RevokeNode(t.Context(), ring, "peer2"), errkind.NotFound)
+		require.NoError(t, registerNode(t.Context(), ring, readmitted, true))
+		for _, node := range []Node{reinstalled, added, readmitted} {
+			require.NoError(t, registerNode(t.Context(), ring, node, false))
+		}
+		for isRevoked, expectedNodes := range map[bool][]Node{true: {backedUp, reinstalled, added}, false: {readmitted}} {
+			nodes, err := ListNodes(t.Context(), ring, isRevoked)
+			require.NoError(t, err)
+			require.Len(t, nodes, len(expectedNodes))
+			for _, expected := range expectedNodes {
+				require.True(t, slices.ContainsFunc(nodes, func(node Node) bool { return bytes.Equal(node.PublicKey, expected.PublicKey) }), expected.Name)
+			}
 		}
 	})
 }

@@ -57,7 +57,7 @@ func TestFormatLevelWaitsForEveryEnrolledNode(t *testing.T) {
 		time.Sleep(2*refreshInterval + checkInInterval)
 		require.EqualValues(t, pki.MaxFormatLevel, upgraded.identity.Credentials.GetFormatLevel())
 		require.ErrorIs(t, checkInAtLevelOne(rolledBack), errkind.Unsupported)
-		require.ErrorIs(t, registerNode(t.Context(), f.ring.NewClient(nil), newPeerNode("late", 1)), errkind.Unsupported)
+		require.ErrorIs(t, registerNode(t.Context(), f.ring.NewClient(nil), newPeerNode("late", 1), true), errkind.Unsupported)
 	})
 }
 
@@ -75,7 +75,7 @@ func (r interceptingRing) Commit(ctx context.Context, transaction *pointer.Trans
 func TestRaiseAndEnrollmentOfOutdatedNodeExcludeEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ring, node := ringtest.Start(t, ringtest.Options{}).NewClient(nil), newPeerNode("outdated", 1)
-		level, _, err := raiseClusterLevel(t.Context(), interceptingRing{ring, func() { require.NoError(t, registerNode(t.Context(), ring, node)) }})
+		level, _, err := raiseClusterLevel(t.Context(), interceptingRing{ring, func() { require.NoError(t, registerNode(t.Context(), ring, node, true)) }})
 		require.ErrorIs(t, err, errkind.Stale)
 		require.EqualValues(t, 1, level)
 
@@ -83,6 +83,6 @@ func TestRaiseAndEnrollmentOfOutdatedNodeExcludeEachOther(t *testing.T) {
 		require.ErrorIs(t, registerNode(t.Context(), interceptingRing{ring, func() {
 			_, _, err := raiseClusterLevel(t.Context(), ring)
 			require.NoError(t, err)
-		}}, newPeerNode("outdated", 1)), errkind.Unsupported)
+		}}, newPeerNode("outdated", 1), true), errkind.Unsupported)
 	})
 }

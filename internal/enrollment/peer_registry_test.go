@@ -28,7 +28,7 @@ func TestPeerRegistryOmitsRingMembersAndLostOrRevokedPeers(t *testing.T) {
 		require.NoError(t, registry.UnmarkLost(t.Context(), "b"))
 		require.NoError(t, RevokeNode(t.Context(), ring, "c"))
 		requireNames("a", "b")
-		require.NoError(t, registerNode(t.Context(), ring, newPeerNode("c", 1)))
+		require.NoError(t, registerNode(t.Context(), ring, newPeerNode("c", 1), true))
 		requireNames("a", "b", "c")
 	})
 }

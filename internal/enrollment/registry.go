@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
@@ -21,6 +22,10 @@ import (
 const (
 	enrolledPrefix = "enrolled/" // followed by the node's name
 	revokedPrefix  = "revoked/"  // followed by the hexadecimal public key
+
+	// revokedNamePrefix and a name make the key of a record that also revokes the keys which a restore has made the ring
+	// forget. It applies only until the next restore, whose backup may precede a new enrollment under that name.
+	revokedNamePrefix = "revoked-name/"
 )
 
 // Node is an enrolled or revoked node.
@@ -45,20 +50,24 @@ func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
 func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.EncodeToString(publicKey) }
 
 // registerNode binds the name of node to its key, and records its format level. Repeating it is harmless; any other
-// use of the name is refused.
-func registerNode(ctx context.Context, ring pointer.Ring, node Node) error {
+// use of the name is refused. Without hasToken, it revokes an unknown key whose name was revoked since the last restore.
+func registerNode(ctx context.Context, ring pointer.Ring, node Node, hasToken bool) error {
 	value, err := (&enrollmentpb.Enrollment{Name: node.Name, Role: uint32(node.Role), PublicKey: node.PublicKey}).MarshalVT()
 	if err != nil {
 		return err
 	}
 	for {
-		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + node.Name, getRevocationKey(node.PublicKey), clusterLevelKey, getNodeLevelKey(node.PublicKey)})
+		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + node.Name, getRevocationKey(node.PublicKey), clusterLevelKey, getNodeLevelKey(node.PublicKey),
+			revokedNamePrefix + node.Name})
 		if err != nil {
 			return err
 		}
 		isEnrolled := bytes.Equal(records[0].Value, value)
 		if records[1].Revision != 0 {
 			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", node.Name)
+		} else if !isEnrolled && !hasToken && records[4].Revision > ring.GetRestoredIndex() {
+			_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{{Key: getRevocationKey(node.PublicKey), Value: value}}})
+			return err
 		} else if records[0].Revision != 0 && !isEnrolled {
 			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %[1]s`", node.Name)
 		}
@@ -67,7 +76,8 @@ func registerNode(ctx context.Context, ring pointer.Ring, node Node) error {
 			return err
 		}
 		if !isEnrolled {
-			writes = append(writes, pointer.RecordWrite{Key: enrolledPrefix + node.Name, Value: value})
+			writes = append(writes, pointer.RecordWrite{Key: enrolledPrefix + node.Name, Value: value},
+				pointer.RecordWrite{Action: pointer.CheckRecord, Key: records[4].Key, ExpectedRevision: records[4].Revision})
 		}
 		_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: append(writes, pointer.RecordWrite{Action: pointer.CheckRecord, Key: getRevocationKey(node.PublicKey)})})
 		if !errors.Is(err, errkind.Stale) {
@@ -76,20 +86,42 @@ func registerNode(ctx context.Context, ring pointer.Ring, node Node) error {
 	}
 }
 
-// RevokeNode permanently revokes the key that is enrolled under name, and releases the name.
+// RevokeNode permanently revokes the key that is enrolled under name, and releases the name. In a restored ring it also
+// revokes, at its next check-in, a key that was enrolled under name after the backup.
 func RevokeNode(ctx context.Context, ring pointer.Ring, name string) error {
-	records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name})
-	if err != nil {
-		return err
+	for {
+		records, err := ring.ReadRecords(ctx, []string{enrolledPrefix + name})
+		if err != nil {
+			return err
+		}
+		isEnrolled, isRestored := records[0].Revision != 0, ring.GetRestoredIndex() != 0
+		writes := []pointer.RecordWrite{{Action: pointer.CheckRecord, Key: records[0].Key}}
+		if isEnrolled {
+			node, err := decodeNode(records[0], false)
+			if err != nil {
+				return err
+			}
+			writes = planRevocation(node, records[0])
+		} else if !isRestored {
+			return errkind.NotFound.Errorf("no enrolled node is named %q", name)
+		}
+		if isRestored {
+			writes = append(writes, pointer.RecordWrite{Key: revokedNamePrefix + name, ExpectedRevision: pointer.AnyRevision})
+		}
+		if _, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: writes}); err == nil && !isEnrolled {
+			return checkNameWasEnrolled(ctx, ring, name)
+		} else if !errors.Is(err, errkind.Stale) {
+			return err
+		}
 	}
-	if records[0].Revision == 0 {
-		return errkind.NotFound.Errorf("no enrolled node is named %q", name)
+}
+
+// checkNameWasEnrolled tells a name that a repeated revocation has released from one that may be mistyped.
+func checkNameWasEnrolled(ctx context.Context, ring pointer.Ring, name string) error {
+	revoked, err := listNodeRecords(ctx, ring, true)
+	if err == nil && !slices.ContainsFunc(revoked, func(node Node) bool { return node.Name == name }) {
+		return errkind.NotFound.Errorf("no enrolled node is named %q; one that enrolled after the ring's backup is revoked when it next connects", name)
 	}
-	node, err := decodeNode(records[0], false)
-	if err != nil {
-		return err
-	}
-	_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: planRevocation(node, records[0])})
 	return err
 }
 

@@ -144,7 +144,7 @@ func (s *Server) ensureRegistered(ctx context.Context, certificate *x509.Certifi
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), registrationTimeout)
 		defer cancel()
-		if err := registerNode(ctx, s.config.Ring, Node{Name: certificate.Subject.CommonName, Role: role, PublicKey: publicKey, FormatLevel: formatLevel}); err != nil {
+		if err := registerNode(ctx, s.config.Ring, Node{Name: certificate.Subject.CommonName, Role: role, PublicKey: publicKey, FormatLevel: formatLevel}, false); err != nil {
 			s.registeredKeys.Delete(string(publicKey))
 			s.config.Identity.Logger.Debug("cannot record a node yet", "name", certificate.Subject.CommonName, "error", err)
 		}
@@ -166,7 +166,7 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 	if response.Certificate, err = s.config.Authority.IssueCertificate(request.Name, role, request.PublicKey, time.Now().Add(pki.CertificateLifetime)); err != nil {
 		return nil, err
 	}
-	if err := registerNode(ctx, s.config.Ring, node); err != nil {
+	if err := registerNode(ctx, s.config.Ring, node, true); err != nil {
 		return nil, err
 	}
 	members, err := s.config.GetRingMembers(ctx)
