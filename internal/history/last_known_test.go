@@ -104,3 +104,31 @@ func TestLastKnownIsNotOlderThanAForwardedOperation(t *testing.T) {
 		}
 	})
 }
+
+func TestLaggingMinorityShowsNoSnapshotThatThePeerHasSeenDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, root := t.Context(), &namespace.Credentials{}
+		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
+		deleter, lister, resolver := New(Config{Namespace: cluster.Namespaces[0]}), New(Config{Namespace: cluster.Namespaces[1]}), New(Config{Namespace: cluster.Namespaces[2]})
+		index := createInRoot(t, cluster.Namespaces[0], "file").Pointer.Index
+		for _, name := range []string{"review", "review-2"} {
+			_, err := deleter.CreateSnapshot(ctx, root, name, index)
+			require.NoError(t, err)
+		}
+		loseMajorityAfter(cluster, func() {
+			require.NoError(t, deleter.DeleteSnapshot(ctx, root, "review"))
+			time.Sleep(time.Second)
+			_, err := lister.ListSnapshots(ctx, "")
+			require.NoError(t, err)
+			_, err = resolver.ResolveWhen(ctx, "review")
+			require.ErrorIs(t, err, errkind.NotFound)
+		})
+		for _, h := range []*History{deleter, lister, resolver} {
+			names, err := h.ListSnapshotNames(ctx)
+			require.NoError(t, err)
+			require.Equal(t, []string{"review-2"}, names)
+			_, err = h.ResolveWhen(ctx, "review")
+			require.ErrorIs(t, err, errkind.Unavailable)
+		}
+	})
+}

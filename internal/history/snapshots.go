@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -127,7 +128,9 @@ func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Cre
 
 func (h *History) commitRecord(ctx context.Context, write pointer.RecordWrite) (pointer.Commit, error) {
 	commit, err := h.tree.CommitRecords(ctx, write)
-	h.tree.RecordSeen(hashRecordKey(write.Key), commit.Index)
+	if h.tree.RecordSeen(hashRecordKey(write.Key), commit.Index); err == nil && write.Action == pointer.DeleteRecord {
+		h.tree.RememberListing(write.Key+"\x00", nil)
+	}
 	return commit, err
 }
 
@@ -161,6 +164,9 @@ func (h *History) readSnapshots(ctx context.Context, prefix string) (snapshots [
 	})
 	if !hasMajority {
 		records, err = h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix+prefix, true)
+		records = slices.DeleteFunc(records, h.tree.HasSeenDeleted)
+	} else if err == nil {
+		h.tree.RememberListing(snapshotKeyPrefix+prefix, records)
 	}
 	snapshots = make([]Snapshot, len(records))
 	for index := 0; index < len(records) && err == nil; index++ {

@@ -241,11 +241,14 @@ func decodeNode(encoded *namespacepb.Node) (node tree.Node, err error) {
 	if encoded == nil {
 		return node, nil
 	}
-	if node.Identity, err = id.IdentityFromBytes(encoded.Identity); err != nil || len(encoded.Root) == 0 {
+	if node.Identity, err = id.IdentityFromBytes(encoded.Identity); err != nil {
 		return node, err
 	}
-	node.Pointer = pointer.Pointer{Version: id.Version(id.HashBlock(encoded.Root)), Index: id.CommitIndex(encoded.CommitIndex), UnixNano: encoded.CommitUnixNano}
-	node.Root, err = version.DecodeRoot(encoded.Root)
+	node.Pointer = pointer.Pointer{Index: id.CommitIndex(encoded.CommitIndex), UnixNano: encoded.CommitUnixNano}
+	if len(encoded.Root) > 0 { // A deletion has only its commit.
+		node.Pointer.Version = id.Version(id.HashBlock(encoded.Root))
+		node.Root, err = version.DecodeRoot(encoded.Root)
+	}
 	return node, err
 }
 

@@ -12,7 +12,10 @@ import (
 // The members that survive the loss of a majority often lack its last commits. Their tree is still readable, except for
 // what this peer has seen of those commits. See journal/fault-tests.md.
 
-const seenIndexSlotCount = 1 << 13
+const (
+	seenIndexSlotCount = 1 << 13
+	maxListings        = 1 << 13
+)
 
 // seenIndexTable has an upper bound of the commit index at which this peer has seen each identity change.
 type seenIndexTable [seenIndexSlotCount]atomic.Uint64
@@ -52,3 +55,29 @@ func (t *Tree) OpenResolved(index id.CommitIndex, err error) (*Snapshot, error) 
 
 // IsLagging reports whether the snapshot is from AtLagging.
 func (s *Snapshot) IsLagging() bool { return s.isLagging }
+
+// recordListing is the keys that a ring majority listed under one prefix, at index or earlier.
+type recordListing struct {
+	index id.CommitIndex
+	keys  map[string]bool
+}
+
+// RememberListing records that records, which this peer has just read, are all those below prefix. For a single key that
+// does not exist, prefix is that key and a zero byte.
+func (t *Tree) RememberListing(prefix string, records []pointer.Record) {
+	listing := recordListing{index: t.Ring.GetObservedIndex(), keys: make(map[string]bool, len(records))}
+	for _, record := range records {
+		listing.keys[record.Key] = true
+	}
+	t.listings.Set(prefix, listing)
+}
+
+// HasSeenDeleted reports whether a listing that is newer than record, which a lagging member has returned, lacks it.
+func (t *Tree) HasSeenDeleted(record pointer.Record) bool {
+	for terminated := record.Key + "\x00"; terminated != ""; terminated = terminated[:len(terminated)-1] {
+		if listing, isKnown := t.listings.GetIfPresent(terminated); isKnown && listing.index >= record.Revision && !listing.keys[record.Key] {
+			return true
+		}
+	}
+	return false
+}

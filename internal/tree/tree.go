@@ -52,6 +52,7 @@ type Tree struct {
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	seenIndexes   seenIndexTable
+	listings      *otter.Cache[string, recordListing] // by prefix
 
 	rootBudget, contentBudget, directoryBudget prefetchBudget
 	// expansionTimes has the time at which the subdirectories of each directory were last prefetched.
@@ -120,6 +121,7 @@ func New(config Config) *Tree {
 		subtreeTimes:    otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
 		lossTimes:       otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
 		placeholders:    otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
+		listings:        otter.Must(&otter.Options[string, recordListing]{MaximumSize: maxListings}),
 		hints:           otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 		fixedPointers:   otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
