@@ -83,9 +83,9 @@ func newRingRevokeCommand(env *environment) *cobra.Command {
 	return env.administer(&cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Permanently end a node's access",
-		Long: `Within a minute, every running node closes its connections with the revoked one and refuses new ones. The blocks
-that it stored are copied again from their other holders, so revoke at most two peers at a time unless they were
-drained. Its name can then be enrolled again, with a new key.`,
+		Long: `Within a minute, every node that reaches the ring closes its connections with the revoked one and refuses new ones.
+The blocks that it stored are copied again from their other holders, so revoke at most two peers at a time unless
+they were drained. Its name can then be enrolled again, with a new key.`,
 		Example: "  pumalo ring revoke ws-042",
 		Args:    requireArguments(1, 1),
 	}, func(ctx context.Context, administrator *node.Administrator, arguments []string) error {

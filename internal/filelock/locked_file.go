@@ -83,6 +83,8 @@ func (f *lockedFile) removeIfUnused(isFlushed bool) (isRemoved, hasWaiter bool) 
 
 // updateWithRetries runs updates until one has no conflict. An error fails the requests that were not queued yet.
 func (f *lockedFile) updateWithRetries() error {
+	retryContext, retries := pointer.WithRetries(f.client.lifetime)
+	defer retries.End()
 	for attempt := 0; ; attempt++ {
 		update := f.beginUpdate()
 		deadline := time.Now().Add(updateTimeout)
@@ -91,7 +93,7 @@ func (f *lockedFile) updateWithRetries() error {
 				deadline = request.deadline
 			}
 		}
-		ctx, cancel := context.WithDeadline(f.client.lifetime, deadline)
+		ctx, cancel := context.WithDeadline(retryContext, deadline)
 		err := update.run(ctx)
 		cancel()
 		if err == nil {
@@ -99,7 +101,7 @@ func (f *lockedFile) updateWithRetries() error {
 		}
 		f.records, f.checkTime = nil, time.Time{}
 		if _, isConflict := errors.AsType[*pointer.ConflictError](err); isConflict || errors.Is(err, ErrSessionLost) {
-			if err = tree.WaitBeforeRetry(f.client.lifetime, attempt); err == nil {
+			if err = tree.WaitBeforeRetry(retryContext, attempt); err == nil {
 				continue
 			}
 		}

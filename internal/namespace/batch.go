@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
@@ -29,8 +30,9 @@ type pendingOperation struct {
 	lockSession *filelock.Session // nil if the operation depends on no lock
 	mayForward  bool
 
-	result operationResult
-	done   chan struct{}
+	deadline time.Time // of its caller, or zero
+	result   operationResult
+	done     chan struct{}
 }
 
 type operationResult struct {
@@ -55,6 +57,7 @@ func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operat
 func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) operationResult {
 	directory, table := id.Identity(pending.operation.Directory), &n.batches
 	pending.done = make(chan struct{})
+	pending.deadline, _ = ctx.Deadline()
 	first, err := table.add(directory, pending)
 	if err != nil {
 		return operationResult{err: err}
@@ -78,7 +81,13 @@ func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) oper
 func (n *Namespace) startNextBatch(b *directoryBatch, next id.Version) {
 	if successor := n.batches.endStoring(b, next); successor != nil {
 		n.background.Go(func() {
-			ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
+			deadline := time.Now().Add(DefaultTimeout)
+			for _, pending := range successor.operations {
+				if pending.deadline.After(deadline) {
+					deadline = pending.deadline
+				}
+			}
+			ctx, cancel := context.WithDeadline(n.lifetime, deadline)
 			defer cancel()
 			n.runBatch(ctx, successor)
 		})
@@ -139,6 +148,8 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 	if len(batch) > 1 {
 		batch = finishFailedUploads(ctx, batch)
 	}
+	ctx, retries := pointer.WithRetries(ctx)
+	defer retries.End()
 	for attempt := 0; ; attempt++ {
 		if attempt >= contendedAttemptCount {
 			n.batches.markContended(b.directory)

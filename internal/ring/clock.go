@@ -43,7 +43,7 @@ func (r *replica) getMedianTimeLocked() (unixNano int64) {
 
 // commitClock stamps a leader's entries with two times. Elapsed time follows the leader's monotonic clock and decides
 // every expiry. Commit time never decreases: it steps forward to the median clock, and runs at half speed while it is
-// ahead of that.
+// ahead of both that and the leader's clock. The median alone can be early by the length of a pause.
 type commitClock struct {
 	unixNano, elapsedNanoseconds int64
 	stampTime                    time.Time
@@ -54,11 +54,12 @@ func newCommitClock(summary state.Summary) commitClock {
 }
 
 // advance returns the stamps of the next entry. medianUnixNano is zero if it is unknown.
-func (c *commitClock) advance(medianUnixNano int64) (unixNano, elapsedNanoseconds int64) {
+func (c *commitClock) advance(medianUnixNano, ownUnixNano int64) (unixNano, elapsedNanoseconds int64) {
 	now := time.Now()
 	interval := int64(now.Sub(c.stampTime))
 	c.stampTime = now
 	c.elapsedNanoseconds += min(interval, int64(maxElapsedStep))
-	c.unixNano = max(medianUnixNano, c.unixNano+interval/2+1)
+	fullSpeed := c.unixNano + interval
+	c.unixNano = max(medianUnixNano, min(ownUnixNano, fullSpeed), fullSpeed-min(interval, int64(maxElapsedStep))/2+1)
 	return c.unixNano, c.elapsedNanoseconds
 }

@@ -70,3 +70,10 @@ func (c *Config) applyDefaults() {
 		c.Now = time.Now
 	}
 }
+
+func (c *Config) listInitialAddresses() (addresses []string) {
+	for _, member := range c.InitialMembers {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}

@@ -83,6 +83,7 @@ func (r *replica) tickLeaderLocked() {
 		r.abandonSlowLogLocked()
 	}
 	r.planInSyncSetLocked()
+	r.sendKeepAlivesLocked()
 	if r.leadership != nil {
 		r.leadership.idleTicks++
 		r.promoteLearnerLocked()

@@ -30,6 +30,8 @@ func (s *Server) registerHandlers() {
 	} {
 		registerHandler(s, method, handle.answerQuery)
 	}
+	registerHandler(s, ringpb.MethodEndReservation, (*replica).endReservation)
+	registerHandler(s, ringpb.MethodKeepAlive, (*replica).answerKeepAlive)
 	registerHandler(s, ringpb.MethodPoll, (*replica).answerPoll)
 	registerHandler(s, ringpb.MethodConfirmLeadership, (*replica).confirmLeadership)
 	registerHandler(s, ringpb.MethodAddMember, (*replica).addMember)

@@ -27,6 +27,7 @@ type remoteMember struct {
 	disconnected <-chan struct{} // of the connection that carried its last message; nil once that has closed
 
 	clockSample clockSample
+	backlog     backlog
 	synced      recovery.Position // the last entry that it has reported synced as a leader
 }
 
@@ -59,6 +60,7 @@ func (r *replica) enqueueOutgoingLocked(message *raftpb.Message) {
 		r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	}
 	remote := r.getRemoteLocked(message.GetTo())
+	r.recordBacklogLocked(remote, message)
 	if count := len(remote.outbox); count > 0 && isSuperseded(remote.outbox[count-1], message) {
 		remote.outbox = remote.outbox[:count-1]
 	}

@@ -49,6 +49,23 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	if err != nil {
 		return nil, err
 	}
+	var result *ringpb.BatchResult
+	if err = r.reservations.BeginAttempt(ctx, batch); err == nil {
+		result, err = r.replicateBatch(ctx, batch, encodedBatch)
+	}
+	isReserved := r.reservations.EndAttempt(batch, result)
+	if err != nil {
+		return nil, err
+	}
+	return &ringpb.CommitResponse{Header: r.newHeader(), Result: result, IsReserved: isReserved}, nil
+}
+
+func (r *replica) endReservation(_ context.Context, priority *ringpb.Priority) (*ringpb.Empty, error) {
+	r.reservations.End(priority.Ticket)
+	return &ringpb.Empty{}, nil
+}
+
+func (r *replica) replicateBatch(ctx context.Context, batch *ringpb.Batch, encodedBatch []byte) (_ *ringpb.BatchResult, err error) {
 	leases := r.leases.Load()
 	if leases == nil {
 		return nil, r.newNotLeaderError()
@@ -76,7 +93,7 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 	if pending.result == nil {
 		return nil, errkind.Unavailable.Errorf("the batch is too old for the ring to know whether it was applied")
 	}
-	return &ringpb.CommitResponse{Header: r.newHeader(), Result: pending.result}, nil
+	return pending.result, nil
 }
 
 func (r *replica) replicateRoster(leases *lease.Table, changes []*ringpb.RosterChange) error {
@@ -116,7 +133,7 @@ func (r *replica) proposeLocked() bool {
 		return false
 	}
 	entry := &ringpb.Entry{}
-	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked())
+	entry.UnixNano, entry.ElapsedNanoseconds = current.clock.advance(r.getMedianTimeLocked(), r.config.Now().UnixNano())
 	if entry.InSyncSet, current.nextSet = current.nextSet, nil; entry.InSyncSet != nil {
 		entry.InSyncSet.LogTerm, entry.InSyncSet.LogIndex = current.term, lastIndex+1
 	}

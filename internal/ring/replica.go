@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/insync"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/recovery"
+	"github.com/pumalo/pumalo/internal/ring/reservation"
 	"github.com/pumalo/pumalo/internal/ring/witness"
 )
 
@@ -47,10 +48,11 @@ type replica struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup // every user of storage's files
 
-	role        atomic.Pointer[role]
-	leases      atomic.Pointer[lease.Table] // of leadership, for use without the mutex
-	checkpoints checkpointTable
-	lastMark    mark // owned by the appender
+	role         atomic.Pointer[role]
+	leases       atomic.Pointer[lease.Table] // of leadership, for use without the mutex
+	checkpoints  checkpointTable
+	reservations reservation.Table
+	lastMark     mark // owned by the appender
 
 	mutex      sync.Mutex // release it with unlockAndSend
 	node       *raft.RawNode

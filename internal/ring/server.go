@@ -67,9 +67,7 @@ func Start(config Config) (*Server, error) {
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.closeOnce = sync.OnceValue(directory.lock.Close)
 	s.metrics = newMetrics(config.Metrics)
-	for _, member := range config.InitialMembers {
-		s.seedAddresses = append(s.seedAddresses, member.Address)
-	}
+	s.seedAddresses = config.listInitialAddresses()
 	s.witness, s.selector = witness.NewService(config.Name, config.Transport), witness.NewSelector(config.Transport)
 	seal.ServeRegisters(config.Name, config.Transport, config.FS, directory.getPath(registersDirectory))
 	s.registerHandlers()

@@ -3,6 +3,7 @@ package ring
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,24 +41,28 @@ func probeAddress(ctx context.Context, transport rpc.Transport, address string) 
 	return response
 }
 
+// collectMemberships returns the membership of each of addresses at which a member with a state answers.
+func collectMemberships(ctx context.Context, transport rpc.Transport, addresses []string) map[string]*ringpb.Membership {
+	var mutex sync.Mutex
+	memberships := map[string]*ringpb.Membership{}
+	goroutine.RunInParallel(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) {
+		if membership := probeAddress(ctx, transport, address).GetMembership(); membership != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			memberships[address] = membership
+		}
+	})
+	return memberships
+}
+
 // checkMembersStopped fails if a member with a state answers at config.PreviousAddresses or at an address of previous.
 func checkMembersStopped(config Config, previous *ringpb.Membership) error {
 	if config.Transport == nil {
 		return nil
 	}
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.PreviousAddresses, previous.ListAddresses()))))
-	var probes sync.WaitGroup
-	for i, address := range addresses {
-		probes.Go(func() {
-			if probeAddress(context.Background(), config.Transport, address).GetMembership() == nil {
-				addresses[i] = ""
-			}
-		})
-	}
-	probes.Wait()
-	if addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" }); len(addresses) > 0 {
+	if running := collectMemberships(context.Background(), config.Transport, slices.Concat(config.PreviousAddresses, previous.ListAddresses())); len(running) > 0 {
 		return errkind.NotPermitted.Errorf("ring members are running at %v, and a new ring would lose their commits: stop them first. "+
-			"To replace only this member's disk, start it with an empty data directory instead", addresses)
+			"To replace only this member's disk, start it with an empty data directory instead", slices.Sorted(maps.Keys(running)))
 	}
 	return nil
 }
@@ -66,29 +71,18 @@ func checkMembersStopped(config Config, previous *ringpb.Membership) error {
 func (r *replica) watchForSuccessor() {
 	for goroutine.Sleep(r.lifetime, successorProbeInterval) {
 		membership := r.store.GetMembership()
-		var addresses []string
-		for _, member := range r.config.InitialMembers {
-			addresses = append(addresses, member.Address)
-		}
-		addresses = append(addresses, membership.ListAddresses()...)
 		r.mutex.Lock()
 		isFollower := r.status.leaderID != r.memberID && r.status.leaderID != raft.None
-		addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool {
-			return slices.ContainsFunc(membership.Members, func(member *ringpb.Member) bool { return member.Address == address && r.isActiveLocked(member.Id) })
+		addresses := slices.DeleteFunc(slices.Concat(r.config.listInitialAddresses(), membership.ListAddresses()), func(address string) bool {
+			return isFollower ||
+				slices.ContainsFunc(membership.Members, func(member *ringpb.Member) bool { return member.Address == address && r.isActiveLocked(member.Id) })
 		})
 		r.mutex.Unlock()
-		if isFollower {
-			continue
+		for _, found := range collectMemberships(r.lifetime, r.config.Transport, addresses) {
+			if found.Supersedes(membership) {
+				r.stop(errSuperseded)
+			}
 		}
-		var probes sync.WaitGroup
-		for _, address := range addresses {
-			probes.Go(func() {
-				if probeAddress(r.lifetime, r.config.Transport, address).GetMembership().Supersedes(membership) {
-					r.stop(errSuperseded)
-				}
-			})
-		}
-		probes.Wait()
 	}
 }
 

@@ -19,6 +19,8 @@ var verificationLimits = recovery.Limits{
 	MinRoundTimeout: 500 * time.Millisecond, MaxRoundTimeout: 8 * time.Second, RetryDelay: 50 * time.Millisecond, AbsentVoterTimeout: 3 * time.Second,
 }
 
+const membershipSearchInterval = 2 * time.Second
+
 // answerPoll reports this member's durable term and log position to a restarted member.
 func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (*ringpb.PollResponse, error) {
 	if request.ClusterId != r.clusterID {
@@ -57,12 +59,16 @@ func (r *replica) answerPoll(ctx context.Context, request *ringpb.PollRequest) (
 // verifyByPolling drives a recovery.Verifier until the replica is verified.
 func (r *replica) verifyByPolling() {
 	membership, verifier := r.store.GetMembership(), recovery.NewVerifier(verificationLimits, time.Now())
+	searchTime := time.Now()
 	for !r.role.Load().isVerified && r.lifetime.Err() == nil {
 		r.mutex.Lock()
 		isSealed := r.seal.isPending
 		r.mutex.Unlock()
 		minimumTerm, timeout := verifier.PlanRound(time.Now())
 		round, newest := r.poller.runRound(r.lifetime, membership, minimumTerm, timeout)
+		if newest == membership && !round.HasEnoughReports() && time.Since(searchTime) >= membershipSearchInterval {
+			newest, searchTime = r.findNewerMembership(membership), time.Now()
+		}
 		if newest.Version > membership.Version {
 			membership = newest
 			verifier.HandleMembershipChange()
@@ -81,6 +87,26 @@ func (r *replica) verifyByPolling() {
 			goroutine.Sleep(r.lifetime, outcome.RetryDelay)
 		}
 	}
+}
+
+// findNewerMembership asks the configured members, and the senders of Raft messages, whose addresses known lacks. It returns
+// known if none has a newer one.
+func (r *replica) findNewerMembership(known *ringpb.Membership) *ringpb.Membership {
+	addresses := r.config.listInitialAddresses()
+	r.mutex.Lock()
+	for _, remote := range r.messenger.remotes {
+		if remote.disconnected != nil {
+			addresses = append(addresses, remote.address)
+		}
+	}
+	r.mutex.Unlock()
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(known.ListAddresses(), address) })
+	for _, found := range collectMemberships(r.lifetime, r.config.Transport, addresses) {
+		if found.ClusterId == r.clusterID && found.Version > known.Version {
+			known = found
+		}
+	}
+	return known
 }
 
 func (r *replica) finishVerification(fence recovery.Fence) {

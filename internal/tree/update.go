@@ -24,6 +24,8 @@ var ErrRetry = errors.New("the attempt conflicted with a concurrent change")
 // A conflict on a record, or on a node that build did not load through the change, is returned as a
 // *pointer.ConflictError. The returned Commit is zero if build drafted nothing.
 func (t *Tree) Update(ctx context.Context, build func(*Change) error) (*Change, pointer.Commit, error) {
+	ctx, retries := pointer.WithRetries(ctx)
+	defer retries.End()
 	for attempt := 0; ; attempt++ {
 		change, commit, err := t.TryUpdate(ctx, build)
 		switch {
@@ -173,9 +175,9 @@ func (t *Tree) classifyConflict(change *Change, conflict *pointer.ConflictError)
 }
 
 // WaitBeforeRetry sleeps for a random, exponentially growing time of at most 64 ms. The first retry is immediate,
-// because a first conflict usually means an outdated hint rather than contention.
+// because a first conflict usually means an outdated hint rather than contention. So is one for which others wait.
 func WaitBeforeRetry(ctx context.Context, attempt int) error {
-	if attempt > 0 {
+	if attempt > 0 && !pointer.GetRetries(ctx).HasReservation() {
 		goroutine.Sleep(ctx, rand.N(time.Millisecond<<min(attempt-1, 6)))
 	}
 	if err := ctx.Err(); err != nil {

@@ -129,7 +129,7 @@ func (c *Client) SetRetention(ctx context.Context, retention time.Duration) erro
 	if retention <= 0 {
 		return errkind.Invalid.Errorf("retention %s is not positive", retention)
 	}
-	_, err := c.commitEncoded(ctx, &ringpb.Transaction{NewRetentionNanoseconds: int64(retention)}, nil)
+	_, err := c.commitPending(ctx, newPendingCommit(&ringpb.Transaction{NewRetentionNanoseconds: int64(retention)}), nil)
 	return err
 }
 

@@ -2,6 +2,7 @@ package ringclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -39,6 +40,9 @@ type pendingCommit struct {
 	commit      pointer.Commit
 	err         error
 
+	priority         *ringpb.Priority // nil unless its change is starving
+	reservingAddress string           // of the leader that holds a reservation for the next attempt
+
 	// Guarded by commitQueue.mutex.
 	mayBeApplied bool // a request with the transaction was sent and not refused
 	isAbandoned  bool // its caller has returned
@@ -47,27 +51,47 @@ type pendingCommit struct {
 // Commit implements pointer.Ring.
 func (c *Client) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
 	c.leases.BeginCommit(ctx, transaction)
-	commit, err := c.commitEncoded(ctx, ringpb.EncodeTransaction(transaction), transaction.UnsyncedBlocks)
+	retries, pending := pointer.GetRetries(ctx), newPendingCommit(ringpb.EncodeTransaction(transaction))
+	if priority, isStarving := retries.GetPriority(); isStarving {
+		pending.priority = &ringpb.Priority{Ticket: priority.Ticket, AgeNanoseconds: int64(priority.Age), RetryDelayNanoseconds: int64(priority.RetryDelay)}
+	}
+	commit, err := c.commitPending(ctx, pending, transaction.UnsyncedBlocks)
 	c.leases.EndCommit(transaction, commit, err)
+
+	var release func()
+	if pending.priority != nil && pending.reservingAddress != "" {
+		release = func() {
+			_ = c.config.Transport.Send(pending.reservingAddress, ringpb.MethodEndReservation, pending.priority)
+		} // It also expires.
+	}
+	_, isConflict := errors.AsType[*pointer.ConflictError](err)
+	retries.RecordAttempt(isConflict, release)
 	return commit, err
+}
+
+func newPendingCommit(transaction *ringpb.Transaction) *pendingCommit {
+	return &pendingCommit{transaction: transaction, done: make(chan struct{})}
 }
 
 // AdvanceEpoch implements pointer.Ring.
 func (c *Client) AdvanceEpoch(ctx context.Context, expected id.Epoch) (pointer.Commit, error) {
-	return c.commitEncoded(ctx, &ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)}, nil)
+	return c.commitPending(ctx, newPendingCommit(&ringpb.Transaction{AdvancesEpoch: true, Epoch: uint32(expected)}), nil)
 }
 
-func (c *Client) commitEncoded(ctx context.Context, transaction *ringpb.Transaction, blocks *pointer.UnsyncedBlocks) (pointer.Commit, error) {
-	if err := transaction.Validate(); err != nil {
+func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, blocks *pointer.UnsyncedBlocks) (pointer.Commit, error) {
+	if err := pending.transaction.Validate(); err != nil {
 		return pointer.Commit{}, err
 	}
-	pending := &pendingCommit{transaction: transaction, done: make(chan struct{})}
 	// ringpb.MethodCommitAfterReceipts has no bulk form.
-	if blocks != nil && (transaction.SizeVT() > targetBatchSize || !c.commits.activateIfIdle()) {
+	if blocks != nil && (pending.transaction.SizeVT() > targetBatchSize || pending.priority != nil || !c.commits.activateIfIdle()) {
 		if err := blocks.Wait(ctx); err != nil {
 			return pointer.Commit{}, err
 		}
 		blocks = nil
+	}
+	if pending.priority != nil { // It bypasses the queue, whose active batches may be waiting for it at the leader.
+		c.sendBatch(ctx, []*pendingCommit{pending}, nil)
+		return pending.commit, pending.err
 	}
 	if blocks != nil || !c.commits.enqueueIfBusy(pending) {
 		c.sendBatch(ctx, []*pendingCommit{pending}, blocks)
@@ -216,7 +240,9 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	}
 	switch errkind.Of(err) {
 	case errkind.None:
-		s.result = response.Result
+		if s.result = response.Result; response.IsReserved {
+			s.commits[0].reservingAddress = target.address
+		}
 		s.client.observeHeader(response.Header)
 	case errkind.Unavailable, errkind.Overloaded, errkind.Canceled, errkind.AccessDenied, errkind.TooLarge:
 		if !isRepetition {
@@ -240,7 +266,7 @@ func (s *batchSender) buildRequest() {
 	}
 	q.hasUnreportedRelease = false
 	for i, pending := range s.commits {
-		s.request.Transactions[i], pending.mayBeApplied = pending.transaction, true
+		s.request.Transactions[i], s.request.Priority, pending.mayBeApplied = pending.transaction, pending.priority, true
 	}
 }
 

@@ -21,12 +21,16 @@ var (
 	MethodRaft = &rpc.Method{ID: 100, Name: "ring.Raft", Callers: rpc.RoleRing, MaxRequestSize: MaxBulkBatchSize + 8<<20, Inline: true}
 	MethodPoll = &rpc.Method{ID: 101, Name: "ring.Poll", Callers: rpc.RoleRing}
 
+	// MethodKeepAlive is Bulk only to get another connection than MethodRaft.
+	MethodKeepAlive = &rpc.Method{ID: 102, Name: "ring.KeepAlive", Callers: rpc.RoleRing, Bulk: true}
+
 	MethodProbe             = &rpc.Method{ID: 110, Name: "ring.Probe", Callers: anyNode, Inline: true}
 	MethodConfirmLeadership = &rpc.Method{ID: 111, Name: "ring.ConfirmLeadership", Callers: anyNode}
 	MethodCommit            = &rpc.Method{ID: 112, Name: "ring.Commit", Callers: anyNode, MaxRequestSize: MaxBatchSize}
 	MethodCommitBulk        = &rpc.Method{ID: 113, Name: "ring.CommitBulk", Callers: anyNode, MaxRequestSize: MaxBulkBatchSize, Bulk: true}
 
 	MethodCommitAfterReceipts = &rpc.Method{ID: 115, Name: "ring.CommitAfterReceipts", Callers: rpc.RolePeer, MaxRequestSize: MaxBatchSize}
+	MethodEndReservation      = &rpc.Method{ID: 116, Name: "ring.EndReservation", Callers: anyNode, Inline: true}
 
 	MethodRead           = &rpc.Method{ID: 120, Name: "ring.Read", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 	MethodReadAt         = &rpc.Method{ID: 121, Name: "ring.ReadAt", Callers: anyNode, MaxRequestSize: maxQuerySize}

@@ -1257,6 +1257,7 @@ type Batch struct {
 	BatchWindow        *Window                `protobuf:"bytes,4,opt,name=batch_window,json=batchWindow,proto3" json:"batch_window,omitempty"`
 	OperationWindow    *Window                `protobuf:"bytes,5,opt,name=operation_window,json=operationWindow,proto3" json:"operation_window,omitempty"`
 	Transactions       []*Transaction         `protobuf:"bytes,6,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Priority           *Priority              `protobuf:"bytes,7,opt,name=priority,proto3" json:"priority,omitempty"`                          // only the leader reads it; the batch then has one transaction
 	LeaseToken         uint64                 `protobuf:"fixed64,15,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"` // of the sender, whose leases the batch does not revoke
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1334,9 +1335,77 @@ func (x *Batch) GetTransactions() []*Transaction {
 	return nil
 }
 
+func (x *Batch) GetPriority() *Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return nil
+}
+
 func (x *Batch) GetLeaseToken() uint64 {
 	if x != nil {
 		return x.LeaseToken
+	}
+	return 0
+}
+
+// Priority asks the leader to reserve whatever a transaction conflicts on for its next attempt.
+type Priority struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Ticket                uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`                                                             // the same for each attempt of one change
+	AgeNanoseconds        int64                  `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`                        // since its first conflict
+	RetryDelayNanoseconds int64                  `protobuf:"varint,3,opt,name=retry_delay_nanoseconds,json=retryDelayNanoseconds,proto3" json:"retry_delay_nanoseconds,omitempty"` // from its last conflict to this attempt
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Priority) Reset() {
+	*x = Priority{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Priority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Priority) ProtoMessage() {}
+
+func (x *Priority) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Priority.ProtoReflect.Descriptor instead.
+func (*Priority) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Priority) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Priority) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+func (x *Priority) GetRetryDelayNanoseconds() int64 {
+	if x != nil {
+		return x.RetryDelayNanoseconds
 	}
 	return 0
 }
@@ -1357,7 +1426,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1438,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1451,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetTransactionIndex() uint32 {
@@ -1454,7 +1523,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1535,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1548,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchResult) GetSequence() uint64 {
@@ -1514,13 +1583,14 @@ type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Result        *BatchResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	IsReserved    bool                   `protobuf:"varint,3,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"` // see Priority
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1602,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1615,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitResponse) GetHeader() *Header {
@@ -1560,6 +1630,13 @@ func (x *CommitResponse) GetResult() *BatchResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
 }
 
 // Query is the request of every read method. A member that has not applied minimum_index refuses it.
@@ -1582,7 +1659,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1671,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1684,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Query) GetMinimumIndex() uint64 {
@@ -1702,7 +1779,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1791,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1804,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1798,7 +1875,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1887,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1900,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetHeader() *Header {
@@ -1910,7 +1987,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1999,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2012,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseRequest) GetToken() uint64 {
@@ -1986,7 +2063,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2075,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2088,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseGrant) GetRevocations() *Revocations {
@@ -2056,7 +2133,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2145,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2158,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Revocations) GetToken() uint64 {
@@ -2137,7 +2214,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2226,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2239,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -2246,7 +2323,7 @@ type WitnessStatus struct {
 
 func (x *WitnessStatus) Reset() {
 	*x = WitnessStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2335,7 @@ func (x *WitnessStatus) String() string {
 func (*WitnessStatus) ProtoMessage() {}
 
 func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2348,7 @@ func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
 func (*WitnessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WitnessStatus) GetName() string {
@@ -2315,7 +2392,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2404,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2417,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -2430,7 +2507,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2519,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2532,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -2494,7 +2571,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2583,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2596,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -2630,7 +2707,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2719,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2732,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2683,7 +2760,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2772,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2785,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2743,7 +2820,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2832,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2845,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -2801,7 +2878,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2890,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2903,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2955,16 +3032,21 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04open\x18\x02 \x03(\x04R\x04open\"\xc5\x02\n" +
+	"\x04open\x18\x02 \x03(\x04R\x04open\"\xf8\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x03 \x01(\x03R\x12elapsedNanoseconds\x126\n" +
 	"\fbatch_window\x18\x04 \x01(\v2\x13.pumalo.ring.WindowR\vbatchWindow\x12>\n" +
 	"\x10operation_window\x18\x05 \x01(\v2\x13.pumalo.ring.WindowR\x0foperationWindow\x12<\n" +
-	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\x12\x1f\n" +
+	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\x121\n" +
+	"\bpriority\x18\a \x01(\v2\x15.pumalo.ring.PriorityR\bpriority\x12\x1f\n" +
 	"\vlease_token\x18\x0f \x01(\x06R\n" +
-	"leaseToken\"\xe3\x02\n" +
+	"leaseToken\"\x83\x01\n" +
+	"\bPriority\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12'\n" +
+	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\x126\n" +
+	"\x17retry_delay_nanoseconds\x18\x03 \x01(\x03R\x15retryDelayNanoseconds\"\xe3\x02\n" +
 	"\aRefusal\x12+\n" +
 	"\x11transaction_index\x18\x01 \x01(\rR\x10transactionIndex\x12\x1d\n" +
 	"\n" +
@@ -2980,10 +3062,12 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tunix_nano\x18\x03 \x01(\x03R\bunixNano\x120\n" +
-	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"o\n" +
+	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\x90\x01\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\"\xe4\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\x12\x1f\n" +
+	"\vis_reserved\x18\x03 \x01(\bR\n" +
+	"isReserved\"\xe4\x02\n" +
 	"\x05Query\x12#\n" +
 	"\rminimum_index\x18\x01 \x01(\x04R\fminimumIndex\x12'\n" +
 	"\x0frequires_leader\x18\x02 \x01(\bR\x0erequiresLeader\x12\x1e\n" +
@@ -3131,7 +3215,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -3150,24 +3234,25 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Transaction)(nil),    // 14: pumalo.ring.Transaction
 	(*Window)(nil),         // 15: pumalo.ring.Window
 	(*Batch)(nil),          // 16: pumalo.ring.Batch
-	(*Refusal)(nil),        // 17: pumalo.ring.Refusal
-	(*BatchResult)(nil),    // 18: pumalo.ring.BatchResult
-	(*CommitResponse)(nil), // 19: pumalo.ring.CommitResponse
-	(*Query)(nil),          // 20: pumalo.ring.Query
-	(*Record)(nil),         // 21: pumalo.ring.Record
-	(*Answer)(nil),         // 22: pumalo.ring.Answer
-	(*LeaseRequest)(nil),   // 23: pumalo.ring.LeaseRequest
-	(*LeaseGrant)(nil),     // 24: pumalo.ring.LeaseGrant
-	(*Revocations)(nil),    // 25: pumalo.ring.Revocations
-	(*MemberStatus)(nil),   // 26: pumalo.ring.MemberStatus
-	(*WitnessStatus)(nil),  // 27: pumalo.ring.WitnessStatus
-	(*RaftEnvelope)(nil),   // 28: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 29: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 30: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 31: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 32: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 33: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 34: pumalo.ring.Chunk
+	(*Priority)(nil),       // 17: pumalo.ring.Priority
+	(*Refusal)(nil),        // 18: pumalo.ring.Refusal
+	(*BatchResult)(nil),    // 19: pumalo.ring.BatchResult
+	(*CommitResponse)(nil), // 20: pumalo.ring.CommitResponse
+	(*Query)(nil),          // 21: pumalo.ring.Query
+	(*Record)(nil),         // 22: pumalo.ring.Record
+	(*Answer)(nil),         // 23: pumalo.ring.Answer
+	(*LeaseRequest)(nil),   // 24: pumalo.ring.LeaseRequest
+	(*LeaseGrant)(nil),     // 25: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 26: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 27: pumalo.ring.MemberStatus
+	(*WitnessStatus)(nil),  // 28: pumalo.ring.WitnessStatus
+	(*RaftEnvelope)(nil),   // 29: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 30: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 31: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 32: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 33: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 34: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 35: pumalo.ring.Chunk
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -3181,25 +3266,26 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	15, // 8: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
 	15, // 9: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
 	14, // 10: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
-	13, // 11: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	17, // 12: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
-	1,  // 13: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	18, // 14: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	23, // 15: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 16: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	21, // 17: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	24, // 18: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	25, // 19: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	1,  // 20: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 21: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	27, // 22: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 23: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	31, // 24: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 11: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
+	13, // 12: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
+	18, // 13: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	1,  // 14: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
+	19, // 15: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	24, // 16: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 17: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	22, // 18: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	25, // 19: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	26, // 20: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	1,  // 21: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 22: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	28, // 23: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 24: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	32, // 25: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -3213,7 +3299,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

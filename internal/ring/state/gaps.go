@@ -46,10 +46,11 @@ func (s *Store) checkIndexNotSkippedLocked(index id.CommitIndex) error {
 	return nil
 }
 
-// checkTimeNotSkippedLocked fails with errkind.Expired if a replaced ring can have had another tree at unixNano.
-func (s *Store) checkTimeNotSkippedLocked(unixNano int64) error {
+// checkTimeNotSkippedLocked fails with errkind.Expired if a replaced ring can have had another tree at unixNano, which
+// resolves to index. The index limits the effect of a clock that was ahead during the restore.
+func (s *Store) checkTimeNotSkippedLocked(unixNano int64, index uint64) error {
 	for _, gap := range s.metadata.Gaps {
-		if gap.Before.UnixNano <= unixNano && unixNano < gap.After.UnixNano {
+		if gap.Before.UnixNano <= unixNano && unixNano < gap.After.UnixNano && index <= gap.After.CommitIndex {
 			return errkind.Expired.Errorf("the history from %s to %s was lost in a restore or recovery of the ring, which kept the commits up to @%d",
 				formatTime(gap.Before.UnixNano), formatTime(gap.After.UnixNano), gap.Before.CommitIndex)
 		}

@@ -115,12 +115,14 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 	iterator.SetBounds([]byte{prefixTime}, encodeTimeKey(max(unixNano, 0)+1))
 	s.mutex.RLock()
 	horizon, retention := s.metadata.Samples[0], time.Duration(s.metadata.RetentionNanoseconds)
-	skippedErr := s.checkTimeNotSkippedLocked(unixNano)
 	s.mutex.RUnlock()
 	index := horizon.CommitIndex
 	if iterator.Last() && len(iterator.Value()) == 8 {
 		index = max(index, binary.BigEndian.Uint64(iterator.Value()))
 	}
+	s.mutex.RLock()
+	skippedErr := s.checkTimeNotSkippedLocked(unixNano, index)
+	s.mutex.RUnlock()
 	switch err := cmp.Or(view.close(), skippedErr); {
 	case err != nil:
 		return 0, err
