@@ -63,12 +63,13 @@ func registerNode(ctx context.Context, ring pointer.Ring, node Node, hasToken bo
 			return err
 		}
 		isEnrolled := bytes.Equal(records[0].Value, value)
-		if records[1].Revision != 0 {
+		switch {
+		case records[1].Revision != 0:
 			return errkind.AccessDenied.Errorf("the key of node %q has been revoked: delete its credentials directory to enroll with a new key", node.Name)
-		} else if !isEnrolled && !hasToken && records[4].Revision > ring.GetRestoredIndex() {
+		case !isEnrolled && !hasToken && records[4].Revision > ring.GetRestoredIndex():
 			_, err = ring.Commit(ctx, &pointer.Transaction{RecordWrites: []pointer.RecordWrite{{Key: getRevocationKey(node.PublicKey), Value: value}}})
 			return err
-		} else if records[0].Revision != 0 && !isEnrolled {
+		case records[0].Revision != 0 && !isEnrolled:
 			return errkind.Exists.Errorf("node name %q is enrolled with another key: choose another name, or release it with `pumalo ring revoke %[1]s`", node.Name)
 		}
 		writes, err := planLevelWrites(node, isEnrolled, records[2], records[3])
