@@ -33,7 +33,7 @@ func newAttributes(state openfile.State, inodeNumber uint64) fuse.Attr {
 	if root.Kind == version.KindDirectory {
 		attributes.Size = directorySize
 	}
-	if state.IsUnlinked {
+	if state.IsUnlinked || state.RemovalIndex != 0 {
 		attributes.Nlink = 0
 	}
 	attributes.Blocks = (uint64(allocatedBytes) + sectorSize - 1) / sectorSize

@@ -6,15 +6,15 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 )
 
-// Flush implements fuse.RawFileSystem. It arrives for each close of a writable descriptor, duplicates included, and
-// is the acknowledgement of a save. Only a fatal signal ends its wait.
+// Flush implements fuse.RawFileSystem. It arrives for each close of a current file, duplicates included. It ends the
+// process's record locks, and is the acknowledgement of a save. Only a fatal signal ends its wait.
 func (fs *fileSystem) Flush(interrupt <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	if fs.isPinned() {
 		return fuse.ENOSYS
 	}
 	return fs.serveSave(interrupt, &input.InHeader, "close", func(r *request) error {
 		r.isClose = true
-		if r.inode.kind != currentFile {
+		if r.inode.kind != currentFile || !fs.files.get(input.Fh).NeedsClose(input.LockOwner) {
 			return nil
 		}
 		return r.countSave(input.Fh, func() error { return fs.files.get(input.Fh).Close(r, r.getCaller(), input.LockOwner) })

@@ -139,6 +139,7 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 				inodes.findIdentity(source), inodes.findIdentity(target), mode)
 		}, r.getUsedEntry(source), replaced)
 		if err == nil {
+			fs.lastLookups.Invalidate(r.caller.Pid)
 			inodes.move(source, target, mode == namespace.RenameExchange)
 		}
 		return err

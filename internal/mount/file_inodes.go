@@ -42,18 +42,23 @@ func (r *request) replyWithFileEntry(entry dentry, node tree.Node, out *fuse.Ent
 	if err != nil {
 		return nil, err
 	}
+	return r.attachFile(entry, file, state, out), nil
+}
+
+// attachFile gives the kernel the inode of file, and the caller's reference to that.
+func (r *request) attachFile(entry dentry, file *openfile.File, state openfile.State, out *fuse.EntryOut) *inode {
 	t := &r.fs.inodes
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	attached := t.byNodeID[file.ID]
 	if attached == nil {
-		attached = &inode{nodeID: file.ID, kind: currentFile, identity: node.Identity, file: file}
+		attached = &inode{nodeID: file.ID, kind: currentFile, identity: state.Node.Identity, file: file}
 		t.byNodeID[file.ID] = attached
 	}
 	t.attachLocked(entry, attached)
 	out.NodeId, out.Attr = file.ID, newAttributes(state, state.InodeNumber)
 	out.SetAttrTimeout(attached.attributes.getLookupTimeout(state))
-	return attached, nil
+	return attached
 }
 
 // getFileState returns what the inode of a file shows. It does not ask the ring: the inode keeps its version.

@@ -33,14 +33,15 @@ type fileSystem struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	tree      *tree.Tree
-	kernel    *fusechannel.Channel
-	inodes    inodeTable
-	changes   changeTable
-	threads   *otter.Cache[fuse.Caller, *thread]
-	openFiles *openfile.Table // nil on a pinned mount
-	accesses  *profile.Recorder
-	view      *View // only on a pinned mount
+	tree        *tree.Tree
+	kernel      *fusechannel.Channel
+	inodes      inodeTable
+	changes     changeTable
+	threads     *otter.Cache[fuse.Caller, *thread]
+	lastLookups *otter.Cache[uint32, *foundEntry] // by thread ID
+	openFiles   *openfile.Table                   // nil on a pinned mount
+	accesses    *profile.Recorder
+	view        *View // only on a pinned mount
 
 	files       handleTable[openfile.Handle]
 	pastFiles   handleTable[pastHandle]
@@ -60,7 +61,9 @@ type fileSystem struct {
 func newFileSystem(config Config) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
-		threads: otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}), partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
+		threads:            otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
+		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: maxCachedThreads}),
+		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 	}
 	fs.lifetime, fs.endLifetime = context.WithCancel(context.Background())
 	root := &inode{kind: currentDirectory, identity: id.RootIdentity}

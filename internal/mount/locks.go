@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// releaseDelay is how long a non-blocking flock is retried. The kernel reports the close that ends an flock only
-	// after that close has returned, so a holder may appear to outlive its process.
+	// releaseDelay is how long a non-blocking lock is retried. The kernel reports the close that ends a description's
+	// locks only after that close has returned, so a holder may appear to outlive its process.
 	releaseDelay       = 100 * time.Millisecond
 	firstRetryInterval = 2 * time.Millisecond
 )
@@ -44,11 +44,11 @@ func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fu
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	_, status := fs.tryLock(interrupt, input)
-	for interval := firstRetryInterval; status == fuse.EAGAIN && input.LkFlags&fuse.LK_FLOCK != 0 && interval < releaseDelay; interval *= 2 {
+	lock, status := fs.tryLock(interrupt, input)
+	for interval := firstRetryInterval; status == fuse.EAGAIN && !lock.IsOfSQLite() && interval < releaseDelay; interval *= 2 {
 		fs.kernel.EnsureReader()
 		time.Sleep(interval)
-		_, status = fs.tryLock(interrupt, input)
+		lock, status = fs.tryLock(interrupt, input)
 	}
 	return status
 }

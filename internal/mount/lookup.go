@@ -72,6 +72,11 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		}
 		return errkind.NotFound
 	}
+	if needsOwnInode, err := r.needsOwnInode(entry, child); err != nil {
+		return err
+	} else if needsOwnInode {
+		return r.replyWithOwnInode(entry, child, out)
+	}
 	if child.IsDirectory() {
 		r.waitUntilMovable(child.Identity)
 		timeout := r.fs.HoldName(child.Identity) - timeoutMargin

@@ -143,9 +143,7 @@ func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func()
 	if err != nil {
 		return err
 	}
-	if out.Fh, out.OpenFlags = r.fs.files.add(handle), cachingFlags[handle.Caching]; !intent.Writes {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
+	out.Fh, out.OpenFlags = r.fs.files.add(handle), cachingFlags[handle.Caching]
 	return nil
 }
 

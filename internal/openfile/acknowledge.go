@@ -25,7 +25,10 @@ const (
 // Close is one close of a descriptor, duplicates and inherited ones included. lockOwnerID is the closing process's.
 func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) error {
 	f, t := h.file, h.file.table
-	logErr := h.saveWAL(ctx, lockOwnerID)
+	logErr := cmp.Or(h.saveWAL(ctx, lockOwnerID), h.prepareLocksForClose(ctx, caller, lockOwnerID))
+	if !h.isWritable() && f.findLock(lockOwner{id: lockOwnerID}) == nil {
+		return logErr
+	}
 	if isExclusive, unlock := f.group.editMu.lockOrShare(); !isExclusive {
 		isBystander, failure := h.isBystander(caller.ProcessID, lockOwnerID), h.failure
 		if unlock(); isBystander {
@@ -228,6 +231,9 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 // list of conflicts.
 func (h *Handle) Release(ctx context.Context) error {
 	t, editMu := h.file.table, &h.file.group.editMu
+	for _, lock := range h.findAssignedLocks() {
+		_ = t.saveGuardedWrites(ctx, lock, byteRange{0, endOfFile}) // Each failure is logged and listed.
+	}
 	if h.isWritable() {
 		editMu.Lock()
 	} else if isExclusive, unlock := editMu.lockOrShare(); !isExclusive {

@@ -163,12 +163,11 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	if err := h.checkQuota(ctx, int64(len(data))); err != nil {
 		return err
 	}
-	var guards []*heldLock
-	if h.rule != namespace.RuleLog { // A job that has lost a lock can still log that.
-		if _, err := t.findLockSession(writer, nil); err != nil {
-			return err
-		}
-		guards, _ = h.findGuards(writer, byteRange{})
+	guards, _ := h.findGuards(writer, byteRange{})
+	if h.rule == namespace.RuleLog { // A job that has lost a lock can still log that.
+		guards = nil
+	} else if _, err := t.findLockSession(writer, nil); err != nil {
+		return err
 	}
 	t.mu.Lock()
 	isTotalExceeded := t.appendBytes > maxTotalAppendBytes

@@ -486,10 +486,8 @@ func (d *description) closeDescriptor(caller Caller) (err error) {
 	if d.isOrphaned {
 		return errDisconnected
 	}
-	if d.intent.Writes {
-		k.writeBack(d.inode, 0)
-		err = k.send(func() error { return d.handle.Close(k.ctx, caller, uint64(caller.ProcessID)) })
-	}
+	k.writeBack(d.inode, 0)
+	err = k.send(func() error { return d.handle.Close(k.ctx, caller, uint64(caller.ProcessID)) })
 	if d.descriptorCount--; d.descriptorCount == 0 {
 		d.inode.mappings = deleteValue(d.inode.mappings, d)
 		k.pendingReleases = append(k.pendingReleases, d)

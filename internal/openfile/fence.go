@@ -38,6 +38,10 @@ type heldLock struct {
 	// They need only editMu.
 	content   version.Content
 	refreshed rangeSet
+	// guardedFiles were written under the lock, in this order. isOfDescription reports that a close has shown the
+	// locks to be those of an open file description. They need only Table.mu.
+	guardedFiles    []*File
+	isOfDescription bool
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 	isWALConnection  bool
@@ -77,13 +81,16 @@ func getLockedFiles(locks []*heldLock, excluded id.Identity) (files []id.Identit
 	return files
 }
 
-// findGuards returns the locks that guard a write of writer to the range affected. Unless the range is in an exclusive
-// one, it also returns the other files that writer itself has locked.
+// findGuards records a write of writer to the range affected, and returns the locks that guard it. Unless the range is in an
+// exclusive one, it also returns the other files that writer itself has locked.
 func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*heldLock, sharedLocks []id.Identity) {
 	f := h.file
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	guards = writer.listLocksLocked()
+	for _, lock := range guards {
+		lock.recordGuardedWriteLocked(f, writer)
+	}
 	if slices.ContainsFunc(guards, func(lock *heldLock) bool {
 		return lock.identity == f.GetIdentity() && lock.exclusive.contains(affected.start, affected.end)
 	}) {

@@ -64,7 +64,7 @@ type File struct {
 	inodeNumber               uint64
 	cache                     cacheState
 	kernelOwner               fileOwner
-	// isReserved marks a File that was made for one thread's truncating open.
+	// isReserved marks a File that was made for one thread's truncating open or rename.
 	isReserved bool
 
 	// openState is nil while the File has no handle.
@@ -121,6 +121,8 @@ type State struct {
 	AccessTime, ModifyTime, ChangeTime time.Time
 	// IsUnlinked reports that this mount has removed the last name.
 	IsUnlinked bool
+	// RemovalIndex, if not zero, is a commit index at which a lock has found the file without a name.
+	RemovalIndex id.CommitIndex
 	// ChecksEachRead asks for a call of Handle.PrepareRead before each read, also one from the page cache.
 	ChecksEachRead bool
 }
@@ -199,7 +201,9 @@ func (f *File) hasHandle(matches func(*Handle) bool) bool {
 func (f *File) setVersionLocked(node tree.Node) {
 	f.pointer, f.sequence, f.contentSequence = node.Pointer, node.Root.Sequence, node.Root.ContentSequence
 	if f.openState != nil {
-		f.state.Node = node
+		if f.state.Node = node; node.Pointer.Index > f.state.RemovalIndex {
+			f.state.RemovalIndex = 0 // It was restored.
+		}
 	}
 }
 

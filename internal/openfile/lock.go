@@ -40,12 +40,14 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	h.usesLocks = true
 	t.mu.Unlock()
 	lock.CacheID = f.ID
-	held := f.findLock(getOwner(lock))
+	held := h.findOwnLock(getOwner(lock))
 	request := &LockRequest{handle: h, locker: locker.process, lock: lock, isFirst: held == nil}
 	if held != nil && (lock.Type == filelock.Shared || lock.IsFlock) {
+		start, end := getRange(lock)
+		err := t.saveGuardedWrites(ctx, held, byteRange{start, end})
 		f.group.editMu.Lock()
 		defer f.group.editMu.Unlock()
-		return request, f.saveOwnWrites(ctx, caller.ProcessID, h.changes)
+		return request, cmp.Or(err, f.saveOwnWrites(ctx, caller.ProcessID, h.changes))
 	}
 	if request.isFirst && lock.Start == sqlitePendingByte {
 		request.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx)
@@ -53,11 +55,31 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	return request, err
 }
 
+// findOwnLock returns the locks of owner. The kernel gives the owner ID of a closed description to a new one before its
+// release arrives, so this first waits for that release.
+func (h *Handle) findOwnLock(owner lockOwner) *heldLock {
+	f, t := h.file, h.file.table
+	var closed []*Handle
+	t.mu.Lock()
+	if held := f.group.locks[owner]; held != nil && held.handle != h && (owner.isFlock || held.isOfDescription) {
+		closed = []*Handle{held.handle}
+	}
+	t.mu.Unlock()
+	waitForHandles(closed, lastReleaseTimeout)
+	return f.findLock(owner)
+}
+
 func getOwner(lock filelock.Lock) lockOwner { return lockOwner{lock.Owner, lock.IsFlock} }
 
 // getRange returns the bytes of lock, whose End is inclusive.
 func getRange(lock filelock.Lock) (start, end int64) {
 	return int64(min(lock.Start, endOfFile-1)), int64(min(lock.End, endOfFile-1)) + 1
+}
+
+// IsOfSQLite reports a request of a program that takes no locks of descriptions, and for which refusals are routine.
+func (r *LockRequest) IsOfSQLite() bool {
+	const lockByteCount = 512
+	return !r.lock.IsFlock && ((r.lock.Start >= sqlitePendingByte && r.lock.End < sqlitePendingByte+lockByteCount) || r.handle.isWALFile(nil))
 }
 
 // Try takes the lock, or fails with errkind.WouldBlock. Finish must follow.
@@ -72,15 +94,21 @@ func (r *LockRequest) Wait(ctx context.Context) error {
 
 func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id.Identity, filelock.Lock) (*filelock.Session, error)) error {
 	h, f, t := r.handle, r.handle.file, r.handle.file.table
+	owner := getOwner(r.lock)
+	previous := f.findLock(owner)
 	session, err := take(ctx, f.GetIdentity(), r.lock)
 	if err != nil && r.isFirst {
 		return err
 	}
 	f.group.editMu.Lock()
+	if err == nil && previous != nil && previous.isEnded {
+		f.group.editMu.Unlock()
+		r.isFirst = true
+		return r.acquire(ctx, take) // The end of the owner's earlier locks may have released this one.
+	}
 	defer f.group.editMu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	owner := getOwner(r.lock)
 	held := f.group.locks[owner]
 	if err != nil {
 		// An flock conversion releases its lock before it waits.
@@ -135,49 +163,6 @@ func (r *LockRequest) Finish(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// Unlock saves the owner's writes, and then releases the range of lock.
-func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) error {
-	f, t := h.file, h.file.table
-	f.group.editMu.Lock()
-	defer f.group.editMu.Unlock()
-	held := f.findLock(getOwner(lock))
-	if held == nil {
-		return nil
-	}
-	err := f.saveOwnWrites(ctx, caller.ProcessID, h.changes)
-	err = cmp.Or(h.failure, err, t.Namespace.Locks.Unlock(ctx, f.GetIdentity(), lock))
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if held.isLost() {
-		return cmp.Or(err, filelock.ErrSessionLost) // The record stays, and fences its holders until they close the file.
-	}
-	start, end := getRange(lock)
-	held.exclusive.remove(start, end)
-	if held.locked.remove(start, end); len(held.locked) == 0 {
-		f.removeLockLocked(held)
-	}
-	return err
-}
-
-// endLock releases every lock of an owner that has closed the file. The caller holds editMu.
-func (f *File) endLock(ctx context.Context, held *heldLock) error {
-	t := f.table
-	err := t.Namespace.Locks.Unlock(ctx, held.identity, filelock.Lock{Owner: held.owner.id, IsFlock: held.owner.isFlock, End: endOfFile})
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	f.removeLockLocked(held)
-	return err
-}
-
-func (f *File) removeLockLocked(held *heldLock) {
-	held.wasLost, held.isEnded = held.isLost(), true
-	delete(f.group.locks, held.owner)
-	for _, holder := range held.holders {
-		holder.locks = deleteValue(holder.locks, held)
-		holder.logLocksLocked(held.identity)
-	}
 }
 
 func (f *File) findLock(owner lockOwner) *heldLock {

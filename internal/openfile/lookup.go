@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -32,6 +33,22 @@ func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*F
 	return file, state, nil
 }
 
+// AddReservedFile is Lookup for a new File, which no other lookup returns.
+func (t *Table) AddReservedFile(node tree.Node) (*File, State) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file := t.addFileLocked(t.getGroupLocked(node.Identity), node)
+	file.isReserved, file.referenceCount = true, 1
+	return file, NewState(node)
+}
+
+func (t *Table) getGroupLocked(identity id.Identity) *fileGroup {
+	if t.groups[identity] == nil {
+		t.groups[identity] = &fileGroup{identity: identity}
+	}
+	return t.groups[identity]
+}
+
 // ReplaceKernelOwner records the owner in a reply to the kernel, and reports whether the previous reply had another.
 // The kernel discards the attributes of a lookup that has invalidated them, and checks chmod, utimes and sticky
 // directories against its cached owner without a refresh. So such a lookup must be repeated.
@@ -47,11 +64,7 @@ func (f *File) ReplaceKernelOwner(uid, gid uint32) (hasChanged bool) {
 // it returns that one instead.
 func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, outdated *File) {
 	t.mu.Lock()
-	group := t.groups[node.Identity]
-	if group == nil {
-		group = &fileGroup{identity: node.Identity}
-		t.groups[node.Identity] = group
-	}
+	group := t.getGroupLocked(node.Identity)
 	if retry := t.findRetryLocked(threadID); retry != nil && node.Root.Kind == version.KindFile {
 		if retry.hasLookedUp = true; retry.truncates {
 			found = retry.reserveFileLocked(t, group, node)

@@ -48,6 +48,7 @@ type stepKind uint8
 const (
 	stepOther stepKind = iota
 	stepOpen
+	stepChange // write or ftruncate
 	stepSync
 	stepLock
 	stepClose
@@ -119,6 +120,8 @@ type descriptionRecord struct {
 	lockedFiles                    []*fileRecord
 	hasTruncation, hasMappedWrites bool
 	isAbandoned, hasFailed         bool
+	// ownLocks are the locks of the writers whose end publishes the changes.
+	ownLocks []*lockRecord
 	// isReplacing reports a truncation to zero, after which a save publishes only the description's own content.
 	isReplacing bool
 	// hasRival reports that another such description has been saved since the open.
@@ -217,7 +220,9 @@ func (o *oracle) checkStep(s *step) {
 	o.recordUncommittedRemovals(s)
 	o.checkCreates(s, d)
 	if s.err == nil && (s.kind == stepSync || (s.kind == stepClose && !s.process.isKilled) || (s.lock.Type == filelock.Unlock && o.holdsLock(s, d))) {
-		o.checkAcknowledgement(s.process, d)
+		if o.checkAcknowledgement(s.process, d); s.kind == stepLock {
+			o.checkGuardedWrites(s.process, d, s.lock)
+		}
 	}
 	if d != nil && s.err != nil && (s.kind == stepSync || s.kind == stepClose) && o.hasUnsavedWrites(d) && !d.isAbandoned && (d.hasMappedWrites || slices.Contains(d.writers, s.process)) {
 		d.hasFailed, d.file.failedPeers = true, append(d.file.failedPeers, d.kernel)
@@ -339,6 +344,11 @@ func (o *oracle) supersedeWrites(p *fakeProcess, d *descriptionRecord, isOverwri
 
 func (o *oracle) recordChange(p *fakeProcess, d *descriptionRecord) {
 	d.writers, d.isAbandoned, d.lastChangeStep = appendMissing(d.writers, p), false, o.stepIndex
+	for _, held := range o.locks {
+		if held.holder == p && (held.lock.Type == filelock.Exclusive || held.description.file == d.file) {
+			d.ownLocks = appendMissing(d.ownLocks, held)
+		}
+	}
 	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(p, d.file)...)
 }
 
@@ -443,7 +453,7 @@ func (o *oracle) updateLocks(s *step, d *descriptionRecord) {
 		case s.kind == stepClose && held.description.isOrphaned:
 			return !slices.Contains(held.holder.descriptors, held.description.description)
 		case s.kind == stepClose:
-			return isOwn && !held.lock.IsFlock && d.intent.Writes
+			return isOwn && !held.lock.IsFlock
 		case s.kind == stepLock && s.lock.IsFlock == held.lock.IsFlock && s.lock.Start == held.lock.Start:
 			return isOwn && !held.isLost && (s.err == nil || s.lock.Type == filelock.Unlock)
 		}
@@ -613,12 +623,17 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 	if s.kind == stepPlace {
 		return errkind.Of(s.err) != errkind.AccessDenied && errkind.Of(s.err) != errkind.Exists && (p.isOrDescendsFrom(d.opener) || slices.ContainsFunc(d.writers, p.isOrDescendsFrom))
 	}
+	if own != nil && slices.ContainsFunc(d.ownLocks, func(held *lockRecord) bool { return o.mayEndLock(s, held) }) {
+		return true
+	}
 	if own == nil || own.file != d.file {
 		return false
 	}
 	switch s.kind {
 	case stepOpen:
 		return own == d && strings.HasSuffix(d.name, ".log")
+	case stepChange: // A logger's changes are live.
+		return own == d && (strings.HasSuffix(d.name, ".log") || d.intent.Appends)
 	case stepClose:
 		// /proc does not tell a duplicate from another description of the file that has the same flags.
 		hasSibling := slices.ContainsFunc(p.descriptors, func(other *description) bool {
@@ -630,6 +645,30 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 		return own == d || slices.Contains(d.writers, p) || o.sharesChanges(cmp.Or(p, own.opener), own, d)
 	}
 	return false
+}
+
+// mayEndLock reports whether s can release or weaken held, or a later lock of its holder on that file.
+func (o *oracle) mayEndLock(s *step, held *lockRecord) bool {
+	own := o.descriptions[s.description]
+	return slices.ContainsFunc(o.locks, func(current *lockRecord) bool {
+		if current.holder != held.holder || current.description.file != own.file || own.file != held.description.file {
+			return false
+		}
+		return (s.kind == stepRelease && own == current.description) || ((s.kind == stepLock || s.kind == stepClose) && s.process == held.holder && !s.process.isKilled)
+	})
+}
+
+// checkGuardedWrites requires that the writes of p under its exclusive lock on the file of d are published, in any file.
+func (o *oracle) checkGuardedWrites(p *fakeProcess, d *descriptionRecord, unlocked filelock.Lock) {
+	for write, record := range o.writes {
+		if write != 0 && record.writer == p && record.needsAccounting() && !record.description.isAbandoned && !o.hasFaults &&
+			slices.ContainsFunc(record.guards, func(held *lockRecord) bool {
+				return held.holder == p && held.description == d && held.lock.Type == filelock.Exclusive && slices.Contains(o.locks, held) &&
+					held.lock.IsFlock == unlocked.IsFlock && held.lock.Start == unlocked.Start
+			}) && !o.loadListedWrites()[writeID(write)] {
+			o.reportViolation("lost write", "the lock that guards w%d has ended, and it is not published", write)
+		}
+	}
 }
 
 // checkVersion checks pages, which s has made the next version of file.
@@ -764,6 +803,9 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 	assert.NoError(o.t, err)
 	listed := map[writeID]bool{}
 	for _, conflict := range conflicts {
+		if conflict.Version.IsZero() {
+			continue // The cluster had no space for its content.
+		}
 		if conflict.Version.IsZero() && o.hasFaults { // The cluster had no space for the content.
 			for write, record := range o.writes {
 				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name {

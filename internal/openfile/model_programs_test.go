@@ -373,7 +373,7 @@ func (th *thread) readPages(d *description, firstIndex, count int) error {
 
 // writePage writes at the descriptor's offset if index is negative.
 func (th *thread) writePage(d *description, index int) {
-	_ = th.callOnFile(&step{description: d}, "write", func() error {
+	_ = th.callOnFile(&step{kind: stepChange, description: d}, "write", func() error {
 		if index >= 0 {
 			d.offset = index
 		}
@@ -386,7 +386,7 @@ func (th *thread) writePage(d *description, index int) {
 }
 
 func (th *thread) truncateFile(d *description, size int) {
-	_ = th.callOnFile(&step{description: d}, fmt.Sprint("ftruncate to ", size), func() error {
+	_ = th.callOnFile(&step{kind: stepChange, description: d}, fmt.Sprint("ftruncate to ", size), func() error {
 		err := d.truncateFile(th.getCaller(), size)
 		if err == nil {
 			th.recordTruncation(th.process, th.descriptions[d], size, true)

@@ -33,6 +33,7 @@ func (r *LockRequest) refresh(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		f.refreshAttributes(current)
 		f.group.editMu.Lock()
 		t.mu.Lock()
 		isOutdated := current.Exists() && (f.isDiverged() || current.Root.ContentSequence > f.contentSequence)
@@ -47,6 +48,21 @@ func (r *LockRequest) refresh(ctx context.Context) error {
 		if isMoved, err := r.moveFile(ctx, current, commitCount); isMoved || err != nil {
 			return err
 		}
+	}
+}
+
+// refreshAttributes adopts those of current, which may not exist. The holder of a lock file checks its link count.
+func (f *File) refreshAttributes(current tree.Node) {
+	t := f.table
+	index := t.tree.Ring.GetObservedIndex()
+	t.mu.Lock()
+	isChanged := current.Exists() && f.adoptAttributesLocked(current)
+	if !current.Exists() && f.state.RemovalIndex == 0 {
+		f.state.RemovalIndex, isChanged = index, true
+	}
+	t.mu.Unlock()
+	if isChanged {
+		t.Kernel.InvalidateAttributes(f.ID)
 	}
 }
 

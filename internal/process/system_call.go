@@ -25,6 +25,8 @@ var entryOnlyCalls = []int{
 	unix.SYS_READLINKAT, unix.SYS_OPENAT2,
 }
 
+var renameCalls = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
+
 // openFlagArguments has the index of the flags of each call that opens a path.
 var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
 
@@ -113,6 +115,12 @@ func IsRepeatedIfStale(systemCall string) bool {
 	number, arguments, err := parseSystemCall(systemCall)
 	isOnDescriptor := number == unix.SYS_UTIMENSAT && arguments[1] == 0
 	return err == nil && slices.Contains(repeatedCalls, number) && !isOnDescriptor
+}
+
+// IsInRename reports whether the thread waits in a rename, if its system call is known. It can block like ReadOrigin.
+func IsInRename(threadID uint32) (isRename, isKnown bool) {
+	number, _, err := parseSystemCall(ReadSystemCall(threadID))
+	return err == nil && slices.Contains(renameCalls, number), err == nil
 }
 
 // MayAnswerFromEntry reports whether the thread's system call may return a result for a directory without asking for

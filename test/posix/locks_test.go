@@ -158,6 +158,45 @@ assert read_file(B + "/f") == b"100"`)
 	})
 }
 
+func TestEndOfALock(t *testing.T) {
+	runProcessScripts(t, map[string]string{
+		"saves the files that it has guarded": `
+for index, (take, end) in enumerate([
+    ("fcntl.flock(lock, fcntl.LOCK_EX)", "fcntl.flock(lock, fcntl.LOCK_UN)"),
+    ("fcntl.flock(lock, fcntl.LOCK_EX)", "fcntl.flock(lock, fcntl.LOCK_SH)"),
+    ("fcntl.flock(lock, fcntl.LOCK_EX)", "os.close(lock)"),
+    ("fcntl.lockf(lock, fcntl.LOCK_EX, 1)", "fcntl.lockf(lock, fcntl.LOCK_SH, 1)"),
+    ("fcntl.lockf(lock, fcntl.LOCK_EX, 1)", "os.close(os.open(A + '/lock', os.O_RDONLY))"),
+]):
+    holder = Process().run(f"lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); {take}")
+    files = {f"/new{index}": "TRUNCATE", f"/appended{index}": "os.O_WRONLY | os.O_CREAT | os.O_APPEND", f"/{index}.log": "TRUNCATE"}
+    for name, flags in files.items(): holder.run(f"os.write(os.open(A + '{name}', {flags}), b'guarded')")
+    holder.run(end)
+    for name in files: assert_content(B + name, b"guarded")
+    holder.kill()`,
+		"saves no writes of a child, a killed holder or a shared holder": `
+for mode, steps in [
+    ("LOCK_EX", "child = Process().run(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
+    ("LOCK_EX", "exec(WRITE)"),
+    ("LOCK_SH", "exec(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
+]:
+    save_file(A + "/f", b"old")
+    WRITE = "os.write(os.open(A + '/f', TRUNCATE), b'partial')"
+    holder = Process().run(f"lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.lockf(lock, fcntl.{mode}); {steps}")
+    if "child" in steps: holder.run("child.kill()")
+    holder.kill()
+    assert_content(B + "/f", b"old")`,
+		"comes with the close of any read-only descriptor": `
+save_file(A + "/f", b"")
+rival = Process().run("d = os.open(B + '/f', os.O_RDWR)")
+locked, other = os.open(A + "/f", os.O_RDONLY), os.open(A + "/f", os.O_RDONLY)
+fcntl.lockf(locked, fcntl.LOCK_SH)
+rival.run("fcntl.lockf(d, fcntl.LOCK_EX | fcntl.LOCK_NB)", "EAGAIN")
+os.close(other)
+rival.run("fcntl.lockf(d, fcntl.LOCK_EX | fcntl.LOCK_NB)")`,
+	})
+}
+
 func TestLockOfAPausedPeerExpiresAndItsSaveIsRefused(t *testing.T) {
 	cluster, c := startCluster(t, testcluster.Options{})
 	processID, err := cluster.GetNode("peer1").FindPID()

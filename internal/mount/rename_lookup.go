@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// The kernel looks up the two names of a rename one after the other. If both have one inode, it returns success without a
+// RENAME. So where another workstation has moved the source to the target in between, the target gets an inode of its own.
+
+// foundEntry is the result of a thread's last lookup. Only that thread's requests use it.
+type foundEntry struct {
+	dentry
+	identity         id.Identity
+	staleAnswerCount int
+}
+
+// needsOwnInode reports whether the lookup of entry, which has found child, may be the second of such a rename.
+func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
+	fs, threadID := r.fs, r.caller.Pid
+	previous, _ := fs.lastLookups.GetIfPresent(threadID)
+	if previous == nil || previous.identity != child.Identity || previous.dentry == entry {
+		previous = fs.inodes.findCachedSibling(entry, child.Identity)
+	}
+	isRename, isKnown, isMoved := false, true, false
+	if previous != nil {
+		isRename, isKnown = process.IsInRename(threadID)
+	}
+	if isRename || !isKnown {
+		hasBothNames, err := r.hasEntries(child.Identity, previous.dentry, entry)
+		if err != nil {
+			return false, err
+		}
+		isMoved = !hasBothNames
+	}
+	// previous stays, because the kernel repeats a lookup that has invalidated its entry.
+	if isMoved && (isRename || child.IsDirectory()) {
+		return true, nil
+	}
+	// Another call could open an inode of its own, and so miss the file's unsaved writes. It is repeated instead.
+	if isMoved && (previous.staleAnswerCount == 0 || (previous.staleAnswerCount == 1 && fs.inodes.findChild(entry) != nil)) {
+		previous.staleAnswerCount++
+		return false, syscall.ESTALE
+	}
+	fs.lastLookups.Set(threadID, &foundEntry{dentry: entry, identity: child.Identity})
+	return false, nil
+}
+
+// findCachedSibling returns another entry of the directory with identity that the kernel can use without a lookup, if that
+// has the parent of entry. The kernel moves no directory to another parent during a rename.
+func (t *inodeTable) findCachedSibling(entry dentry, identity id.Identity) *foundEntry {
+	t.mu.Lock()
+	directory := t.currentDirectories[identity]
+	t.mu.Unlock()
+	if directory == nil {
+		return nil
+	}
+	if sibling, cached := t.findCachedEntry(directory); cached != nil && sibling.parent == entry.parent && sibling != entry {
+		return &foundEntry{dentry: sibling, identity: identity}
+	}
+	return nil
+}
+
+// hasEntries reports whether all of entries name identity at one moment.
+func (r *request) hasEntries(identity id.Identity, entries ...dentry) (hasAll bool, err error) {
+	err = r.readTree(func(snapshot *tree.Snapshot) error {
+		for _, entry := range entries {
+			parent, err := snapshot.Load(r, entry.parent.identity)
+			if err != nil {
+				return err
+			}
+			if hasAll, err = r.hasEntry(parent, entry.name, identity); err != nil || !hasAll {
+				return err
+			}
+		}
+		return nil
+	})
+	return hasAll, err
+}
+
+// replyWithOwnInode gives the kernel an inode for node that no other name has.
+func (r *request) replyWithOwnInode(entry dentry, node tree.Node, out *fuse.EntryOut) error {
+	if !node.IsDirectory() {
+		file, state := r.fs.openFiles.AddReservedFile(node)
+		r.attachFile(entry, file, state, out)
+		return nil
+	}
+	t := &r.fs.inodes
+	t.mu.Lock()
+	delete(t.currentDirectories, node.Identity)
+	t.mu.Unlock()
+	return r.replyWithCurrentEntry(entry.name, node, out)
+}

@@ -1,0 +1,184 @@
+package openfile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// A lock ends, or becomes shared, only after the writes that it has guarded are saved, in whichever file they are. The
+// next holder would otherwise read what they replace.
+
+// recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
+// publishes no writes of its holders' children, and a shared lock guards only its own file.
+func (l *heldLock) recordGuardedWriteLocked(f *File, writer *process) {
+	count := len(l.guardedFiles)
+	if (count > 0 && l.guardedFiles[count-1] == f) || (len(l.exclusive) == 0 && l.identity != f.GetIdentity()) || !slices.Contains(l.holders, writer) {
+		return
+	}
+	l.guardedFiles = append(slices.DeleteFunc(l.guardedFiles, func(other *File) bool { return other == f || other.openState == nil }), f)
+}
+
+// listGuardedFiles returns the Files that must be saved before the given bytes of held are released, and the holders.
+func (t *Table) listGuardedFiles(held *heldLock, released byteRange) (files []*File, holderIDs []uint32) {
+	t.mu.Lock()
+	handle := held.handle
+	isKept := len(held.exclusive.intersect(rangeSet{released})) == 0 && released != byteRange{0, endOfFile}
+	isSkipped := isKept || held.isWALConnection || len(held.guardedFiles) == 0
+	t.mu.Unlock()
+	// The connections to a database in WAL mode share their pages, and its locks last for one transaction.
+	if isSkipped || handle.isWALFile(nil) {
+		return nil, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, holder := range held.holders {
+		holderIDs = append(holderIDs, holder.id)
+	}
+	return slices.Clone(held.guardedFiles), holderIDs
+}
+
+// visitGuardedFiles calls visit, with editMu locked, for each of files that is still open. The caller holds no mutex,
+// because two files may guard each other.
+func visitGuardedFiles(files []*File, visit func(*File) error) (err error) {
+	for _, file := range files {
+		file.group.editMu.Lock()
+		if file.IsOpen() {
+			err = cmp.Or(err, visit(file))
+		}
+		file.group.editMu.Unlock()
+	}
+	return err
+}
+
+// saveGuardedWrites precedes the release of the given bytes of held. It saves the files in the order of their last write.
+func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released byteRange) error {
+	files, holderIDs := t.listGuardedFiles(held, released)
+	return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, holderIDs) })
+}
+
+// saveAppendsUnderLock commits the appends if one of the given processes has made any.
+func (f *File) saveAppendsUnderLock(ctx context.Context, held *heldLock, processIDs []uint32) error {
+	pending := f.appends
+	if pending == nil || !containsAny(pending.writerIDs, processIDs) {
+		return nil
+	}
+	switch err := f.acknowledgeAppends(ctx); {
+	case !slices.Contains(pending.guards, held):
+		return nil // No lock fences a log, and its own descriptors report a failure.
+	case f.appends != nil:
+		return f.failAppends(ctx, err, tree.Node{}) // A later attempt would commit inside the next holder's lock.
+	default:
+		return err
+	}
+}
+
+func containsAny(values, candidates []uint32) bool {
+	return slices.ContainsFunc(candidates, func(candidate uint32) bool { return slices.Contains(values, candidate) })
+}
+
+// saveWritesUnderLock publishes what the given processes have written to the File while they held the lock.
+func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs []uint32) error {
+	err := f.saveAppendsUnderLock(ctx, held, processIDs)
+	for _, changes := range slices.Clone(f.changeSets) {
+		if !changes.isAbandoned && slices.Contains(changes.guards, held) && containsAny(changes.writerIDs, processIDs) {
+			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
+		}
+	}
+	return err
+}
+
+// prepareLocksForClose precedes a close, which ends the closer's record locks and may be the last of a description that
+// has locks of its own. The caller holds no mutex.
+func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOwnerID uint64) (err error) {
+	t, own := h.file.table, h.file.findLock(lockOwner{id: lockOwnerID})
+	for _, held := range h.findAssignedLocks() {
+		t.mu.Lock()
+		isHolder := slices.ContainsFunc(held.holders, func(holder *process) bool { return holder.id == caller.ProcessID })
+		isOfDescription := isHolder && held.owner != lockOwner{id: lockOwnerID}
+		held.isOfDescription = held.isOfDescription || isOfDescription
+		t.mu.Unlock()
+		if isOfDescription {
+			err = cmp.Or(err, h.finishGuardedWrites(ctx, caller, held))
+		}
+	}
+	if own != nil {
+		err = cmp.Or(err, h.finishGuardedWrites(ctx, caller, own))
+	}
+	return err
+}
+
+// finishGuardedWrites saves what a closing process has written under held. A killed process's writes are withheld
+// instead, before the next holder can see them and although their own descriptors may not be closed yet.
+func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *heldLock) error {
+	t := h.file.table
+	files, _ := t.listGuardedFiles(held, byteRange{0, endOfFile})
+	if len(files) == 0 || !t.System.WasKilled(caller.ThreadID) {
+		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, []uint32{caller.ProcessID}) })
+	}
+	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
+		for _, changes := range f.findWrittenChanges(caller.ProcessID) {
+			if !changes.handle.isWALFile(nil) {
+				f.recordWriterDeath(ctx, changes, caller.ProcessID, false)
+			}
+		}
+		return f.saveAppendsUnderLock(ctx, held, []uint32{caller.ProcessID})
+	})
+}
+
+// NeedsClose reports whether a close by the process with lockOwnerID may save a write or end a lock.
+func (h *Handle) NeedsClose(lockOwnerID uint64) bool {
+	return h.isWritable() || h.file.findLock(lockOwner{id: lockOwnerID}) != nil || len(h.findAssignedLocks()) > 0
+}
+
+// Unlock saves the owner's writes, and then releases the range of lock.
+func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) error {
+	f, t := h.file, h.file.table
+	held := f.findLock(getOwner(lock))
+	if held == nil {
+		return nil
+	}
+	start, end := getRange(lock)
+	guardedErr := t.saveGuardedWrites(ctx, held, byteRange{start, end})
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	if held.isEnded {
+		return guardedErr
+	}
+	err := f.saveOwnWrites(ctx, caller.ProcessID, h.changes)
+	err = cmp.Or(h.failure, guardedErr, err, t.Namespace.Locks.Unlock(ctx, f.GetIdentity(), lock))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if held.isLost() {
+		return cmp.Or(err, filelock.ErrSessionLost) // The record stays, and fences its holders until they close the file.
+	}
+	if held.exclusive.remove(start, end); len(held.exclusive) == 0 {
+		held.guardedFiles = nil
+	}
+	if held.locked.remove(start, end); len(held.locked) == 0 {
+		f.removeLockLocked(held)
+	}
+	return err
+}
+
+// endLock releases every lock of an owner that has closed the file. The caller holds editMu.
+func (f *File) endLock(ctx context.Context, held *heldLock) error {
+	t := f.table
+	err := t.Namespace.Locks.Unlock(ctx, held.identity, filelock.Lock{Owner: held.owner.id, IsFlock: held.owner.isFlock, End: endOfFile})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.removeLockLocked(held)
+	return err
+}
+
+func (f *File) removeLockLocked(held *heldLock) {
+	held.wasLost, held.isEnded = held.isLost(), true
+	delete(f.group.locks, held.owner)
+	for _, holder := range held.holders {
+		holder.locks = deleteValue(holder.locks, held)
+		holder.logLocksLocked(held.identity)
+	}
+}

@@ -1,0 +1,17 @@
+# Two workstations both succeeded in renaming one source to one target
+
+- **Status:** fixed
+- **Rank:** 1
+- **Found by:** an independent tester (a model)
+- **Test:** `TestScenarios/interleavings/rename_of_one_source_has_one_winner`, `TestRenamesOfTwoWorkstations` in test/posix
+
+Workstations that claimed jobs with `rename("waiting/N", "running/N")` both won 107 of 1,500.
+
+The kernel looks up source and target in turn. If the other rename committed in between, both names had one inode, and `vfs_rename`
+returned 0 without a request.
+
+When a thread in a rename finds the identity of its previous lookup under another name, and no one version of the tree has both
+names, the lookup returns an inode of its own. The kernel then sends RENAME, and the ring decides. The same holds for a directory that the kernel has cached
+under a sibling name. Answering `ESTALE` instead would use up the call's one repetition, so that is only the fallback where `/proc` hides the call.
+
+Cost: each lookup records its result, and one that finds the same file under a second name reads `/proc`.
