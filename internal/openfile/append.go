@@ -362,6 +362,6 @@ func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) e
 
 // restartLog commits the truncation of a log at once, so that everything after it is an append.
 func (f *File) restartLog(ctx context.Context, handle *Handle) error {
-	handle.changes.ignoresBase = !handle.getOpenerBase().isKnown()
+	handle.changes.ignoresBase = handle.rule == namespace.RuleLog && !handle.getOpenerBase().isKnown()
 	return f.saveChanges(ctx, handle.changes)
 }

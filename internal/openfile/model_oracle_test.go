@@ -389,6 +389,9 @@ func (o *oracle) recordWriteback(write writeID, through *description) {
 func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int, isWrite bool) {
 	o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index >= size || earlier.mayBeAppend })
 	d.file.failedPeers = nil // This is another attempt, which may leave the file empty on purpose.
+	if isWrite && size == 0 && strings.HasSuffix(d.name, ".log") && !d.hasReadName {
+		d.openStep = o.stepIndex // This restarts the log, as a truncating open does.
+	}
 	if d.hasTruncation, d.isReplacing = true, d.isReplacing || size == 0; isWrite {
 		o.recordChange(p, d)
 	}
