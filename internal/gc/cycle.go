@@ -130,7 +130,17 @@ func (c *cycle) markAndSweep(ctx context.Context) (err error) {
 		return errkind.Unavailable.Errorf("advance the garbage collection epoch: %w", err)
 	}
 	c.report.Epoch = uint32(epoch)
-	if err := c.findPeers(ctx, max(uint32(epoch), 1)-1); err != nil || len(c.subscriptions) == 0 {
+	maxEpochLimit := max(uint32(epoch), 1) - 1
+	switch isRestoreRecent, err := c.isRestoreRecent(ctx); {
+	case err != nil:
+		return errkind.Unavailable.Errorf("read the time of the last restore: %w", err)
+	case isRestoreRecent && c.options.erasure == nil:
+		c.config.Logger.Info("garbage collection deletes nothing for one retention period after a restore or recovery of the ring")
+		return nil
+	case isRestoreRecent:
+		maxEpochLimit = minEpochLimit // The purge of a restored demand covers no block of a lost commit.
+	}
+	if err := c.findPeers(ctx, maxEpochLimit); err != nil || len(c.subscriptions) == 0 {
 		return err
 	}
 	if c.epochLimit < minEpochLimit {

@@ -227,3 +227,40 @@ func TestMarkerWithOtherBucketBitsDeletesNoCurrentBlock(t *testing.T) {
 		f.requireDeleted(garbage.hashes)
 	})
 }
+
+func TestPinOfACollectedVersionDoesNotStopCollection(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		collected, _ := f.saveGarbageAndCurrent()
+		f.collectGarbage()
+		f.requireDeleted(collected.hashes)
+		f.writeRecord(pointer.RecordWrite{Key: pointer.PinKeyPrefix + "late", PinnedVersions: []id.Version{collected.Pointer.Version}})
+		garbage := f.saveFile(id.Identity{2}, 3)
+		current := f.saveFile(id.Identity{2}, 4)
+		time.Sleep(testRetention / 4) // so that the next cycle advances the epoch
+		f.expireHistory()
+		f.collectGarbage()
+		f.requireDeleted(garbage.hashes)
+		f.requireStored(current.hashes)
+	})
+}
+
+func TestPinExcusesNoMissingBlockOfACurrentVersionOrAConflict(t *testing.T) {
+	for key, isCurrent := range map[string]bool{pointer.PinKeyPrefix + "open": true, "conflict/0": false} {
+		t.Run(key, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				damaged, current := f.saveGarbageAndCurrent()
+				if isCurrent {
+					damaged = current
+				}
+				f.writeRecord(pointer.RecordWrite{Key: key, PinnedVersions: []id.Version{damaged.Pointer.Version}})
+				for _, peer := range f.Peers {
+					_, err := peer.Store.Delete(t.Context(), []id.Hash{id.Hash(damaged.Pointer.Version)}, nil)
+					require.NoError(t, err)
+					require.NoError(t, peer.Service.ClearCache(t.Context()))
+				}
+				_, err := f.collectors[0].Collect(t.Context(), gc.Options{})
+				require.ErrorContains(t, err, "is unreadable")
+			})
+		})
+	}
+}

@@ -32,6 +32,7 @@ func getFingerprint(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:
 
 func (c *Collector) handleMark(ctx context.Context, _ *rpc.Caller, request *gcpb.MarkRequest) (*gcpb.MarkResponse, error) {
 	return c.markVersions(ctx, request, func(walker *retention.Walker) error {
+		walker.SkipsPinned = true // The coordinator has marked them.
 		return walker.WalkPartition(ctx, c.config.Ring, id.CommitIndex(request.CommitIndex), int(request.Partition), int(request.PartitionCount))
 	})
 }

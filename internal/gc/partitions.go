@@ -32,7 +32,7 @@ const (
 // markRetained succeeds once every remaining subscription has the marks of all versions that are retained at the cut.
 func (c *cycle) markRetained(ctx context.Context) error {
 	// This listing is the cut. The hold does not cover pinned versions, so they are read at one instant.
-	pinnedVersions, err := c.listPinnedVersions(ctx)
+	pinned, err := c.listPinnedVersions(ctx)
 	if err != nil {
 		return fmt.Errorf("list the pinned versions: %w", err)
 	}
@@ -41,7 +41,7 @@ func (c *cycle) markRetained(ctx context.Context) error {
 		return err
 	}
 	response, err := c.markVersions(ctx, c.newMarkRequest(), func(walker *retention.Walker) error {
-		return walker.WalkVersions(ctx, pinnedVersions)
+		return c.walkPinnedVersions(ctx, walker, pinned)
 	})
 	if err != nil {
 		return fmt.Errorf("mark the open files and refused saves: %w", err)
@@ -53,16 +53,6 @@ func (c *cycle) markRetained(ctx context.Context) error {
 	// If the hold lapsed, a version may have expired unlisted after a newer one was built from its blocks.
 	_, err = c.hold.Renew(ctx)
 	return err
-}
-
-func (c *cycle) listPinnedVersions(ctx context.Context) (versions []id.Version, err error) {
-	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
-	defer cancel()
-	records, err := c.config.Ring.ListRecords(ctx, "", false)
-	for _, record := range records {
-		versions = append(versions, record.PinnedVersions...)
-	}
-	return versions, err
 }
 
 // markPartitions has the peers mark all partitions, each peer one at a time.

@@ -1,7 +1,9 @@
 package gc
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -94,8 +96,8 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	return reply
 }
 
-// subscribe starts to collect the marks of those buckets that have an old block. It returns nil if there is none,
-// and the cycle is an ordinary one.
+// subscribe starts to collect the marks of those buckets that have an old block, and of those of which this peer is a
+// member. It returns nil if it has no old block, and the cycle is an ordinary one.
 func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pendingBucket, fenceToken purgefence.Token,
 ) *gcpb.Subscription {
 	pending := &c.pendingMark
@@ -105,6 +107,15 @@ func (c *Collector) subscribe(request *gcpb.BeginRequest, buckets map[uint32]*pe
 		return pending.subscription // The multicast was delivered twice.
 	}
 	subscription := &gcpb.Subscription{Address: c.config.Transport.Address(), Session: rand.Uint64(), BucketBits: uint32(c.config.Blocks.GetBucketBits())}
+	if slices.ContainsFunc(slices.Collect(maps.Values(buckets)), func(bucket *pendingBucket) bool { return bucket.hasOldBlock }) {
+		// The new mark replaces the last one, and must still refuse the garbage of a holder that missed that sweep.
+		for _, held := range c.config.Blocks.ListHeldBuckets() {
+			if held.IsMember {
+				buckets[held.Bucket] = cmp.Or(buckets[held.Bucket], &pendingBucket{limit: minMarksPerBucket})
+				buckets[held.Bucket].hasOldBlock = true
+			}
+		}
+	}
 	for number, bucket := range buckets {
 		if bucket.hasOldBlock {
 			subscription.Buckets = append(subscription.Buckets, number)

@@ -93,6 +93,10 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 			problems.add(Warning, "Its buckets move to other peers. Stop it, repair or replace the disk, and start it again.",
 				"Peer %s stores no blocks, because %s.", peer.Name, peer.DiskError)
 		}
+		if peer.IsRevoked {
+			problems.add(Warning, "Every peer drops it within a minute, and repair follows. Avoid stopping or revoking more peers until then.",
+				"Peer %s is revoked, and its copies are still counted.", peer.Name)
+		}
 		if peer.acceptsBlocks() {
 			machines[peer.Machine] = true
 			if peer.FreeBytes >= minWritableFreeBytes {

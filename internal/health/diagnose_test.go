@@ -55,6 +55,8 @@ func TestFindProblems(t *testing.T) {
 			r.UnverifiedBuckets, r.AreAbsentPeersKnown, r.AbsentPeers = 2, true, []string{"x", "y", "z"}
 		}, Warning, "absent peers: x, y, z"},
 		{func(r *Report) { r.CorruptBlocks = 2 }, Critical, "2 blocks had corrupt copies"},
+		{func(r *Report) { r.Peers = append(r.Peers, Peer{Name: "d", DiskError: "the disk has failed"}) }, Warning, "Peer d stores no blocks"},
+		{func(r *Report) { r.Peers = append(r.Peers, Peer{Name: "d", IsRevoked: true}) }, Warning, "Peer d is revoked"},
 		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},
 		{func(r *Report) { r.CertificateExpiry = time.Now() }, Warning, "not been renewed"},

@@ -93,9 +93,10 @@ type Peer struct {
 	IsDraining    bool    `json:"is_draining"`
 	IsAlwaysOn    bool    `json:"is_always_on"`
 	DiskError     string  `json:"disk_error,omitempty"` // set while its disk has failed
+	IsRevoked     bool    `json:"is_revoked,omitempty"` // some peers have yet to learn that
 }
 
-func (p *Peer) acceptsBlocks() bool { return !p.IsDraining && p.DiskError == "" }
+func (p *Peer) acceptsBlocks() bool { return !p.IsDraining && p.DiskError == "" && !p.IsRevoked }
 
 // Severity tells how urgent a Problem is.
 type Severity string

@@ -32,8 +32,12 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 		return nil, fmt.Errorf("%q: %w", request.Path, err)
 	}
 	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+		unpin, err := s.Namespace.PinPastIndex(index)
+		if err != nil {
+			return err
+		}
 		// The client reads content after the last event, so the pin lasts until the handle is released.
-		context.AfterFunc(ctx, s.Namespace.PinIndex(index))
+		context.AfterFunc(ctx, unpin)
 		encoder := exportEncoder{Request: request, index: index, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
 		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
 			event, err := encoder.encodePair(ctx, pair)

@@ -128,7 +128,11 @@ func (s *Server) handleOpenRestore(ctx context.Context, caller *rpc.Caller, mess
 		return nil, err
 	}
 	return s.openStream(caller, current, source, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
-		defer s.Namespace.PinIndex(source)()
+		unpin, err := s.Namespace.PinPastIndex(source)
+		if err != nil {
+			return err
+		}
+		defer unpin()
 		return s.getHistory().Restore(ctx, request, history.RestoreOptions{Current: current, Source: source, KeepsAdded: message.KeepsAdded,
 			OnCommit: func(result bulk.Result) error {
 				return sendEvent(&localapipb.StreamEvent{Result: encodeBatchResult(result)})

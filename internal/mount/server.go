@@ -105,12 +105,19 @@ func Mount(config Config) (*Server, error) {
 	}
 	channel := fusechannel.New(handler, newMountOptions(config))
 	fs.kernel = channel
+	unpin := func() {}
+	if fs.isPinned() {
+		var err error
+		if unpin, err = config.Namespace.PinPastIndex(config.PinnedIndex); err != nil {
+			return nil, err
+		}
+	}
 	if err := replaceDeadMount(config.Directory, channel.Mount); err != nil {
+		unpin()
 		return nil, err
 	}
 	fs.observePurges()
 	if fs.isPinned() {
-		unpin := config.Namespace.PinIndex(config.PinnedIndex)
 		go func() {
 			<-channel.Done()
 			unpin()

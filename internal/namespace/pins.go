@@ -16,7 +16,9 @@ import (
 
 // A pin is a ring record that retains versions, and expires one retention period after its last renewal.
 const (
-	pinKeyPrefix = "pin/"
+	pinKeyPrefix = pointer.PinKeyPrefix
+	// firstPinTimeout limits the wait for a leader that has just failed.
+	firstPinTimeout = 5 * time.Second
 	// pinRenewalsPerRetention leaves room for several failed renewals before a pin expires.
 	pinRenewalsPerRetention = 8
 	maxPinInterval          = time.Minute
@@ -106,7 +108,35 @@ func (n *Namespace) pinFiles(key string, previousCount int, files []*OpenVersion
 // PinIndex retains the tree as of index until release is called. The pin is written in the background, so it
 // needs no ring majority at first.
 func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
-	write := pointer.RecordWrite{Key: pinKeyPrefix + n.host + "/" + rand.Text(), ExpectedRevision: pointer.AnyRevision, PinnedIndex: index}
+	return n.maintainIndexPin(n.newIndexPin(index), 0)
+}
+
+// PinPastIndex is PinIndex for a tree that may be about to expire. While the ring has a leader it waits for the pin, and
+// fails with errkind.Expired if the tree is no longer retained.
+func (n *Namespace) PinPastIndex(index id.CommitIndex) (release func(), err error) {
+	write := n.newIndexPin(index)
+	var renewalDelay time.Duration
+	if n.Tree.Ring.KnowsLeader() {
+		ctx, cancel := context.WithTimeout(n.lifetime, firstPinTimeout)
+		defer cancel()
+		if renewalDelay, write.TimeToLive, err = n.getPinInterval(ctx); err == nil {
+			err = n.commitRecords(ctx, write)
+		}
+		if errors.Is(err, errkind.Expired) {
+			return nil, err
+		} else if err != nil {
+			renewalDelay = 0
+		}
+	}
+	return n.maintainIndexPin(write, renewalDelay), nil
+}
+
+func (n *Namespace) newIndexPin(index id.CommitIndex) pointer.RecordWrite {
+	return pointer.RecordWrite{Key: pinKeyPrefix + n.host + "/" + rand.Text(), ExpectedRevision: pointer.AnyRevision, PinnedIndex: index}
+}
+
+// maintainIndexPin commits write after delay, and renews it until release is called.
+func (n *Namespace) maintainIndexPin(write pointer.RecordWrite, delay time.Duration) (release func()) {
 	pinned, release := context.WithCancel(n.lifetime)
 	commit := func() error {
 		ctx, cancel := context.WithTimeout(n.lifetime, DefaultTimeout)
@@ -114,7 +144,7 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 		return n.commitPins(ctx, write)
 	}
 	n.background.Go(func() {
-		for isPinned := true; isPinned; {
+		for isPinned := delay == 0 || goroutine.Sleep(pinned, delay); isPinned; {
 			interval, timeToLive, err := n.getPinInterval(pinned)
 			if write.TimeToLive = timeToLive; err == nil {
 				if err = commit(); isOutage(err) {
@@ -122,7 +152,7 @@ func (n *Namespace) PinIndex(index id.CommitIndex) (release func()) {
 				}
 			}
 			if err != nil && pinned.Err() == nil {
-				n.Logger.Warn("renewing a pin failed", "commit_index", index, "error", err)
+				n.Logger.Warn("renewing a pin failed", "commit_index", write.PinnedIndex, "error", err)
 			}
 			isPinned = goroutine.Sleep(pinned, interval)
 		}

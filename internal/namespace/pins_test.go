@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
@@ -38,4 +39,28 @@ func TestBriefContactWithTheRingRenewsPins(t *testing.T) {
 			require.Len(t, pins, 2)
 		})
 	}
+}
+
+func TestPinOfAnExpiredIndexIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := namespacetest.Start(t, namespacetest.Options{PeerCount: 4, Retention: 40 * time.Second}).Namespaces[0]
+		createFile := func(name string) id.CommitIndex {
+			node, err := peer.Create(t.Context(), &namespace.Credentials{}, namespace.Entry{Directory: id.RootIdentity, Name: name}, namespace.NewNode{Kind: version.KindFile})
+			require.NoError(t, err)
+			return node.Pointer.Index
+		}
+		expired := createFile("a")
+		createFile("b")
+		time.Sleep(2 * time.Minute)
+		retained := createFile("c")
+		_, err := peer.PinPastIndex(expired)
+		require.ErrorIs(t, err, errkind.Expired)
+
+		unpin, err := peer.PinPastIndex(retained)
+		require.NoError(t, err)
+		defer unpin()
+		indexes, err := peer.ListPinnedIndexes(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []id.CommitIndex{retained}, indexes)
+	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pumalo/pumalo/internal/fsck"
 	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi"
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -146,7 +147,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
-		CheckRing: p.ring.CheckMajority, AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
+		CheckRing: p.ring.CheckMajority, ReadRootVersion: p.readRootVersion,
+		AlwaysOn: settings.AlwaysOn, PreloadLocations: settings.Mount != "", Logger: p.logger, Metrics: p.metrics})
 	if err != nil {
 		return err
 	}
@@ -162,6 +164,14 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	p.addCleanup(p.archive.Close)
 	p.blocks.SetArchive(p.archive)
 	return nil
+}
+
+func (p *peer) readRootVersion(ctx context.Context) (id.Version, error) {
+	pointers, _, err := p.ring.Read(ctx, []id.Identity{id.RootIdentity})
+	if err != nil {
+		return id.Version{}, err
+	}
+	return pointers[0].Version, nil
 }
 
 // serveWorkstation opens the socket and the mounts.

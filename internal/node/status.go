@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/health"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -23,13 +24,14 @@ const (
 // GetStatus implements localapi.Node.
 func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 	report := &health.Report{Node: p.credentials.Name, CertificateExpiry: p.credentials.GetExpiry()}
-	var enrolledNodes []enrollment.Node
+	var enrolledNodes, revokedNodes []enrollment.Node
 	var queries sync.WaitGroup
 	queries.Go(func() {
 		if report.Ring = describeRing(ctx, p.ring); report.Ring.Leader != "" {
 			ctx, cancel := context.WithTimeout(ctx, nodeListTimeout)
 			defer cancel()
 			enrolledNodes, _ = enrollment.ListNodes(ctx, p.ring, false) // the report is useful without the absent peers
+			revokedNodes, _ = enrollment.ListNodes(ctx, p.ring, true)
 			lastCycle, _ := p.collector.GetLastReport(ctx)
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 		}
@@ -46,7 +48,7 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 	if err := cmp.Or(err, archiveErr); err != nil {
 		return nil, err
 	}
-	report.Storage = p.describeStorage(status, enrolledNodes)
+	report.Storage = p.describeStorage(status, enrolledNodes, revokedNodes)
 	describeArchive(&report.Storage, archiveStatus)
 	report.Problems = report.FindProblems()
 	return report, nil
@@ -58,7 +60,7 @@ func (p *peer) getClusterStatus(ctx context.Context) (replication.ClusterStatus,
 	return p.blocks.GetClusterStatus(ctx)
 }
 
-func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes []enrollment.Node) health.Storage {
+func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes, revokedNodes []enrollment.Node) health.Storage {
 	storage := health.Storage{
 		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
 		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
@@ -69,7 +71,10 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 
 		UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AbsentPeers: []string{}, AreAbsentPeersKnown: len(enrolledNodes) > 0,
 	}
-	hasAnswered := map[string]bool{}
+	hasAnswered, isRevoked := map[string]bool{}, map[overlay.ID]bool{}
+	for _, revoked := range revokedNodes {
+		isRevoked[overlay.HashID(revoked.PublicKey)] = true
+	}
 	for _, answer := range status.Peers {
 		contact := answer.Contact
 		if p.config.Cluster.AllowSameMachine {
@@ -78,7 +83,8 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes [
 		hasAnswered[contact.Name] = true
 		storage.Peers = append(storage.Peers, health.Peer{Name: contact.Name, Address: contact.Address, Zone: contact.Zone, Machine: contact.Machine,
 			BucketCount: answer.BucketCount, UsedBytes: answer.UsedBytes, FreeBytes: answer.FreeBytes,
-			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining, IsAlwaysOn: answer.IsAlwaysOn, DiskError: answer.DiskError})
+			UptimeSeconds: answer.Uptime.Round(time.Second).Seconds(), IsDraining: answer.IsDraining, IsAlwaysOn: answer.IsAlwaysOn, DiskError: answer.DiskError,
+			IsRevoked: isRevoked[contact.ID]})
 		if answer.IsAlwaysOn {
 			storage.AlwaysOnPeerCount++
 		}

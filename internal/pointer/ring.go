@@ -21,7 +21,9 @@ type Pointer struct {
 // Retained is a page of the versions that garbage collection must keep.
 type Retained struct {
 	Versions []id.Version
-	Next     []byte // the cursor of the next page; nil after the last one
+	// PinnedCount of Versions, the first ones, are the PinnedVersions of records. A member of an earlier release reports zero.
+	PinnedCount int
+	Next        []byte // the cursor of the next page; nil after the last one
 }
 
 // Ring is a peer's view of the consensus ring. It is safe for concurrent use.

@@ -104,6 +104,9 @@ const RetentionHoldKey = "gc/lease"
 // BackupSnapshotKey is the key of the snapshot that retains the tree of the newest ring backup.
 const BackupSnapshotKey = "snapshot/ring-backup"
 
+// PinKeyPrefix starts the keys of the records that pin open files and mounted trees.
+const PinKeyPrefix = "pin/"
+
 // RecordAction selects what a RecordWrite does after its revision matched.
 type RecordAction uint8
 

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/fetch"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -37,6 +38,9 @@ type Config struct {
 	// CheckRing fails unless a ring majority is reachable. It tells a holder whose partners have gone from one that is
 	// cut off. Nil means that it always succeeds.
 	CheckRing func(context.Context) error
+	// ReadRootVersion returns the current version of the root directory, which is zero before the first save. Nil means
+	// that it always is.
+	ReadRootVersion func(context.Context) (id.Version, error)
 
 	FS        vfs.FS // nil: the operating system's
 	Directory string // for the bucket states
@@ -68,6 +72,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	if c.CheckRing == nil {
 		c.CheckRing = func(context.Context) error { return nil }
+	}
+	if c.ReadRootVersion == nil {
+		c.ReadRootVersion = func(context.Context) (id.Version, error) { return id.Version{}, nil }
 	}
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -101,3 +101,8 @@ func (s *Service) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error
 func (s *Service) CheckPeersArePresent(ctx context.Context) error {
 	return s.fetcher.CheckPeersArePresent(ctx)
 }
+
+// IsDeniedByContinuousMember calls [fetch.Client.IsDeniedByContinuousMember].
+func (s *Service) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) bool {
+	return s.fetcher.IsDeniedByContinuousMember(ctx, hash)
+}

@@ -108,6 +108,7 @@ func New(config Config) (s *Service, err error) {
 	s.placer = placement.New(placement.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
 		Holdings: s.holdings, AlwaysOn: s.directory, Logger: config.Logger, Metrics: metrics, RepairGracePeriod: config.RepairGracePeriod,
+		ReadRootVersion: config.ReadRootVersion,
 	})
 	pending := new(upload.PendingBlocks)
 	s.fetcher = fetch.New(fetch.Config{
@@ -173,8 +174,8 @@ func (s *Service) GetBucketBits() int { return s.config.BucketBits }
 // GetFence returns the fence of this peer's blocks, fragments and cache.
 func (s *Service) GetFence() *purgefence.Fence { return &s.fence }
 
-// SetGarbagePredicate installs the garbage collector's predicate. Repair does not copy a block for which it returns true.
-// It must not block.
+// SetGarbagePredicate installs the garbage collector's predicate. Repair does not copy a block for which it returns true,
+// and a hand-over deletes it. It must not block.
 func (s *Service) SetGarbagePredicate(isGarbage func(blockstore.Entry) bool) {
 	s.garbagePredicate.Store(&isGarbage)
 }

@@ -46,6 +46,8 @@ type Walker struct {
 	HandleUnreadable func(block Block, cause error) error
 	// IsWatched, which may be nil, selects the blocks that VisitBlocks receives for every version that contains them.
 	IsWatched func(hash id.Hash) bool
+	// SkipsPinned makes WalkPartition omit the versions that only the PinnedVersions of records retain.
+	SkipsPinned bool
 }
 
 // WalkPartition walks the versions that pointer.Ring.ScanRetained lists. Only a Hold makes that list complete.
@@ -53,7 +55,11 @@ func (w *Walker) WalkPartition(ctx context.Context, ring pointer.Ring, index id.
 	return w.walkPages(ctx, func(ctx context.Context, cursor []byte) (pointer.Retained, error) {
 		ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 		defer cancel()
-		return ring.ScanRetained(ctx, index, partition, partitionCount, cursor)
+		page, err := ring.ScanRetained(ctx, index, partition, partitionCount, cursor)
+		if w.SkipsPinned {
+			page.Versions = page.Versions[page.PinnedCount:]
+		}
+		return page, err
 	})
 }
 

@@ -29,6 +29,7 @@ type startKey struct {
 // start is the choice of a view for one task.
 type start struct {
 	*pool
+	unpin       func() // of the target, until a view takes the pin over
 	key         startKey
 	arrivalTime time.Time
 	// target is the tree for the task. Its index is zero until the ring has named the current one.
@@ -62,6 +63,14 @@ func (p *pool) startTask(ctx context.Context, caller *unix.Ucred, request launch
 	if err == nil { // Marking the task's mount makes the kernel ask for the root, and a thread of the peer must not wait long for the peer.
 		_, err = s.template.Namespace.Tree.At(s.target.Index).Load(ctx, id.RootIdentity)
 	}
+	if err == nil && s.key.hasWhen {
+		s.unpin, err = s.template.Namespace.PinPastIndex(s.target.Index)
+	}
+	defer func() {
+		if s.unpin != nil {
+			s.unpin()
+		}
+	}()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
@@ -269,7 +278,10 @@ func (s *start) addTaskLocked(v *view, caller *unix.Ucred, t *task) (reply launc
 	}
 	v.scanned, v.hasCopy = nil, false
 	if v.tasks, v.isInUse = append(v.tasks, t), true; s.key.hasWhen { // Its tree may be about to expire.
-		v.updatePin(s.template.Namespace.PinIndex)
+		v.updatePin(func(id.CommitIndex) (unpin func()) {
+			unpin, s.unpin = s.unpin, nil
+			return unpin
+		})
 	}
 	s.starts.WithLabelValues(s.outcome).Inc()
 	return reply, nil

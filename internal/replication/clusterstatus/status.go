@@ -21,6 +21,8 @@ import (
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
+const ringTimeout = 2 * time.Second
+
 // Config holds the dependencies of a Reporter.
 type Config struct {
 	Layout   bucket.Layout
@@ -121,6 +123,15 @@ func (r *Reporter) collectReplies(ctx context.Context) (*replySummary, error) {
 		if err := summary.addReply(reply); err != nil {
 			return nil, fmt.Errorf("status of peer %s: %w", reply.Contact.Name, err)
 		}
+	}
+	if !summary.isClusterInitialized {
+		ctx, cancel := context.WithTimeout(ctx, ringTimeout)
+		defer cancel()
+		_ = r.Placer.DetectAbsentHolders(ctx) // an unreachable ring is a problem of its own
+		summary.isClusterInitialized = r.Holdings.IsClusterInitialized()
+	}
+	if summary.isClusterInitialized {
+		summary.status.BucketCount = len(summary.buckets)
 	}
 	return summary, nil
 }

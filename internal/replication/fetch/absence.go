@@ -2,13 +2,16 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 // Any peer may have stored a block as a substitute without the knowledge of its bucket's members. A block is therefore
@@ -66,6 +69,16 @@ func (s *search) checkAllAnswered() error {
 			count, strings.Join(absentNames[:min(count, maxNamedPeerCount)], ", "))
 	}
 	return nil
+}
+
+// IsDeniedByContinuousMember reports whether no holder has a block, and one of them has been a member without a gap. So
+// absent members do not hide the block; substitutes can, if they have left before any member got it.
+func (c *Client) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) bool {
+	f := newFetch(blockslice.NewWholeRequest(hash), true)
+	c.runFetches(ctx, []*fetch{f})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Is(f.err, errkind.NotFound) && f.isDeniedByContinuousMember
 }
 
 // CheckPeersArePresent fails unless every peer of the registry answers a search. The message of an errkind.Unavailable

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
@@ -80,6 +81,9 @@ func (p *Placer) createBuckets(ctx context.Context, buckets []bucket.Number, onl
 	if err != nil {
 		return err
 	}
+	if err := p.DetectAbsentHolders(ctx); err != nil {
+		return err
+	}
 	isInitialized := p.Holdings.IsClusterInitialized() // the candidates may have reported it
 	if !isInitialized {
 		vacant, err = p.selectVacant(ctx, sliceutil.Filter(p.Layout.ListBuckets(), func(b bucket.Number) bool {
@@ -93,6 +97,21 @@ func (p *Placer) createBuckets(ctx context.Context, buckets []bucket.Number, onl
 		return err
 	}
 	return p.recruitFirstMembers(ctx, vacant, isInitialized, candidates)
+}
+
+// DetectAbsentHolders records that the cluster is initialized if the ring has a root directory whose bucket has no
+// holder. Only new peers are then running, and none of them can know.
+func (p *Placer) DetectAbsentHolders(ctx context.Context) error {
+	if p.Holdings.IsClusterInitialized() {
+		return nil
+	}
+	root, err := p.ReadRootVersion(ctx)
+	if err != nil || root.IsZero() {
+		return err
+	}
+	located, err := p.Locator.LocateAtRoots(ctx, []bucket.Number{p.Layout.GetBucket(id.Hash(root))})
+	p.Holdings.ObserveInitialization(err == nil && len(located[0]) == 0)
+	return err
 }
 
 // RecreateBuckets gives new, empty members to buckets of which no member is reachable, although some may still be

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/alwayson"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
@@ -36,6 +37,8 @@ type Config struct {
 	Metrics   promauto.Factory
 
 	RepairGracePeriod time.Duration
+	// ReadRootVersion is that of replication.Config.
+	ReadRootVersion func(context.Context) (id.Version, error)
 }
 
 // Placer is one peer's part in placement. It is safe for concurrent use.

@@ -35,7 +35,7 @@ type Config struct {
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 
-	// IsGarbage reports whether a block is not worth copying. It must not block.
+	// IsGarbage reports whether a complete mark proves that a copy with this stamp is not needed. It must not block.
 	IsGarbage      func(blockstore.Entry) bool
 	BytesPerSecond int64
 }
@@ -63,6 +63,7 @@ func New(config Config) *Copier {
 		releasedBlocks:  newCounter("released_blocks_total", "Copies deleted after three other peers verified theirs."),
 	}
 	rpc.Handle(config.Transport, replicationpb.ListMethod, c.handleList)
+	rpc.Handle(config.Transport, replicationpb.FindGarbageMethod, c.handleFindGarbage)
 	return c
 }
 

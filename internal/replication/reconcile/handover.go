@@ -22,12 +22,12 @@ import (
 func (c *Copier) HandOverBucket(ctx context.Context, b bucket.Number, successors []*peers.Peer) error {
 	c.Holdings.SetReleasing(b, true)
 	defer c.Holdings.SetReleasing(b, false)
-	return c.forEachBatch(ctx, b, func(hashes []id.Hash, epoch id.Epoch) error { return c.releaseBlocks(ctx, hashes, epoch, successors) })
+	return c.forEachBatch(ctx, b, successors, func(hashes []id.Hash, epoch id.Epoch) error { return c.releaseBlocks(ctx, hashes, epoch, successors) })
 }
 
-// PushBucket gives members the blocks of a partial bucket that they lack, and deletes nothing.
+// PushBucket gives members the blocks of a partial bucket that they lack, and deletes only garbage.
 func (c *Copier) PushBucket(ctx context.Context, b bucket.Number, members []*peers.Peer) error {
-	return c.forEachBatch(ctx, b, func(hashes []id.Hash, epoch id.Epoch) (err error) {
+	return c.forEachBatch(ctx, b, members, func(hashes []id.Hash, epoch id.Epoch) (err error) {
 		for _, member := range members {
 			_, sendErr := c.sendMissingBlocks(ctx, member, hashes, epoch, false)
 			err = errors.Join(err, sendErr)
@@ -36,14 +36,12 @@ func (c *Copier) PushBucket(ctx context.Context, b bucket.Number, members []*pee
 	})
 }
 
-// forEachBatch visits the blocks of b, at the repair rate and for as long as b is partial.
-func (c *Copier) forEachBatch(ctx context.Context, b bucket.Number, visit func([]id.Hash, id.Epoch) error) error {
+// forEachBatch visits the blocks of b, at the repair rate and for as long as b is partial. It deletes the garbage.
+func (c *Copier) forEachBatch(ctx context.Context, b bucket.Number, members []*peers.Peer, visit func([]id.Hash, id.Epoch) error) error {
 	entriesByEpoch := map[id.Epoch][]blockstore.Entry{}
 	first, last := c.Layout.GetRange(b).GetBounds()
 	err := c.Store.Scan(first, last, func(entry blockstore.Entry) bool {
-		if !c.IsGarbage(entry) {
-			entriesByEpoch[entry.Epoch] = append(entriesByEpoch[entry.Epoch], entry)
-		}
+		entriesByEpoch[entry.Epoch] = append(entriesByEpoch[entry.Epoch], entry)
 		return true
 	})
 	if err != nil {
@@ -54,7 +52,11 @@ func (c *Copier) forEachBatch(ctx context.Context, b bucket.Number, visit func([
 			if c.Holdings.GetState(b) != bucket.Partial {
 				return nil
 			}
-			if err := visit(listEntryHashes(batch), epoch); err != nil {
+			hashes, err := c.deleteGarbage(ctx, listEntryHashes(batch), epoch, members)
+			if err == nil && len(hashes) > 0 {
+				err = visit(hashes, epoch)
+			}
+			if err != nil {
 				return err
 			}
 		}

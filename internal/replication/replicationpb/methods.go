@@ -27,15 +27,16 @@ const (
 
 // The methods. ID 309 was used by an earlier release.
 var (
-	StoreMethod     = &rpc.Method{ID: 300, Name: "replication.Store", Callers: rpc.RolePeer, MaxRequestSize: 8 << 20, Bulk: true}
-	FetchMethod     = &rpc.Method{ID: 301, Name: "replication.Fetch", Callers: rpc.RolePeer, Bulk: true}
-	ConfirmMethod   = &rpc.Method{ID: 302, Name: "replication.Confirm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
-	CreateMethod    = &rpc.Method{ID: 303, Name: "replication.Create", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
-	GetLoadMethod   = &rpc.Method{ID: 304, Name: "replication.GetLoad", Callers: rpc.RolePeer}
-	AssignMethod    = &rpc.Method{ID: 305, Name: "replication.Assign", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
-	SurveyMethod    = &rpc.Method{ID: 306, Name: "replication.Survey", Callers: rpc.RolePeer, MaxRequestSize: 512 << 10}
-	ListMethod      = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
-	RebalanceMethod = &rpc.Method{ID: 308, Name: "replication.Rebalance", Callers: rpc.RolePeer}
+	StoreMethod       = &rpc.Method{ID: 300, Name: "replication.Store", Callers: rpc.RolePeer, MaxRequestSize: 8 << 20, Bulk: true}
+	FetchMethod       = &rpc.Method{ID: 301, Name: "replication.Fetch", Callers: rpc.RolePeer, Bulk: true}
+	ConfirmMethod     = &rpc.Method{ID: 302, Name: "replication.Confirm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	CreateMethod      = &rpc.Method{ID: 303, Name: "replication.Create", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	GetLoadMethod     = &rpc.Method{ID: 304, Name: "replication.GetLoad", Callers: rpc.RolePeer}
+	AssignMethod      = &rpc.Method{ID: 305, Name: "replication.Assign", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	SurveyMethod      = &rpc.Method{ID: 306, Name: "replication.Survey", Callers: rpc.RolePeer, MaxRequestSize: 512 << 10}
+	ListMethod        = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
+	RebalanceMethod   = &rpc.Method{ID: 308, Name: "replication.Rebalance", Callers: rpc.RolePeer}
+	FindGarbageMethod = &rpc.Method{ID: 310, Name: "replication.FindGarbage", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
 )
 
 // EncodeHashes concatenates hashes.

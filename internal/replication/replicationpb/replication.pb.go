@@ -730,6 +730,102 @@ func (x *ConfirmResponse) GetAreStored() []bool {
 	return nil
 }
 
+type FindGarbageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // the stamp of the sender's copies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindGarbageRequest) Reset() {
+	*x = FindGarbageRequest{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindGarbageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindGarbageRequest) ProtoMessage() {}
+
+func (x *FindGarbageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindGarbageRequest.ProtoReflect.Descriptor instead.
+func (*FindGarbageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindGarbageRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *FindGarbageRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type FindGarbageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"` // those whose copies the target's last mark proves to be garbage
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindGarbageResponse) Reset() {
+	*x = FindGarbageResponse{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindGarbageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindGarbageResponse) ProtoMessage() {}
+
+func (x *FindGarbageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindGarbageResponse.ProtoReflect.Descriptor instead.
+func (*FindGarbageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FindGarbageResponse) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type CreateRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Buckets          []uint32               `protobuf:"varint,1,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
@@ -740,7 +836,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +848,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +861,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateRequest) GetBuckets() []uint32 {
@@ -805,7 +901,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +913,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +926,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Load) GetContact() *Contact {
@@ -945,7 +1041,7 @@ type AssignRequest struct {
 
 func (x *AssignRequest) Reset() {
 	*x = AssignRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1053,7 @@ func (x *AssignRequest) String() string {
 func (*AssignRequest) ProtoMessage() {}
 
 func (x *AssignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1066,7 @@ func (x *AssignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignRequest.ProtoReflect.Descriptor instead.
 func (*AssignRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AssignRequest) GetTarget() []byte {
@@ -1025,7 +1121,7 @@ type AssignResponse struct {
 
 func (x *AssignResponse) Reset() {
 	*x = AssignResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1133,7 @@ func (x *AssignResponse) String() string {
 func (*AssignResponse) ProtoMessage() {}
 
 func (x *AssignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1146,7 @@ func (x *AssignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignResponse.ProtoReflect.Descriptor instead.
 func (*AssignResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignResponse) GetIsAccepted() bool {
@@ -1083,7 +1179,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1191,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1204,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReply) GetLoad() *Load {
@@ -1176,7 +1272,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1284,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1297,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptLossRequest) GetBuckets() []uint32 {
@@ -1224,7 +1320,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1332,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1345,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SurveyRequest) GetTarget() []byte {
@@ -1303,7 +1399,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1411,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1424,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SurveyResponse) GetStates() []byte {
@@ -1391,7 +1487,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1499,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1512,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRequest) GetPrefix() uint64 {
@@ -1446,7 +1542,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1554,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1567,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListResponse) GetChildDigests() []uint64 {
@@ -1511,7 +1607,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1619,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1632,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RebalanceResponse) GetHasMoved() bool {
@@ -1609,7 +1705,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eis_for_release\x18\x04 \x01(\bR\fisForRelease\"0\n" +
 	"\x0fConfirmResponse\x12\x1d\n" +
 	"\n" +
-	"are_stored\x18\x01 \x03(\bR\tareStored\"X\n" +
+	"are_stored\x18\x01 \x03(\bR\tareStored\"B\n" +
+	"\x12FindGarbageRequest\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"-\n" +
+	"\x13FindGarbageResponse\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"X\n" +
 	"\rCreateRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12-\n" +
 	"\x13only_in_new_cluster\x18\x02 \x01(\bR\x10onlyInNewCluster\"\xa1\x04\n" +
@@ -1699,31 +1800,33 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
-	(*Empty)(nil),             // 0: pumalo.replication.Empty
-	(*Contact)(nil),           // 1: pumalo.replication.Contact
-	(*Block)(nil),             // 2: pumalo.replication.Block
-	(*StoreRequest)(nil),      // 3: pumalo.replication.StoreRequest
-	(*ReceiptRequest)(nil),    // 4: pumalo.replication.ReceiptRequest
-	(*StoreResponse)(nil),     // 5: pumalo.replication.StoreResponse
-	(*FetchRequest)(nil),      // 6: pumalo.replication.FetchRequest
-	(*FetchResponse)(nil),     // 7: pumalo.replication.FetchResponse
-	(*FetchResult)(nil),       // 8: pumalo.replication.FetchResult
-	(*ConfirmRequest)(nil),    // 9: pumalo.replication.ConfirmRequest
-	(*ConfirmResponse)(nil),   // 10: pumalo.replication.ConfirmResponse
-	(*CreateRequest)(nil),     // 11: pumalo.replication.CreateRequest
-	(*Load)(nil),              // 12: pumalo.replication.Load
-	(*AssignRequest)(nil),     // 13: pumalo.replication.AssignRequest
-	(*AssignResponse)(nil),    // 14: pumalo.replication.AssignResponse
-	(*StatusReply)(nil),       // 15: pumalo.replication.StatusReply
-	(*AcceptLossRequest)(nil), // 16: pumalo.replication.AcceptLossRequest
-	(*SurveyRequest)(nil),     // 17: pumalo.replication.SurveyRequest
-	(*SurveyResponse)(nil),    // 18: pumalo.replication.SurveyResponse
-	(*ListRequest)(nil),       // 19: pumalo.replication.ListRequest
-	(*ListResponse)(nil),      // 20: pumalo.replication.ListResponse
-	(*RebalanceResponse)(nil), // 21: pumalo.replication.RebalanceResponse
-	nil,                       // 22: pumalo.replication.SurveyResponse.LastMembersEntry
+	(*Empty)(nil),               // 0: pumalo.replication.Empty
+	(*Contact)(nil),             // 1: pumalo.replication.Contact
+	(*Block)(nil),               // 2: pumalo.replication.Block
+	(*StoreRequest)(nil),        // 3: pumalo.replication.StoreRequest
+	(*ReceiptRequest)(nil),      // 4: pumalo.replication.ReceiptRequest
+	(*StoreResponse)(nil),       // 5: pumalo.replication.StoreResponse
+	(*FetchRequest)(nil),        // 6: pumalo.replication.FetchRequest
+	(*FetchResponse)(nil),       // 7: pumalo.replication.FetchResponse
+	(*FetchResult)(nil),         // 8: pumalo.replication.FetchResult
+	(*ConfirmRequest)(nil),      // 9: pumalo.replication.ConfirmRequest
+	(*ConfirmResponse)(nil),     // 10: pumalo.replication.ConfirmResponse
+	(*FindGarbageRequest)(nil),  // 11: pumalo.replication.FindGarbageRequest
+	(*FindGarbageResponse)(nil), // 12: pumalo.replication.FindGarbageResponse
+	(*CreateRequest)(nil),       // 13: pumalo.replication.CreateRequest
+	(*Load)(nil),                // 14: pumalo.replication.Load
+	(*AssignRequest)(nil),       // 15: pumalo.replication.AssignRequest
+	(*AssignResponse)(nil),      // 16: pumalo.replication.AssignResponse
+	(*StatusReply)(nil),         // 17: pumalo.replication.StatusReply
+	(*AcceptLossRequest)(nil),   // 18: pumalo.replication.AcceptLossRequest
+	(*SurveyRequest)(nil),       // 19: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),      // 20: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),         // 21: pumalo.replication.ListRequest
+	(*ListResponse)(nil),        // 22: pumalo.replication.ListResponse
+	(*RebalanceResponse)(nil),   // 23: pumalo.replication.RebalanceResponse
+	nil,                         // 24: pumalo.replication.SurveyResponse.LastMembersEntry
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
@@ -1733,10 +1836,10 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 4: pumalo.replication.FetchResult.relay:type_name -> pumalo.replication.Contact
 	1,  // 5: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
 	1,  // 6: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	12, // 7: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	12, // 8: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	14, // 7: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	14, // 8: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
 	1,  // 9: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	22, // 10: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	24, // 10: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1757,7 +1860,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,7 +159,7 @@ func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partiti
 		return pointer.Retained{}, err
 	}
 	versions, err := ringpb.UnpackVersions(answer.Versions)
-	return pointer.Retained{Versions: versions, Next: slices.Clone(answer.NextCursor)}, err
+	return pointer.Retained{Versions: versions, PinnedCount: min(int(answer.PinnedCount), len(versions)), Next: slices.Clone(answer.NextCursor)}, err
 }
 
 // ScanIdentities implements pointer.Ring.

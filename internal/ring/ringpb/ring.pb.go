@@ -1868,6 +1868,7 @@ type Answer struct {
 	HasUndecided     bool                   `protobuf:"varint,7,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"`                    // the member does not know whether some transactions are committed; index is then zero
 	UndecidedIndexes []uint32               `protobuf:"varint,8,rep,packed,name=undecided_indexes,json=undecidedIndexes,proto3" json:"undecided_indexes,omitempty"` // ascending; these pointers may be outdated
 	Identities       []byte                 `protobuf:"bytes,9,opt,name=identities,proto3" json:"identities,omitempty"`                                             // packed
+	PinnedCount      uint32                 `protobuf:"varint,14,opt,name=pinned_count,json=pinnedCount,proto3" json:"pinned_count,omitempty"`                      // the first of versions, which records pin
 	Lease            *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1964,6 +1965,13 @@ func (x *Answer) GetIdentities() []byte {
 		return x.Identities
 	}
 	return nil
+}
+
+func (x *Answer) GetPinnedCount() uint32 {
+	if x != nil {
+		return x.PinnedCount
+	}
+	return 0
 }
 
 func (x *Answer) GetLease() *LeaseGrant {
@@ -3090,7 +3098,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xf4\x02\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\x97\x03\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -3103,7 +3111,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x11undecided_indexes\x18\b \x03(\rR\x10undecidedIndexes\x12\x1e\n" +
 	"\n" +
 	"identities\x18\t \x01(\fR\n" +
-	"identities\x12-\n" +
+	"identities\x12!\n" +
+	"\fpinned_count\x18\x0e \x01(\rR\vpinnedCount\x12-\n" +
 	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +

@@ -1689,6 +1689,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.PinnedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Identities) > 0 {
 		i -= len(m.Identities)
 		copy(dAtA[i:], m.Identities)
@@ -3323,6 +3328,9 @@ func (m *Answer) SizeVT() (n int) {
 	l = len(m.Identities)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PinnedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinnedCount))
 	}
 	if m.Lease != nil {
 		l = m.Lease.SizeVT()
@@ -8387,6 +8395,25 @@ func (m *Answer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Identities = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedCount", wireType)
+			}
+			m.PinnedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
@@ -15278,6 +15305,25 @@ func (m *Answer) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Identities = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedCount", wireType)
+			}
+			m.PinnedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)

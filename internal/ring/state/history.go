@@ -137,12 +137,9 @@ func (s *Store) ResolveTime(unixNano int64) (id.CommitIndex, error) {
 
 func formatTime(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
 
-// ScanRetained returns one page of the versions that garbage collection must keep, in packed form. See
+// ScanRetained returns one page of the versions in the retained history, in packed form. See
 // pointer.Ring.ScanRetained. A cursor is the key that the last row of the previous page has in the base.
 func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (versions, nextCursor []byte, err error) {
-	if len(cursor) == 0 && partition < partitionCount {
-		versions = s.listPinnedVersions(partition, partitionCount)
-	}
 	nextCursor, err = s.scanRetainedRows(partition, partitionCount, cursor, func(row historyRow) { versions = append(versions, row.Version[:]...) })
 	return versions, nextCursor, err
 }
@@ -187,7 +184,8 @@ func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte
 	return nextCursor, err
 }
 
-func (s *Store) listPinnedVersions(partition, partitionCount uint32) []byte {
+// ListPinnedVersions returns the versions of a partition that records pin, in packed form.
+func (s *Store) ListPinnedVersions(partition, partitionCount uint32) []byte {
 	s.mutex.Lock()
 	records := s.records.byKey.Clone() // copy on write
 	s.mutex.Unlock()
