@@ -30,6 +30,9 @@ func newAttributes(state openfile.State, inodeNumber uint64) fuse.Attr {
 		allocatedBytes = state.Size
 		accessTime, modifyTime, changeTime = overrideTime(accessTime, state.AccessTime), overrideTime(modifyTime, state.ModifyTime), overrideTime(changeTime, state.ChangeTime)
 	}
+	if state.MayBeMapped {
+		allocatedBytes = max(allocatedBytes, min(state.Size, 1)) // tar does not read a file without blocks.
+	}
 	if root.Kind == version.KindDirectory {
 		attributes.Size = directorySize
 	}

@@ -53,6 +53,16 @@ func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uin
 
 func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
 
+func (workstation) WatchExit(processID uint32) openfile.ExitWatch {
+	return process.WatchExit(processID)
+}
+
+func (workstation) IsFork(processID uint32) bool { return process.IsFork(processID) }
+
+func (workstation) ListSharedMappings(processID uint32) ([]uint64, error) {
+	return process.ListSharedMappings(processID)
+}
+
 func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
 		return matches(decodeOpenFlags(descriptor.Flags), descriptor.Offset)

@@ -29,8 +29,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if !h.isWritable() && f.findLock(lockOwner{id: lockOwnerID}) == nil {
 		return logErr
 	}
+	isMapper := h.isClosedByMapper(caller)
 	if isExclusive, unlock := f.group.editMu.lockOrShare(); !isExclusive {
-		isBystander, failure := h.isBystander(caller.ProcessID, lockOwnerID), h.failure
+		isBystander, failure := !isMapper && h.isBystander(caller.ProcessID, lockOwnerID), h.failure
 		if unlock(); isBystander {
 			return cmp.Or(failure, logErr)
 		}
@@ -45,6 +46,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if h.changes != nil && (hasWritten || (isOpener && len(h.changes.writerIDs) == 0)) {
 		acknowledged = appendMissing(acknowledged, h.changes)
 	}
+	if isMapper && f.findMappedChanges() != nil {
+		acknowledged = appendMissing(acknowledged, f.findMappedChanges())
+	}
 	if lock != nil {
 		acknowledged = appendMissing(acknowledged, f.findWrittenChanges(caller.ProcessID)...)
 	}
@@ -56,6 +60,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	h.wasClosed = true
 	t.mu.Unlock()
 
+	if h.wasOpenerKilled = h.wasOpenerKilled || (isKilled && isOpener); isMapper && !isKilled {
+		h.claimMappedChanges()
+	}
 	if hasWritten && !isKilled {
 		acknowledged = f.addEarlierTruncations(acknowledged, caller.ProcessID)
 	}
@@ -65,13 +72,13 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	}
 	for _, changes := range acknowledged {
 		if isKilled {
-			f.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil)
+			h.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil)
 		} else {
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
 	}
 	if isOpener && h.changes != nil && h.changes.isAbandoned {
-		err = cmp.Or(err, errWriterKilled)
+		err = cmp.Or(err, f.saveUnlessAbandoned(ctx, h.changes))
 	} else if isOpener || hasWritten {
 		if h.closeCreated(ctx, caller); h.isFailureUnlisted && h.changes == nil { // The release lists a file with writes.
 			unsaved := unsavedContent{handle: h, author: author{h.opener, h.credentials}, reason: getReason(h.failure)}
@@ -142,7 +149,7 @@ func (f *File) addEarlierTruncations(sets []*changeSet, processID uint32) []*cha
 }
 
 // findJointChanges returns the sets that the process acknowledges through the handle although it may not have written
-// them: the kernel does not say who wrote to a mapping, and processes that share a lock rely on each other's syncs.
+// them: the connections of a database, which share a record lock, rely on each other's syncs.
 func (h *Handle) findJointChanges(processID uint32) (joint []*changeSet) {
 	if !h.isReadWrite() || len(h.file.changeSets) == 0 {
 		return nil
@@ -155,31 +162,36 @@ func (h *Handle) findJointChanges(processID uint32) (joint []*changeSet) {
 	}
 	t.mu.Unlock()
 	for _, changes := range h.file.changeSets {
-		// A child's execve closes what it has inherited, and writes back the parent's pages as it does.
-		mayHaveMapped := processID == h.opener.id && (changes == h.changes || changes.author.credentials.UID == h.credentials.UID)
-		if (changes.hasMappedWrites && mayHaveMapped) || changes.isSharedThrough(lockedFiles) {
+		if changes.isSharedThrough(lockedFiles) {
 			joint = append(joint, changes)
 		}
 	}
 	return joint
 }
 
-// hasOtherOwner reports whether a process other than processID can still acknowledge changes through a handle of its own.
-func (f *File) hasOtherOwner(changes *changeSet, processID uint32) bool {
-	return slices.ContainsFunc(f.getHandles(), func(other *Handle) bool {
-		return other.opener.id != processID && other != changes.handle && (other.changes == changes || slices.Contains(other.findJointChanges(other.opener.id), changes))
+// hasOtherOwner reports whether a process other than processID can still acknowledge changes through a handle other than h.
+func (h *Handle) hasOtherOwner(changes *changeSet, processID uint32) bool {
+	return slices.ContainsFunc(h.file.getHandles(), func(other *Handle) bool {
+		return other.opener.id != processID && other != h && !other.wasOpenerKilled && (other.changes == changes ||
+			(changes.hasMappedWrites && other.mayBeLiveMapper()) || slices.Contains(other.findJointChanges(other.opener.id), changes))
 	})
 }
 
-// recordWriterDeath keeps changes from being published, unless another process continues them. The next holder of a
-// lock must not see them.
-func (f *File) recordWriterDeath(ctx context.Context, changes *changeSet, processID uint32, heldLock bool) {
+// recordWriterDeath keeps changes from being published, unless another process has written beside the dead one or continues
+// after it. One that only wrote before it, as a shell prints a header, has left the rest to it. The next holder of a lock
+// must not see the changes.
+func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, processID uint32, heldLock bool) {
+	f, dead, isContinued := h.file, changes.liveWriters[processID], false
+	delete(changes.liveWriters, processID)
+	for _, live := range changes.liveWriters {
+		isContinued = isContinued || live.last > dead.first
+	}
 	switch {
-	case f.hasOtherOwner(changes, processID):
+	case isContinued, h.hasOtherOwner(changes, processID):
 	case heldLock:
 		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 	default:
-		changes.isAbandoned = true
+		changes.isAbandoned, changes.liveWriters = true, nil
 		f.updateView(tree.Node{}, f.isDiverged())
 	}
 }
@@ -188,7 +200,7 @@ func (f *File) saveUnlessAbandoned(ctx context.Context, changes *changeSet) erro
 	switch {
 	case !slices.Contains(f.changeSets, changes):
 		return nil // The save of another set has failed this one, which its handles report.
-	case changes.isAbandoned:
+	case changes.isAbandoned && !changes.handle.isDiscardingWrites():
 		return errWriterKilled
 	}
 	return f.saveChanges(ctx, changes)
@@ -208,9 +220,10 @@ func (f *File) acknowledgeAppends(ctx context.Context) error {
 	return err
 }
 
-// saveOwnWrites publishes the pending appends, the sets that processID has written to, and the given ones.
+// saveOwnWrites publishes the pending appends, the sets that processID has or may have written to, and the given ones.
 func (f *File) saveOwnWrites(ctx context.Context, processID uint32, others ...*changeSet) error {
 	err := f.acknowledgeAppends(ctx)
+	others = append(others, f.claimMappedChanges(func(opener *process) bool { return opener.id == processID }))
 	for _, changes := range f.addEarlierTruncations(append(f.findWrittenChanges(processID), others...), processID) {
 		err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 	}
@@ -222,7 +235,11 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 	f := h.file
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
-	err := f.saveOwnWrites(ctx, caller.ProcessID, append(h.findJointChanges(h.opener.id), h.changes)...)
+	synced := append(h.findJointChanges(h.opener.id), h.changes)
+	if h.isReadWrite() {
+		synced = append(synced, h.claimMappedChanges())
+	}
+	err := f.saveOwnWrites(ctx, caller.ProcessID, synced...)
 	h.acknowledgeCreate(ctx)
 	return cmp.Or(h.failure, err, f.group.commitEmptyLocked(ctx))
 }
@@ -265,25 +282,32 @@ func (h *Handle) releaseLocked(ctx context.Context) (err error) {
 			err = f.failAppends(ctx, err, tree.Node{})
 		}
 	}
-	if changes := h.changes; changes != nil && !h.transferChanges() {
-		switch {
-		case changes.isAbandoned, changes.hasMappedWrites && f.table.System.WasKilled(h.opener.id) && !h.isWALFile(nil):
-			f.abandonChanges(ctx, changes, namespace.ConflictKilled)
-		case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
-			f.dropChanges(changes)
-		case h.failure != nil:
-			_ = f.failChanges(ctx, changes, h.failure, tree.Node{}) // The handle has reported its failure.
-		default:
-			// What is left came through a mapping, or is a truncation whose last close was not recognized.
-			if err = cmp.Or(f.saveChanges(ctx, changes), err); h.changes != nil {
-				f.dropChanges(changes) // They are superseded, or the file was removed meanwhile.
-			}
-		}
+	if changes := h.changes; changes != nil && !changes.hasMappedWrites && !h.transferChanges() {
+		err = cmp.Or(h.releaseChanges(ctx, changes), err)
 	}
+	err = cmp.Or(h.releaseMappedChanges(ctx), err)
 	err = cmp.Or(err, h.releaseCreated(ctx))
 	for _, lock := range h.findAssignedLocks() {
 		if endErr := f.endLock(ctx, lock); errkind.Of(endErr) != errkind.LockLost {
 			err = cmp.Or(err, endErr)
+		}
+	}
+	return err
+}
+
+// releaseChanges saves, lists or drops a set that no other handle takes over.
+func (h *Handle) releaseChanges(ctx context.Context, changes *changeSet) (err error) {
+	switch f := h.file; {
+	case changes.isAbandoned:
+		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
+	case h.isDiscardingWrites(), !h.hadDescriptor && changes.isOnlyTruncation() && len(changes.writerIDs) == 0:
+		f.dropChanges(changes)
+	case h.failure != nil:
+		_ = f.failChanges(ctx, changes, h.failure, tree.Node{}) // The handle has reported its failure.
+	default:
+		// What is left came through a mapping, or is a truncation whose last close was not recognized.
+		if err = f.saveChanges(ctx, changes); slices.Contains(f.changeSets, changes) {
+			f.dropChanges(changes) // They are superseded, or the file was removed meanwhile.
 		}
 	}
 	return err
@@ -302,9 +326,26 @@ func (h *Handle) transferChanges() bool {
 	return false
 }
 
+func (t *Table) listOpenFiles(identity id.Identity) []*File {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if group := t.groups[identity]; group != nil {
+		return slices.DeleteFunc(slices.Clone(group.files), func(file *File) bool { return file.openState == nil })
+	}
+	return nil
+}
+
 // savePlacedFile publishes the writes to a file that writer is about to rename or link, if they are its own or those of
 // an ancestor. Other workstations would otherwise see the new name with the old content. check tests that call first.
 func (t *Table) savePlacedFile(ctx context.Context, writer *process, identity id.Identity, check func() error) error {
+	isMapper := func(opener *process) bool {
+		return opener.bases.owner.uid == writer.bases.owner.uid && writer.isOrDescendsFrom(opener)
+	}
+	for _, file := range t.listOpenFiles(identity) {
+		if file.hasHandle(func(handle *Handle) bool { return handle.isReadWrite() && isMapper(handle.opener) }) {
+			file.writeBackPages(0)
+		}
+	}
 	t.mu.Lock()
 	group := t.groups[identity]
 	isUnsaved := group != nil && slices.ContainsFunc(group.files, func(file *File) bool { return file.openState != nil && file.state.HasUnsavedContent })
@@ -333,7 +374,7 @@ func (t *Table) savePlacedFile(ctx context.Context, writer *process, identity id
 				return err
 			}
 		}
-		if err := file.saveOwnWrites(ctx, writer.id, sets...); err != nil {
+		if err := file.saveOwnWrites(ctx, writer.id, append(sets, file.claimMappedChanges(isMapper))...); err != nil {
 			return err
 		}
 	}

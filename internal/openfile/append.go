@@ -65,7 +65,9 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	}
 	f, writer := h.file, h.beginWrite(caller)
 	actualOffset, err := h.write(ctx, writer, data, offset, mode)
-	f.group.editMu.Unlock()
+	if f.group.editMu.Unlock(); err == nil && isVoidJournalHeader(data, offset) {
+		err = h.saveSQLiteCommit(ctx, writer)
+	}
 	switch {
 	case h.Caching == BypassPages:
 		f.invalidateReaderPages(min(offset, actualOffset))
@@ -141,13 +143,16 @@ func (h *Handle) isLive(writer *process) bool {
 // Truncate sets the size of the file.
 func (h *Handle) Truncate(ctx context.Context, caller Caller, size int64) error {
 	writer := h.beginWrite(caller)
-	defer h.file.group.editMu.Unlock()
 	change := newTruncation(ctx, size)
 	change.writer = writer
-	if err := h.modify(ctx, change); err != nil || size > 0 || !h.isLive(writer) {
-		return err
+	err := h.modify(ctx, change)
+	if err == nil && size == 0 && h.isLive(writer) {
+		err = h.file.restartLog(ctx, h)
 	}
-	return h.file.restartLog(ctx, h)
+	if h.file.group.editMu.Unlock(); err == nil && size == 0 {
+		err = h.saveSQLiteCommit(ctx, writer)
+	}
+	return err
 }
 
 // truncateAtOpen is not a write, so that the opener's close of a duplicate does not publish it.

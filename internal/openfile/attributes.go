@@ -64,6 +64,9 @@ func (t *Table) observe(node tree.Node) {
 // SetAttributes is EditAttributes for mode, owner and times. Times that a writer sets on its unsaved writes commit with
 // them, so that no version pairs the old content with the new modification time.
 func (f *File) SetAttributes(ctx context.Context, caller Caller, attributes namespace.Attributes) (State, error) {
+	if attributes.ModifyTime != nil {
+		f.writeBackPages(0) // They would set the time again.
+	}
 	state, _, err := f.GetState(ctx)
 	if err == nil && state.HasUnsavedContent {
 		attributes, err = f.deferAttributes(ctx, caller, attributes)

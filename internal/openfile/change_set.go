@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -17,11 +18,14 @@ import (
 
 // changeSet is the unsaved writes of one handle, or of the handles of processes that coordinate through locks.
 type changeSet struct {
-	// handle made the first write, and author the last.
+	// handle made the first write, and author the last. Mapped writes may be in a set that is not their handle's own.
 	handle *Handle
 	author author
 	// writerIDs are the processes that have written. A truncation by open is not a write.
 	writerIDs []uint32
+	// liveWriters has the first and the last write of those that are not known to be dead, out of writeCount.
+	liveWriters map[uint32]writeSpan
+	writeCount  int
 	// base is the content that the changes replace.
 	base namespace.Base
 	// guards are the locks that the writers held as they wrote.
@@ -58,6 +62,17 @@ type changeSet struct {
 	ignoresBase bool
 	// isSuperseded reports a mere truncation that a later save of the same user has made pointless.
 	isSuperseded bool
+}
+
+type writeSpan struct{ first, last int }
+
+func (c *changeSet) recordWriter(processID uint32) {
+	if c.liveWriters == nil {
+		c.liveWriters = map[uint32]writeSpan{}
+	}
+	c.writeCount++
+	c.writerIDs = appendMissing(c.writerIDs, processID)
+	c.liveWriters[processID] = writeSpan{cmp.Or(c.liveWriters[processID].first, c.writeCount), c.writeCount}
 }
 
 // isWhole reports that the changes replace every byte of the file.
@@ -189,6 +204,34 @@ func (f *File) flushView(ctx context.Context) (version.Content, error) {
 	}
 	content, err := f.editor.Flush(ctx)
 	return content, tree.ClassifyBlockError(err)
+}
+
+// rebuildEditor makes the view node, with the change sets and the pending appends.
+func (f *File) rebuildEditor(ctx context.Context, node tree.Node) (err error) {
+	if len(f.changeSets) == 0 {
+		f.discardEditor()
+		return nil
+	}
+	rebuilt := f.newEditor(node.Root.Content)
+	for _, changes := range f.changeSets {
+		var source version.Content
+		if source, err = f.flushChanges(ctx, changes); err == nil {
+			err = changes.applyTo(ctx, rebuilt, source)
+		}
+		if err != nil {
+			break
+		}
+	}
+	if err == nil && f.appends != nil {
+		err = tree.ClassifyBlockError(rebuilt.WriteAt(ctx, f.appends.data, rebuilt.Size()))
+	}
+	if err != nil {
+		rebuilt.Close()
+		return err
+	}
+	f.editor.Close()
+	f.editor = rebuilt
+	return nil
 }
 
 // flushChanges returns content that has the written bytes of changes.

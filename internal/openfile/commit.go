@@ -90,9 +90,19 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 			if handle.isReplacing() && (handle == s.handle || isContinued) {
 				handle.ownVersion = saved
 			}
-			if changes := handle.changes; changes != nil && changes.base == previous && isOwn(handle) && (file == f || !changes.isStrict) {
+		}
+		for _, changes := range file.changeSets {
+			if changes.base != previous || (file != f && changes.isStrict) {
+				continue
+			}
+			if slices.ContainsFunc(file.handles, func(handle *Handle) bool { return handle.changes == changes && isOwn(handle) }) {
 				changes.base = next
 				changes.isSuperseded = changes.isSuperseded || (file != f && changes.isOnlyTruncation() && s.isReplacing())
+			} else if changes.hasMappedWrites && changes.isStrict && len(changes.writerIDs) == 0 {
+				// The mapping shows the save. What its handle writes from now on is checked against that handle's base.
+				if changes.base = next; changes.handle.changes == changes {
+					changes.handle.changes = nil
+				}
 			}
 		}
 	}
@@ -204,7 +214,7 @@ func (f *File) isRangeUnchanged(ctx context.Context, previous, current version.C
 // findTarget returns the version to which changes apply, once checkChanges has passed. A handle that replaces the file
 // continues its own content, so that no other save of the same user is mixed into it.
 func (c *changeSet) findTarget(current tree.Node) tree.Node {
-	if own := c.handle.ownVersion; own.Exists() && c.base == namespace.GetBase(current) {
+	if own := c.handle.ownVersion; !c.isStrict && own.Exists() && c.base == namespace.GetBase(current) {
 		return own
 	}
 	return current
@@ -244,10 +254,12 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, source ver
 	f.updateView(saved, !follows)
 }
 
-// dropChanges forgets changes. The view keeps their bytes.
+// dropChanges forgets changes. The view keeps their bytes, unless they are a killed writer's and others may map the File.
 func (f *File) dropChanges(changes *changeSet) {
 	f.removeChangeSet(changes)
-	f.updateView(tree.Node{}, true)
+	if !changes.isAbandoned || f.isDiverged() || !changes.handle.hasOtherMapper() || f.restoreView() != nil {
+		f.updateView(tree.Node{}, true)
+	}
 }
 
 // findWriterLocks returns the locks that the writers of changes hold on this File.
@@ -255,7 +267,7 @@ func (f *File) findWriterLocks(changes *changeSet) (locks []*heldLock) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	for _, lock := range f.group.locks {
-		if lock.handle.file == f && (lock.handle.changes == changes || slices.Contains(changes.writerIDs, lock.locker.id)) {
+		if lock.handle.file == f && (changes.hasMappedWrites || lock.handle.changes == changes || slices.Contains(changes.writerIDs, lock.locker.id)) {
 			locks = append(locks, lock)
 		}
 	}

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -171,6 +172,30 @@ func (k *fakeKernel) WasKilled(threadID uint32) bool {
 	defer k.mu.Unlock()
 	found := k.processes[threadID-threadID%threadsPerProcess]
 	return found != nil && found.isKilled
+}
+
+func (k *fakeKernel) WatchExit(processID uint32) ExitWatch {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return cmp.Or(k.processes[processID], new(fakeProcess))
+}
+
+func (p *fakeProcess) WasKilled() bool { return p.isKilled }
+
+func (*fakeProcess) Close() {}
+
+// IsFork is false, because every child starts a program.
+func (*fakeKernel) IsFork(uint32) bool { return false }
+
+func (k *fakeKernel) ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, d := range cmp.Or(k.processes[processID], new(fakeProcess)).descriptors {
+		if slices.Contains(d.inode.mappings, d) {
+			inodeNumbers = append(inodeNumbers, d.inode.state.InodeNumber)
+		}
+	}
+	return inodeNumbers, nil
 }
 
 func (k *fakeKernel) holdsDescriptor(processID uint32, inodeNumber uint64, matches func(*description) bool) bool {

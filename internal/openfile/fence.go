@@ -82,7 +82,7 @@ func getLockedFiles(locks []*heldLock, excluded id.Identity) (files []id.Identit
 }
 
 // findGuards records a write of writer to the range affected, and returns the locks that guard it. Unless the range is in an
-// exclusive one, it also returns the other files that writer itself has locked.
+// exclusive one, it also returns the other files on which writer itself has record locks, as a database connection does.
 func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*heldLock, sharedLocks []id.Identity) {
 	f := h.file
 	f.table.mu.Lock()
@@ -96,7 +96,8 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 	}) {
 		return guards, nil
 	}
-	return guards, getLockedFiles(writer.locks, f.GetIdentity())
+	recordLocks := slices.DeleteFunc(slices.Clone(writer.locks), func(lock *heldLock) bool { return lock.owner.isFlock })
+	return guards, getLockedFiles(recordLocks, f.GetIdentity())
 }
 
 // findLockSession returns the session on which a change of p is conditional, or nil. guards are the locks that were held

@@ -41,7 +41,8 @@ const (
 	viewClean viewState = iota
 	// viewEdited is the version with the unsaved changes of the File's handles.
 	viewEdited
-	// viewAbandoned is viewEdited, with changes of a killed process that no other has continued yet.
+	// viewAbandoned is viewEdited, with changes of a killed process that no other has continued yet. A File
+	// that others may map stays viewEdited instead, because its view will be restored.
 	viewAbandoned
 	// viewDiverged has bytes that no save will publish, or lacks bytes that its own save was merged with. It stays for
 	// its open handles, until a lock moves it.
@@ -95,6 +96,8 @@ type openState struct {
 	view    viewState
 	// statCount counts the attribute requests that no read has caused.
 	statCount int
+	// wasMapped reports that the kernel has written back a page of a mapping.
+	wasMapped bool
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
 
@@ -123,6 +126,8 @@ type State struct {
 	IsUnlinked bool
 	// RemovalIndex, if not zero, is a commit index at which a lock has found the file without a name.
 	RemovalIndex id.CommitIndex
+	// MayBeMapped reports that the kernel may have written pages that it has not sent yet.
+	MayBeMapped bool
 	// ChecksEachRead asks for a call of Handle.PrepareRead before each read, also one from the page cache.
 	ChecksEachRead bool
 }
@@ -154,6 +159,7 @@ func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, 
 	node, inodeNumber := tree.Node{Identity: f.GetIdentity(), Pointer: f.pointer}, f.inodeNumber
 	if isOpen = f.openState != nil; isOpen {
 		state = f.state
+		state.MayBeMapped = f.hasHandleLocked((*Handle).isReadWrite)
 		state.ChecksEachRead = (f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
 	}
 	f.table.mu.Unlock()
@@ -241,7 +247,7 @@ func (f *File) updateView(node tree.Node, isDiverged bool) {
 		f.view, editedSize = viewClean, state.Node.Root.Content.Size+int64(f.appends.getLength())
 	case isDiverged:
 		f.view = viewDiverged
-	case slices.ContainsFunc(f.changeSets, func(changes *changeSet) bool { return changes.isAbandoned }):
+	case slices.ContainsFunc(f.changeSets, func(changes *changeSet) bool { return changes.isAbandoned && !changes.handle.hasOtherMapperLocked() }):
 		f.view = viewAbandoned
 	default:
 		f.view = viewEdited

@@ -89,6 +89,9 @@ type Handle struct {
 	// hadDescriptor reports any close. The kernel releases the handle without one if its opener is killed during the open.
 	hadDescriptor bool
 	changes       *changeSet
+	// wasOpenerKilled reports a death by a signal. openerExit is set once mapped writes may outlast the opener.
+	wasOpenerKilled bool
+	openerExit      ExitWatch
 	// hasTruncatedToZero reports that the handle has begun a save of the whole file by ftruncate.
 	hasTruncatedToZero bool
 	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change.
@@ -193,6 +196,7 @@ func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int
 // Seek returns the offset of the next data or hole at or after offset, which is inside the file.
 func (h *Handle) Seek(ctx context.Context, offset int64, findHole bool) (int64, error) {
 	f := h.file
+	f.writeBackPages(offset)
 	unlock := f.lockForReading(ctx)
 	defer unlock()
 	if f.appends != nil { // A file system may report a hole as data.
@@ -211,7 +215,11 @@ func (h *Handle) Seek(ctx context.Context, offset int64, findHole bool) (int64, 
 // remove takes the handle from its File, and closes that if it has no other. The caller holds editMu.
 func (h *Handle) remove() {
 	f, t := h.file, h.file.table
+	if h.openerExit != nil {
+		h.openerExit.Close()
+	}
 	t.mu.Lock()
+	delete(h.opener.readWriteHandles, h)
 	if h.isReleased = true; h.released != nil {
 		close(h.released)
 	}

@@ -51,6 +51,10 @@ func (*passiveWorkstation) CanMapDirectHandles() bool                   { return
 func (*passiveWorkstation) WasKilled(uint32) bool                       { return false }
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }
 
+func (*passiveWorkstation) WatchExit(uint32) ExitWatch                  { return new(fakeProcess) }
+func (*passiveWorkstation) IsFork(uint32) bool                          { return false }
+func (*passiveWorkstation) ListSharedMappings(uint32) ([]uint64, error) { return nil, nil }
+
 func (*passiveWorkstation) HoldsDescriptor(uint32, uint64, func(Intent, int64) bool) bool {
 	return false
 }

@@ -84,6 +84,8 @@ type writeRecord struct {
 
 	time time.Time
 	step int
+	// claimant has acknowledged a mapped write, and counts as its author because the kernel names none.
+	claimant *fakeProcess
 
 	// isUnacknowledged reports that the call which published the write failed with an unknown outcome.
 	hasFailed, isSuperseded, isUnacknowledged bool
@@ -124,9 +126,12 @@ type descriptionRecord struct {
 	ownLocks []*lockRecord
 	// isReplacing reports a truncation to zero, after which a save publishes only the description's own content.
 	isReplacing bool
+	// hasMissedSave reports a save through another inode since the open.
+	hasMissedSave bool
 	// hasRival reports that another such description has been saved since the open.
-	hasRival       bool
-	lastChangeStep int
+	hasRival                        bool
+	lastChangeStep                  int
+	firstWriteSteps, lastWriteSteps map[*fakeProcess]int
 
 	// readPages must all be of one version, from firstVersion on. That has at most maxSize pages.
 	readPages             map[int]writeID
@@ -202,7 +207,7 @@ func (o *oracle) checkStep(s *step) {
 	switch kind := errkind.Of(s.err); {
 	case kind == errkind.None, kind == errkind.NotFound, kind == errkind.Exists, kind == errkind.AccessDenied, kind == errkind.WouldBlock:
 	case kind == errkind.Stale && d != nil && !d.intent.Writes: // A read or a lock fails rather than mix two versions.
-	case o.forbidsRefusals:
+	case o.forbidsRefusals && !o.hasOutdatedMapping():
 		o.reportViolation("refusal", "%v", s.err)
 	case !o.hasFaults && kind != errkind.Stale && !strings.Contains(s.err.Error(), "its save failed"):
 		o.reportViolation("unexpected error", "%v", s.err)
@@ -280,7 +285,7 @@ func (o *oracle) findUnreadWrites(p *fakeProcess, name string) (unread []writeID
 		return nil
 	}
 	for _, write := range entry.file.getPages() {
-		if !known.writes[write] && p.isSomeoneElse(cmp.Or(entry.placers[write], o.writes[write].description.opener), name) {
+		if !known.writes[write] && !o.writes[write].isClaimedFor(p, name) && p.isSomeoneElse(cmp.Or(entry.placers[write], o.writes[write].description.opener), name) {
 			unread = append(unread, write)
 		}
 	}
@@ -298,6 +303,7 @@ func (o *oracle) addDescription(opener *fakeProcess, opened *description, name s
 	d := &descriptionRecord{
 		description: opened, file: o.getFile(opened.inode.file.GetIdentity()), name: name, opener: opener, openStep: o.stepIndex,
 		unreadWrites: o.findUnreadWrites(opener, name), hasReadName: o.getKnowledge(opener).names[name],
+		firstWriteSteps: map[*fakeProcess]int{}, lastWriteSteps: map[*fakeProcess]int{},
 	}
 	d.resetReads()
 	for _, other := range o.descriptions {
@@ -349,6 +355,7 @@ func (o *oracle) recordChange(p *fakeProcess, d *descriptionRecord) {
 			d.ownLocks = appendMissing(d.ownLocks, held)
 		}
 	}
+	d.firstWriteSteps[p], d.lastWriteSteps[p] = cmp.Or(d.firstWriteSteps[p], o.stepIndex), o.stepIndex
 	d.lockedFiles = appendMissing(d.lockedFiles, o.findOtherLockedFiles(p, d.file)...)
 }
 
@@ -377,6 +384,11 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 func (o *oracle) recordWriteback(write writeID, through *description) {
 	record, d := o.writes[write], o.descriptions[through]
 	o.extendTrace(" (writeback of w%d through #%d)", write, d.id)
+	for _, held := range o.locks {
+		if o.mayMap(held.holder, d) && (held.lock.Type == filelock.Exclusive || held.description.file == d.file) {
+			d.ownLocks = appendMissing(d.ownLocks, held)
+		}
+	}
 	// The peer learns of the write only now.
 	o.supersedeWrites(record.writer, d, func(earlier *writeRecord) bool {
 		return earlier.index == record.index && earlier.description.inode != d.inode
@@ -405,7 +417,22 @@ func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
 			return
 		}
 	}
+	// A process that wrote while the killed one was a writer too has not left the file to it.
+	if firstStep, hasWritten := d.firstWriteSteps[killed]; hasWritten {
+		for live, lastStep := range d.lastWriteSteps {
+			if live != killed && !live.isKilled && lastStep > firstStep {
+				return
+			}
+		}
+	}
 	d.isAbandoned = d.isAbandoned || (isWriter && (d.hasTruncation || o.hasUnsavedWrites(d)))
+}
+
+// hasOutdatedMapping reports an unpublished mapped write to an inode that has missed a save. Its page would undo that save.
+func (o *oracle) hasOutdatedMapping() bool {
+	return slices.ContainsFunc(o.writes[1:], func(write *writeRecord) bool {
+		return write.isMapped && write.publicationStep == 0 && write.description.hasMissedSave
+	})
 }
 
 func (o *oracle) hasUnsavedWrites(d *descriptionRecord) bool {
@@ -434,7 +461,7 @@ func (o *oracle) recordSessionLoss(k *fakeKernel) {
 
 func (o *oracle) findOtherLockedFiles(p *fakeProcess, excluded *fileRecord) (files []*fileRecord) {
 	for _, held := range o.locks {
-		if held.holder == p && held.description.file != excluded {
+		if held.holder == p && !held.lock.IsFlock && held.description.file != excluded {
 			files = append(files, held.description.file)
 		}
 	}
@@ -613,8 +640,20 @@ func (o *oracle) checkDisplacedWrites(p *fakeProcess, name string, saved []write
 // sharesChanges reports whether p, through own, takes part in the changes of d although it may not have written them.
 func (o *oracle) sharesChanges(p *fakeProcess, own, d *descriptionRecord) bool {
 	lockedFiles := slices.Concat(own.lockedFiles, o.findOtherLockedFiles(p, d.file), o.findOtherLockedFiles(own.opener, d.file))
-	return own.inode == d.inode && ((d.hasMappedWrites && own.intent.Reads && own.opener.isSameUser(d.opener)) ||
+	return own.inode == d.inode && ((d.hasMappedWrites && (own.isReadWrite() || o.mayMap(p, d))) ||
 		slices.ContainsFunc(lockedFiles, func(file *fileRecord) bool { return slices.Contains(d.lockedFiles, file) }))
+}
+
+func (d *description) isReadWrite() bool { return d.intent.Reads && d.intent.Writes }
+
+// mayMap reports whether p or an ancestor has opened the inode of d so that it can write to a mapping.
+func (o *oracle) mayMap(p *fakeProcess, d *descriptionRecord) bool {
+	for _, other := range o.descriptions {
+		if other.inode == d.inode && other.isReadWrite() && p.isOrDescendsFrom(other.opener) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAcknowledgedBy reports whether s may publish the changes of d.
@@ -624,7 +663,7 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 		return false
 	}
 	if s.kind == stepPlace {
-		return errkind.Of(s.err) != errkind.AccessDenied && errkind.Of(s.err) != errkind.Exists && (p.isOrDescendsFrom(d.opener) || slices.ContainsFunc(d.writers, p.isOrDescendsFrom))
+		return errkind.Of(s.err) != errkind.AccessDenied && errkind.Of(s.err) != errkind.Exists && (p.isOrDescendsFrom(d.opener) || slices.ContainsFunc(d.writers, p.isOrDescendsFrom) || (d.hasMappedWrites && o.mayMap(p, d)))
 	}
 	if own != nil && slices.ContainsFunc(d.ownLocks, func(held *lockRecord) bool { return o.mayEndLock(s, held) }) {
 		return true
@@ -698,6 +737,11 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 		}
 		if !slices.Contains(previous, write) {
 			o.checkPublishedWrite(write, index, savers)
+			if own := o.descriptions[s.description]; record.isMapped && own != nil {
+				record.claimant = own.opener
+			} else if record.isMapped {
+				record.claimant = s.process
+			}
 			record.isUnacknowledged = errkind.Of(s.err) == errkind.OutcomeUnknown
 		}
 	}
@@ -722,6 +766,9 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 		}
 	}
 	for _, d := range o.descriptions {
+		if own := o.descriptions[s.description]; d.file == file && (own == nil || own.inode != d.inode || d.hasRival) {
+			d.hasMissedSave = true
+		}
 		d.hasRival = d.hasRival || (d.file == file && slices.ContainsFunc(savers, func(saver *descriptionRecord) bool { return saver != d && saver.isReplacing }))
 	}
 	for _, reader := range o.descriptions {
@@ -768,13 +815,17 @@ func (o *oracle) checkPublishedWrite(write writeID, index int, savers []*descrip
 // mayOverwrite reports whether a save through d may remove write without listing it.
 func (o *oracle) mayOverwrite(d *descriptionRecord, write writeID) bool {
 	record := o.writes[write]
-	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool { return o.getKnowledge(p).writes[write] }) || record.description == d {
+	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool { return o.getKnowledge(p).writes[write] }) || record.description == d || record.isClaimedFor(d.opener, d.name) {
 		return true
 	}
 	if record.publicationStep > d.openStep && (d.hasReadName || !d.intent.Truncates) {
 		return !d.opener.isSomeoneElse(record.description.opener, d.name)
 	}
 	return !slices.Contains(d.unreadWrites, write)
+}
+
+func (r *writeRecord) isClaimedFor(p *fakeProcess, name string) bool {
+	return r.claimant != nil && !p.isSomeoneElse(r.claimant, name)
 }
 
 // needsAccounting is false for a write that a local disk would not have kept either.
@@ -785,7 +836,10 @@ func (r *writeRecord) needsAccounting() bool {
 // checkAcknowledgement requires that the writes of p through d are published.
 func (o *oracle) checkAcknowledgement(p *fakeProcess, d *descriptionRecord) {
 	for write, record := range o.writes {
-		if write != 0 && record.description == d && record.writer == p && !record.isDirty && record.needsAccounting() {
+		if write == 0 || record.writer != p || !record.needsAccounting() {
+			continue
+		}
+		if record.description == d || (record.isMapped && record.step > d.openStep && d.isReadWrite() && record.description.inode == d.inode) {
 			o.reportViolation("lost write", "w%d is acknowledged and not published", write)
 		}
 	}
@@ -823,7 +877,7 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 		for _, write := range pages {
 			listed[write] = true
 		}
-		if o.forbidsRefusals {
+		if o.forbidsRefusals && !o.hasOutdatedMapping() {
 			o.reportViolation("conflict", "%s %v is listed as %s", conflict.Path, pages, conflict.Reason)
 		}
 	}

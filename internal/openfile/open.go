@@ -204,6 +204,7 @@ func (o *opening) attachHandle(ctx context.Context) (cache cacheState, isOnlyHan
 			}
 			cache, isOnlyHandle, isAttached = f.cache, len(f.handles) == 0, true
 			f.handles, f.cache, f.isReserved = append(f.handles, o.Handle), cacheCurrent, false
+			o.opener.addHandleLocked(o.Handle)
 			o.isDiscarding = f.state.IsUnlinked
 			if o.intent.Truncates {
 				f.group.moveToEndLocked(f)

@@ -71,7 +71,7 @@ func (c *changeSet) mustFollow(s save, saved tree.Node) bool {
 	case c.isSuperseded, c.base != next && !s.author.actsForLocked(h.opener, h.credentials.UID, s.handle.rule):
 		return false
 	case !c.isWhole():
-		return !h.ownVersion.Exists() || namespace.GetBase(h.ownVersion) == next
+		return c.isStrict || !h.ownVersion.Exists() || namespace.GetBase(h.ownVersion) == next
 	case !s.isReplacing():
 		return true
 	}

@@ -32,6 +32,8 @@ type process struct {
 	bases baseTable
 	// locks are those that the process took, or that were taken through a handle that it opened.
 	locks []*heldLock
+	// readWriteHandles are those that the process has opened, which it or its children may have mapped.
+	readWriteHandles map[*Handle]struct{}
 	// orphanedLocks were held when an earlier run of the peer ended.
 	orphanedLocks []id.Identity
 
@@ -130,6 +132,16 @@ func (t *Table) loadProcess(processID uint32) *process {
 	}
 	known.parentID, known.checkTime = parentID, now
 	return known
+}
+
+func (p *process) addHandleLocked(handle *Handle) {
+	if !handle.isReadWrite() {
+		return
+	}
+	if p.readWriteHandles == nil {
+		p.readWriteHandles = map[*Handle]struct{}{}
+	}
+	p.readWriteHandles[handle] = struct{}{}
 }
 
 // isOrDescendsFrom needs Table.mu.

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -113,6 +114,49 @@ func (f *File) checkNewWALConnection() error {
 		}
 	}
 	return nil
+}
+
+// A transaction with a rollback journal is committed once that journal is emptied, or its header zeroed. SQLite may sync
+// neither, and keep its lock for long. The connection's death would then undo the transaction.
+const sqliteJournalHeaderSize = 28
+
+// isVoidJournalHeader reports whether a write could be the one with which SQLite ends a transaction.
+func isVoidJournalHeader(data []byte, offset int64) bool {
+	return offset == 0 && bytes.Equal(data, make([]byte, sqliteJournalHeaderSize))
+}
+
+// saveSQLiteCommit follows a change by which writer may have voided a journal. If so, it publishes the database and then the
+// journal. The caller holds no mutex.
+func (h *Handle) saveSQLiteCommit(ctx context.Context, writer *process) error {
+	t, name := h.file.table, h.getName()
+	var connections []*Handle
+	t.mu.Lock()
+	for _, lock := range writer.locks {
+		if !lock.owner.isFlock && lock.exclusive.contains(sqlitePendingByte, sqlitePendingByte+1) {
+			connections = append(connections, lock.handle)
+		}
+	}
+	t.mu.Unlock()
+	index := slices.IndexFunc(connections, func(connection *Handle) bool {
+		database := connection.getName()
+		return name.Directory == database.Directory && name.Name == database.Name+"-journal"
+	})
+	if index < 0 {
+		return nil
+	}
+	if err := connections[index].saveUnlessReleased(ctx, writer); err != nil {
+		return err
+	}
+	return h.saveUnlessReleased(ctx, writer)
+}
+
+func (h *Handle) saveUnlessReleased(ctx context.Context, writer *process) error {
+	h.file.group.editMu.Lock()
+	defer h.file.group.editMu.Unlock()
+	if !h.file.hasHandle(func(other *Handle) bool { return other == h }) {
+		return nil
+	}
+	return cmp.Or(h.file.saveOwnWrites(ctx, writer.id), h.failure)
 }
 
 // isLockedSQLiteJournal reports that changes are those of a transaction to its rollback journal. With

@@ -51,6 +51,12 @@ type System interface {
 	ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error)
 	// WasKilled reports whether the thread is exiting because of a signal.
 	WasKilled(threadID uint32) bool
+	// WatchExit keeps the exit status of a process for after it is gone.
+	WatchExit(processID uint32) ExitWatch
+	// IsFork reports whether the process still runs the program of its parent.
+	IsFork(processID uint32) bool
+	// ListSharedMappings returns the inode numbers of the files that the process maps shared. It may wait for their writes.
+	ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error)
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
 	// offset match.
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool
@@ -58,6 +64,13 @@ type System interface {
 	ListMappers(inodeNumber uint64) (processIDs []uint32)
 	// HoldsOrphanedDescriptor reports whether the process has a descriptor for inodeNumber on an earlier mount.
 	HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool
+}
+
+// ExitWatch is the exit status of one process.
+type ExitWatch interface {
+	// WasKilled reports whether the process is known to have died of a signal.
+	WasKilled() bool
+	Close()
 }
 
 // Config holds the dependencies of a Table.

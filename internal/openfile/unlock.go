@@ -56,6 +56,7 @@ func visitGuardedFiles(files []*File, visit func(*File) error) (err error) {
 
 // saveGuardedWrites precedes the release of the given bytes of held. It saves the files in the order of their last write.
 func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released byteRange) error {
+	t.writeBackMappings(held, held.locker.id)
 	files, holderIDs := t.listGuardedFiles(held, released)
 	return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, holderIDs) })
 }
@@ -83,8 +84,9 @@ func containsAny(values, candidates []uint32) bool {
 // saveWritesUnderLock publishes what the given processes have written to the File while they held the lock.
 func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs []uint32) error {
 	err := f.saveAppendsUnderLock(ctx, held, processIDs)
+	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(processIDs, opener.id) })
 	for _, changes := range slices.Clone(f.changeSets) {
-		if !changes.isAbandoned && slices.Contains(changes.guards, held) && containsAny(changes.writerIDs, processIDs) {
+		if !changes.isAbandoned && slices.Contains(changes.guards, held) && (changes == mapped || containsAny(changes.writerIDs, processIDs)) {
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
 	}
@@ -115,6 +117,7 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 // instead, before the next holder can see them and although their own descriptors may not be closed yet.
 func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *heldLock) error {
 	t := h.file.table
+	t.writeBackMappings(held, caller.ProcessID)
 	files, _ := t.listGuardedFiles(held, byteRange{0, endOfFile})
 	if len(files) == 0 || !t.System.WasKilled(caller.ThreadID) {
 		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, []uint32{caller.ProcessID}) })
@@ -122,7 +125,7 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
 		for _, changes := range f.findWrittenChanges(caller.ProcessID) {
 			if !changes.handle.isWALFile(nil) {
-				f.recordWriterDeath(ctx, changes, caller.ProcessID, false)
+				changes.handle.recordWriterDeath(ctx, changes, caller.ProcessID, false)
 			}
 		}
 		return f.saveAppendsUnderLock(ctx, held, []uint32{caller.ProcessID})

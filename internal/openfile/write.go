@@ -1,7 +1,6 @@
 package openfile
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -67,31 +66,6 @@ func newWrite(ctx context.Context, writer *process, data []byte, offset int64) e
 
 func (h *Handle) writeAt(ctx context.Context, writer *process, data []byte, offset int64) error {
 	return h.modify(ctx, newWrite(ctx, writer, data, offset))
-}
-
-// writeMapped reports a failure at the next acknowledgement, because the kernel would turn its own error into EIO.
-// A mapping cannot refuse writes, so those that follow a failure are kept for the list of conflicts.
-func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
-	f := h.file
-	f.group.editMu.Lock()
-	defer f.group.editMu.Unlock()
-	var err error
-	if f.activeMoveCount.Load() > 0 {
-		err = errkind.Stale.Errorf("a mapping was written while a lock moved its file to a newer version")
-	} else {
-		write := newWrite(ctx, nil, data, offset)
-		write.isMapped = true
-		err = cmp.Or(h.failure, h.modify(ctx, write))
-	}
-	if err == nil {
-		return
-	}
-	f.updateView(tree.Node{}, true)
-	for _, other := range f.getHandles() {
-		if other.isReadWrite() && other.failure == nil {
-			other.failure = err
-		}
-	}
 }
 
 func newTruncation(ctx context.Context, size int64) edit {
@@ -160,13 +134,18 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if err := h.checkWALConnections(guards); err != nil {
 		return err
 	}
-	if h.failure != nil {
-		sharedLocks = nil
+	var changes *changeSet
+	var err error
+	if change.isMapped {
+		guards, sharedLocks = f.findMappedGuards(), nil
+		changes, err = h.prepareMappedChanges(ctx)
+	} else {
+		err = h.prepareChangeSet(ctx, sharedLocks)
+		changes = h.changes
 	}
-	if err := h.prepareChangeSet(ctx, sharedLocks); err != nil {
+	if err != nil {
 		return err
 	}
-	changes := h.changes
 	if changes.author.process == nil || !change.isMapped {
 		changes.author = writer
 	}
@@ -175,7 +154,6 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 			return f.failChanges(ctx, changes, err, tree.Node{})
 		}
 	}
-	var err error
 	f.group.waitForCluster(func() {
 		if err = change.apply(f.editor); err == nil && changes.editor != nil {
 			err = change.apply(changes.editor)
@@ -195,10 +173,10 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && change.affected == byteRange{0, endOfFile})
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
-	changes.hasMappedWrites = changes.hasMappedWrites || change.isMapped
 	if change.writer != nil {
-		changes.writerIDs, changes.isAbandoned = appendMissing(changes.writerIDs, change.writer.id), false
+		changes.recordWriter(change.writer.id)
 	}
+	changes.isAbandoned = changes.isAbandoned && change.writer == nil && !change.isMapped
 	f.recordModification(h.credentials)
 	return nil
 }

@@ -47,6 +47,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 // The indexes of fields in a stat file, counted from the one after the command name.
 const (
 	parentIDIndex  = 1
+	flagsIndex     = 6
 	startTimeIndex = 19
 	coreIndex      = 36
 	exitCodeIndex  = 49
@@ -66,7 +67,7 @@ func readStat(id uint32, name string) (fields [exitCodeIndex + 1]uint64, err err
 	if len(words) < len(fields) {
 		return fields, fmt.Errorf("%s has only %d fields after the command name", getPath(id, name), len(words))
 	}
-	for _, index := range []int{parentIDIndex, startTimeIndex, coreIndex, exitCodeIndex} {
+	for _, index := range []int{parentIDIndex, flagsIndex, startTimeIndex, coreIndex, exitCodeIndex} {
 		if fields[index], err = strconv.ParseUint(words[index], 10, 64); err != nil {
 			return fields, fmt.Errorf("parse %s: %w", getPath(id, name), err)
 		}

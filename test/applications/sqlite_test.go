@@ -101,6 +101,19 @@ print(*database.execute("SELECT count(value) FROM t").fetchone(), *database.exec
 	runScriptCases(t, cases)
 }
 
+func TestSQLiteKeepsTheCommitsOfAKilledExclusiveConnection(t *testing.T) {
+	cases := map[string]scriptCase{}
+	for _, mode := range []string{"delete", "truncate", "persist"} {
+		for _, synchronous := range []string{"normal", "off"} {
+			cases[mode+", synchronous="+synchronous] = scriptCase{programs: []string{"sqlite3"}, expectedOutput: "2\nok", script: defineRunSQL + fmt.Sprintf(`
+				(exec sqlite3 $A/db "PRAGMA locking_mode=exclusive; PRAGMA journal_mode=%s; PRAGMA synchronous=%s; CREATE TABLE t(value);
+					INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)" ".system kill -9 $BASHPID") >/dev/null || [ $? = 137 ]
+				run_sql $B/db 'SELECT count(*) FROM t; PRAGMA integrity_check'`, mode, synchronous)}
+		}
+	}
+	runScriptCases(t, cases)
+}
+
 // The connection has a base for the journal's name from examining a void journal. It reads the next one's first byte
 // at each attempt while a reader's lock delays the rollback, which uses up the opens that can confirm a reload.
 func TestSQLiteRollbackOfAnotherConnectionsJournalIsNoConflict(t *testing.T) {

@@ -108,7 +108,9 @@ write_file(B + "/f", b"winner")
 assert_errno(errno.ESTALE, os.close, d)`,
 		"lock after a write through a mapping without msync": `
 d = os.open(A + "/f", os.O_RDWR); m = mmap.mmap(d, 0)
-fcntl.flock(d, fcntl.LOCK_EX); m[:] = b"edit"; fcntl.flock(d, fcntl.LOCK_UN)
+fcntl.flock(d, fcntl.LOCK_EX); m[:] = b"held"; fcntl.flock(d, fcntl.LOCK_UN)
+assert read_file(B + "/f") == b"held"
+m[:] = b"edit"
 write_file(B + "/f", b"winner" * 1000)
 assert_errno(errno.ESTALE, fcntl.flock, d, fcntl.LOCK_EX)
 assert_errno(errno.ESTALE, m.flush)

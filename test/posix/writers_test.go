@@ -58,6 +58,41 @@ write_file(A + "/f", b"whole")
 Process().run("m = mmap.mmap(os.open(A + '/f', os.O_RDWR), 0); m[:4] = b'half'").kill()
 wait_until(lambda: list_conflicts() == [("killed", b"halfe")])
 assert_content(B + "/f", b"whole")`,
+		"killed writer beside a mapping": `
+write_file(A + "/f", b"....")
+mapper = Process().run("m = mmap.mmap(os.open(A + '/f', os.O_RDWR), 0)")
+Process().run("d = os.open(A + '/f', os.O_RDWR); os.pwrite(d, b'K', 3)").kill()
+wait_until(lambda: list_conflicts() == [("killed", b"...K")])
+mapper.run("wait_until(lambda: m[:] == b'....')")
+successor = Process().run("m = mmap.mmap(os.open(A + '/f', os.O_RDWR), 0); m[:1] = b'S'")
+mapper.run("assert m[:1] == b'S'; m[1:2] = b'M'; m.flush()")
+assert_content(B + "/f", b"SM..")`,
+		"all mappers are killed": `
+write_file(A + "/f", b"whole")
+mappers = [Process().run(f"m = mmap.mmap(os.open(A + '/f', os.O_RDWR), 0); m[{index}] = 48") for index in range(3)]
+for mapper in mappers: os.kill(mapper.id, signal.SIGKILL)
+wait_until(lambda: list_conflicts() == [("killed", b"000le")])
+assert_content(B + "/f", b"whole")`,
+		"children of a mapper": `
+write_file(A + "/f", b"whole")
+d = os.open(A + "/f", os.O_RDWR); m = mmap.mmap(d, 0); m[:4] = b"half"
+subprocess.run("true"); subprocess.run("true", pass_fds=[d]); os.system("true")
+assert_content(B + "/f", b"whole")
+m.flush()
+assert_content(B + "/f", b"halfe")`,
+		"helper that is killed after it wrote last": `
+write_file(A + "/f", b"old")
+d = os.open(A + "/f", TRUNCATE)
+helper = subprocess.Popen(["sh", "-c", "while read line; do printf $line; echo >&2; done"], stdin=subprocess.PIPE, stdout=d, stderr=subprocess.PIPE, bufsize=0)
+def print_progress(): helper.stdin.write(b".\n"); helper.stderr.readline()
+print_progress(); os.write(d, b"result"); print_progress(); helper.kill(); helper.wait(); os.close(d)
+assert_content(B + "/f", b".result.")`,
+		"holders of a shared flock on another file": `
+write_file(A + "/f", b"whole")
+begin = "lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_SH); d = os.open(A + '/f', os.O_RDWR)"
+writer, other = Process().run(begin + "; os.write(d, b'half')"), Process().run(begin)
+other.run("os.pwrite(d, b'!', 4); os.close(d)")
+assert_content(B + "/f", b"whol!")`,
 		"killed command with a redirection": `
 write_file(A + "/f", b"whole")
 for command in "kill -9 $$", "printf half; kill -TERM $$":

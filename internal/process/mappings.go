@@ -1,0 +1,69 @@
+package process
+
+import (
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// forkedWithoutExecFlag is the kernel's PF_FORKNOEXEC.
+const forkedWithoutExecFlag = 0x40
+
+// isInExecve reports that the process has replaced its memory and has not loaded its program yet. It closes its descriptors
+// then, during which its stat and maps files block.
+func isInExecve(processID uint32) (bool, error) {
+	status, err := readFile(processID, "status")
+	return findField(status, "VmExe") == "0 kB", err
+}
+
+// IsFork reports whether the process still runs the program of its parent. It does not block while that changes.
+func IsFork(processID uint32) bool {
+	if isReplaced, err := isInExecve(processID); err != nil || isReplaced {
+		return false
+	}
+	fields, err := readStat(processID, "stat")
+	return err == nil && fields[flagsIndex]&forkedWithoutExecFlag != 0
+}
+
+// ListSharedMappings returns the inode numbers of the files that the process maps with MAP_SHARED, on any file system. It can
+// block while another of its threads unmaps a file.
+func ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error) {
+	if isReplaced, err := isInExecve(processID); err != nil || isReplaced {
+		return nil, err
+	}
+	text, err := readFile(processID, "maps")
+	for line := range strings.Lines(text) {
+		// The fields are the addresses, permissions, offset, device, inode number and path.
+		if fields := strings.Fields(line); len(fields) > 4 && strings.HasSuffix(fields[1], "s") {
+			inodeNumber, _ := strconv.ParseUint(fields[4], 10, 64)
+			inodeNumbers = append(inodeNumbers, inodeNumber)
+		}
+	}
+	return inodeNumbers, err
+}
+
+// ExitWatch keeps the exit status of a process after its parent has collected it, from Linux 6.15 on.
+type ExitWatch struct{ descriptor int }
+
+// WatchExit returns an ExitWatch, which reports nothing if the process is gone already. The caller closes it.
+func WatchExit(processID uint32) ExitWatch {
+	descriptor, err := unix.PidfdOpen(int(processID), 0)
+	if err != nil {
+		descriptor = -1
+	}
+	return ExitWatch{descriptor}
+}
+
+// WasKilled reports whether the process has died of a signal and was collected.
+func (w ExitWatch) WasKilled() bool {
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	return unix.IoctlPidfdInfo(w.descriptor, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && unix.WaitStatus(info.Exit_code).Signaled()
+}
+
+// Close ends the watch.
+func (w ExitWatch) Close() {
+	if w.descriptor >= 0 {
+		_ = unix.Close(w.descriptor) // It has no data to lose.
+	}
+}
