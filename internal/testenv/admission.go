@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	nodesPerCore, overloadedNodesPerCore = 5, 1
+	nodesPerCore, overloadedNodesPerCore = 3, 1
 	// minNodeCapacity admits two default clusters, one for each package that go test runs on two cores.
 	minNodeCapacity = 14
 	// overloadFactor is the number of runnable threads for each core above which the machine is overloaded.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestSignalEndsATaskThatWaitsForItsPeer`, `TestKilledTaskKeepsItsOutput` in test/tasks
+- **Test:** `TestCommandWithRootsPeer`, `TestSignalEndsATaskThatWaitsForItsPeer` in test/tasks, `TestJobOutputHasTheLogRule` in internal/namespace
 
 Go's runtime replaces the inherited signal dispositions, and a killed writer publishes nothing. `run` now restores the dispositions and the mask, and names such as `*.out` have the log rule. See [task views](../task-views.md).
 
