@@ -3,6 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +30,8 @@ type batchSender struct {
 	isAtomic             bool
 	baseWhen             string
 	recorder             *transferRecorder
+	// openDirectories is from the result of the last commit.
+	openDirectories [][]byte
 }
 
 // openBatch is a batch that the peer holds until it is committed or closed.
@@ -32,6 +39,31 @@ type openBatch struct {
 	*batchSender
 	*handle
 	entries []transfer.Entry
+}
+
+// resolveBase fixes the commit index of a WHEN such as "now" before the scan, and for all batches.
+func (s *batchSender) resolveBase(ctx context.Context) error {
+	if s.baseWhen == "" {
+		return nil
+	}
+	stream, err := s.client.openStream(ctx, localapipb.OpenLogMethod, &localapipb.StreamRequest{Target: newTarget("/", []ReadOption{At(s.baseWhen)})})
+	if err != nil {
+		return err
+	}
+	stream.close(ctx)
+	s.baseWhen = fmt.Sprint("@", max(stream.message.TargetIndex, 1))
+	return nil
+}
+
+// readUmask returns nil if the kernel does not report it. umask(2) would change it for other goroutines.
+func readUmask() *uint32 {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, rest, _ := strings.Cut(string(status), "\nUmask:")
+	var umask uint32
+	if _, err := fmt.Sscanf(rest, "%o", &umask); err != nil {
+		return nil
+	}
+	return &umask
 }
 
 func (s *batchSender) scanDirectory(limits transfer.Limits, onBatch func([]transfer.Entry) error) error {
@@ -52,7 +84,8 @@ func (s *batchSender) reportProblem(relativePath string, err error) error {
 
 // sendBatch sends entries, and then the content of those that the peer needs.
 func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (*openBatch, error) {
-	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen)}
+	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen),
+		Umask: readUmask()}
 	for _, entry := range entries {
 		if request.Entries = append(request.Entries, entry.TransferEntry); entry.HasDroppedXattrs {
 			s.recorder.addResult(TransferResult{DroppedXattrCount: 1})
@@ -72,17 +105,35 @@ func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (
 	return batch, nil
 }
 
+// checkSource fails if the local tree has changed since its scan began.
+func (b *openBatch) checkSource() error {
+	for _, entry := range b.entries {
+		if err := transfer.CheckUnchanged(b.localDirectory, entry); err != nil {
+			return addPath(err, b.localDirectory+"/"+entry.Path)
+		}
+	}
+	return nil
+}
+
 func (b *openBatch) commit(ctx context.Context) error {
 	defer b.close(ctx)
 	var result localapipb.BatchResult
-	if err := b.call(ctx, localapipb.CommitBatchMethod, &localapipb.CommitBatchRequest{Handle: b.number}, &result, false); err != nil {
+	request := &localapipb.CommitBatchRequest{Handle: b.number, OpenDirectories: b.openDirectories}
+	if err := b.call(ctx, localapipb.CommitBatchMethod, request, &result, false); err != nil {
 		return err
 	}
 	b.recordResult(&result)
+	b.openDirectories = result.OpenDirectories
+	hasFiles := map[string]bool{}
 	for _, entry := range b.entries {
-		if entry.FetchRecord != nil && result.CommitIndex != 0 {
-			// Without the record, a later publish of the same files is refused.
-			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, CommitIndex(result.CommitIndex))
+		if entry.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+			hasFiles[path.Dir(entry.Path)] = true
+		}
+	}
+	for index, entry := range b.entries {
+		if base := result.Bases[uint32(index)]; hasFiles[path.Clean(entry.Path)] && (result.CommitIndex != 0 || base != nil) {
+			// Without the record, a later publish of changed files is refused.
+			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, CommitIndex(result.CommitIndex), base)
 		}
 	}
 	return nil
@@ -131,7 +182,7 @@ func (b *openBatch) sendSmallFiles(ctx context.Context, indexes []uint32) error 
 		data := buffer[byteCount:][:entry.Size]
 		file, err := transfer.OpenSource(b.localDirectory, entry)
 		if err == nil {
-			err = cmp.Or(transfer.ReadFull(file.File, data, 0), file.Close())
+			err = cmp.Or(file.ReadFull(data, 0), file.Close())
 		}
 		if err == nil {
 			chunks, byteCount = append(chunks, &localapipb.FileChunk{EntryIndex: index, Data: data, IsLast: true}), byteCount+len(data)
@@ -153,7 +204,7 @@ func (b *openBatch) sendLargeFile(ctx context.Context, index uint32) error {
 	for offset, length := range transfer.IterateData(file.File, entry.Size) {
 		buffer := chunkPool.Get().(*[chunkSize]byte)
 		chunk := &localapipb.FileChunk{EntryIndex: index, Offset: offset, Data: buffer[:length]}
-		if readErr = transfer.ReadFull(file.File, chunk.Data, offset); readErr != nil || groupCtx.Err() != nil {
+		if readErr = file.ReadFull(chunk.Data, offset); readErr != nil || groupCtx.Err() != nil {
 			break
 		}
 		group.Go(func() error {

@@ -11,7 +11,7 @@ import (
 // times, extended attributes and holes, and owners if the caller is root. With At it needs no ring majority. Each local
 // directory records the commit, so that Publish and Import do not replace what is saved after it.
 //
-// A file appears only once it is complete. One with the same size and modification time is taken to be copied already,
+// A file appears only once it is complete. One that is there already is compared but not written,
 // so repeating an export resumes it. If entries are left out the rest is still copied, and the error is ErrIncomplete.
 func (c *Client) Export(ctx context.Context, path, localDirectory string, options TransferOptions, readOptions ...ReadOption) (TransferResult, error) {
 	if err := checkLocalDirectory(localDirectory); err != nil {

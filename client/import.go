@@ -19,8 +19,8 @@ var (
 // PublishOptions selects what Publish does.
 type PublishOptions struct {
 	// Base is the WHEN of the tree that the files were derived from. The publish fails with ErrStale if a file that it
-	// names was saved, created or deleted after that. If Base is empty, it fails if a file that it would change was saved
-	// after the start of the publish, or after Export or File.WriteLocalFile fetched it into the local directory.
+	// names was saved, created or deleted after that. If Base is empty, it replaces only the versions that Export or
+	// File.WriteLocalFile fetched into the local directory, or that were saved from there. "now" replaces what is current at the start.
 	Base string
 	// OnProgress is as in TransferOptions.
 	OnProgress func(fileCount, byteCount int64)
@@ -32,6 +32,9 @@ type PublishOptions struct {
 func (c *Client) Publish(ctx context.Context, localDirectory, path string, options PublishOptions) (TransferResult, error) {
 	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, isAtomic: true, baseWhen: options.Base,
 		recorder: &transferRecorder{options: TransferOptions{Overwrite: true, OnProgress: options.OnProgress}}}
+	if err := sender.resolveBase(ctx); err != nil {
+		return TransferResult{}, err
+	}
 	return sender.recorder.finish(sender.scanDirectory(publishLimits, func(entries []transfer.Entry) error {
 		if entries[0].IsIncomplete {
 			return errkind.TooLarge.Errorf("%q has more than %d entries, or %d MiB of names and attributes, which is the limit of one transaction",
@@ -41,6 +44,10 @@ func (c *Client) Publish(ctx context.Context, localDirectory, path string, optio
 		if err != nil {
 			return err
 		}
+		if err := batch.checkSource(); err != nil {
+			batch.close(ctx)
+			return err
+		}
 		return batch.commit(ctx)
 	}))
 }
@@ -48,10 +55,13 @@ func (c *Client) Publish(ctx context.Context, localDirectory, path string, optio
 // Import copies localDirectory, of any size, to path in many transactions, and creates missing parents. It keeps
 // symlinks, hard links, special files, modes, times, extended attributes and holes, and owners if the caller is root.
 //
-// A file appears only once it is complete. One with the same size and modification time is taken to be copied already,
+// A file appears only once it is complete. One that the tree has already is read but not uploaded,
 // so repeating an import resumes it. If entries are left out the rest is still copied, and the error is ErrIncomplete.
 func (c *Client) Import(ctx context.Context, localDirectory, path string, options TransferOptions) (TransferResult, error) {
 	sender := &batchSender{client: c, localDirectory: localDirectory, path: path, baseWhen: options.Base, recorder: &transferRecorder{options: options}}
+	if err := sender.resolveBase(ctx); err != nil {
+		return TransferResult{}, err
+	}
 	// A failure stops the scan and the sends, but not a commit in flight, whose outcome would be unknown.
 	sendCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

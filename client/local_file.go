@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,13 +12,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/transfer"
 )
 
 // WriteLocalFile copies the open version to localPath, by a temporary file and a rename, and keeps its holes. A new
-// file gets mode. An existing file keeps its permissions, and a symbolic link to it stays. A device or FIFO cannot be
+// file gets mode. An existing file keeps its permissions and group, and a symbolic link to it stays. A device or FIFO cannot be
 // replaced, and is written directly. onProgress, which may be nil, is called with the bytes copied since its last call.
 //
 // Like Export, it records the version in the local directory, so that Publish and Import do not replace a later one.
@@ -29,6 +32,7 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 		})
 	}
 	whole := &localapipb.Extent{End: f.info.Size}
+	var owner *syscall.Stat_t
 	existing, err := os.Stat(localPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -37,7 +41,7 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 	case !existing.Mode().IsRegular():
 		return writeStream(localPath, func(consume func([]byte) error) error { return readExtent(whole, consume) })
 	default:
-		mode = existing.Mode().Perm()
+		mode, owner = existing.Mode().Perm(), existing.Sys().(*syscall.Stat_t)
 		if localPath, err = filepath.EvalSymlinks(localPath); err != nil {
 			return err
 		}
@@ -53,12 +57,30 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 			extents = response.Extents
 		}
 	}
-	directory := filepath.Dir(localPath)
-	err = replaceFile(localPath, mode, func(file *os.File) error { return transfer.WriteExtents(file, f.info.Size, extents, readExtent) })
+	directory, localName := filepath.Split(localPath) // Unlike filepath.Dir, it keeps a ".." that follows a symlink.
+	directory = cmp.Or(directory, "./")
+	err = replaceFile(directory, localName, func(file *os.File) error {
+		if err := transfer.WriteExtents(file, f.info.Size, extents, readExtent); err != nil {
+			return err
+		}
+		return f.setLocalPermissions(file, mode, owner)
+	})
 	if err != nil || f.base == nil {
 		return err
 	}
-	return addPath(transfer.RecordFetchedFile(directory, f.base, filepath.Base(localPath) == f.info.Name), directory)
+	base := proto.CloneOf(f.base)
+	base.LocalMode = new(uint32(mode.Perm()))
+	return addPath(transfer.RecordFetchedFile(directory, base, f.info.Name, localName), directory)
+}
+
+// setLocalPermissions gives file the group of the file that it replaces, which may be nil, or else that of the version.
+func (f *File) setLocalPermissions(file *os.File, mode fs.FileMode, replaced *syscall.Stat_t) error {
+	if replaced == nil {
+		_ = file.Chown(-1, int(f.info.GID)) // A group that the caller is not in stays unset.
+	} else if file.Chown(int(replaced.Uid), int(replaced.Gid)) != nil && file.Chown(-1, int(replaced.Gid)) != nil {
+		mode &^= 0o070 &^ (mode << 3) // Another group gets no more than other users.
+	}
+	return file.Chmod(mode)
 }
 
 func reportProgress(onProgress func(byteCount int64), byteCount int) {
@@ -78,13 +100,14 @@ func writeStream(localPath string, read func(consume func([]byte) error) error) 
 	}), file.Close())
 }
 
-func replaceFile(localPath string, mode fs.FileMode, write func(*os.File) error) error {
-	temporary, err := os.CreateTemp(filepath.Dir(localPath), ".pumalo-get-*")
+// replaceFile takes a directory that ends with a slash.
+func replaceFile(directory, name string, write func(*os.File) error) error {
+	temporary, err := os.OpenFile(directory+transfer.NewTemporaryName(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return fmt.Errorf("create the local file %q: %w", localPath, errors.Unwrap(err))
+		return fmt.Errorf("create the local file %q: %w", directory+name, errors.Unwrap(err))
 	}
-	if err = errors.Join(write(temporary), temporary.Chmod(mode), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), localPath)
+	if err = errors.Join(write(temporary), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), directory+name)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(temporary.Name()))
@@ -92,34 +115,53 @@ func replaceFile(localPath string, mode fs.FileMode, write func(*os.File) error)
 	return nil
 }
 
-// PutLocalFile is Put for a regular local file that was just opened. It does not read the file's holes. If files were
-// fetched into the file's directory, a later Publish or Import from there may replace the saved version.
-func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, options PutOptions) (saved *FileInfo, err error) {
+// PutLocalFile is Put for a regular local file that was just opened. It does not read the file's holes, and fails if the
+// file changes meanwhile. A later Publish or Import from the file's directory may replace the saved version.
+func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, options PutOptions) (*FileInfo, error) {
+	source, sourceErr := transfer.NewSource(file)
 	info, err := file.Stat()
-	if err != nil {
+	if err := cmp.Or(sourceErr, err); err != nil {
 		return nil, err
 	}
-	const sectorSize = 512
-	if info.Size() < chunkSize || info.Sys().(*syscall.Stat_t).Blocks*sectorSize >= info.Size() {
-		saved, err = c.Put(ctx, path, file, options)
+	var saved *localapipb.FileInfo
+	if info.Size() < chunkSize {
+		saved, err = c.putSmallFile(ctx, path, source, info, options)
 	} else {
 		saved, err = c.putUpload(ctx, newPutRequest(path, options), func(upload *handle) error {
-			return writeSparseUpload(ctx, upload, file, info.Size(), options.OnProgress)
+			if err := writeSparseUpload(ctx, upload, source, info.Size(), options.OnProgress); err != nil {
+				return err
+			}
+			return source.Verify()
 		})
 	}
-	if err == nil && filepath.Base(file.Name()) == saved.Name {
-		_ = transfer.RecordOwnCommit(filepath.Dir(file.Name()), saved.CommitIndex) // without it, a later publish is refused
+	if err != nil {
+		return nil, addPath(err, path)
 	}
-	return saved, addPath(err, path)
+	if directory, name := filepath.Split(file.Name()); name == string(saved.Name) && saved.Base != nil {
+		_ = transfer.RecordSavedFile(cmp.Or(directory, "."), saved.Base) // without it, a later publish is refused
+	}
+	return decodeFileInfo(saved), nil
 }
 
-func writeSparseUpload(ctx context.Context, upload *handle, file *os.File, size int64, onProgress func(int64)) error {
+func (c *Client) putSmallFile(ctx context.Context, path string, source *transfer.SourceFile, info fs.FileInfo, options PutOptions) (*localapipb.FileInfo, error) {
+	var system unix.Statfs_t
+	if unix.Fstatfs(int(source.File.Fd()), &system) == nil && system.Blocks == 0 && info.Sys().(*syscall.Stat_t).Blocks == 0 {
+		return c.putContent(ctx, path, source.File, options) // As in /proc and /sys, each read generates the content.
+	}
+	data := make([]byte, info.Size())
+	if err := cmp.Or(source.ReadFull(data, 0), source.Verify()); err != nil {
+		return nil, err
+	}
+	return c.putContent(ctx, path, bytes.NewReader(data), options)
+}
+
+func writeSparseUpload(ctx context.Context, upload *handle, source *transfer.SourceFile, size int64, onProgress func(int64)) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(pipelineDepth)
 	var end int64
 	sendRange := func(offset, length int64) error {
 		chunk := chunkPool.Get().(*[chunkSize]byte)
-		if err := transfer.ReadFull(file, chunk[:length], offset); err != nil {
+		if err := source.ReadFull(chunk[:length], offset); err != nil {
 			return errors.Join(err, group.Wait())
 		}
 		reportProgress(onProgress, int(offset+length-end))
@@ -127,7 +169,7 @@ func writeSparseUpload(ctx context.Context, upload *handle, file *os.File, size 
 		startWrite(groupCtx, group, upload, chunk, offset, int(length))
 		return nil
 	}
-	for offset, length := range transfer.IterateData(file, size) {
+	for offset, length := range transfer.IterateData(source.File, size) {
 		if groupCtx.Err() != nil {
 			break
 		}

@@ -35,6 +35,14 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 // returns that version. It returns once three peers have synced every block and the ring has committed. The parent
 // directory must exist. Content under 1 MiB takes one round trip to the peer.
 func (c *Client) Put(ctx context.Context, path string, content io.Reader, options PutOptions) (*FileInfo, error) {
+	saved, err := c.putContent(ctx, path, content, options)
+	if err != nil {
+		return nil, addPath(err, path)
+	}
+	return decodeFileInfo(saved), nil
+}
+
+func (c *Client) putContent(ctx context.Context, path string, content io.Reader, options PutOptions) (*localapipb.FileInfo, error) {
 	request := newPutRequest(path, options)
 	chunk, length, err := readChunk(content)
 	if err != nil {
@@ -42,18 +50,14 @@ func (c *Client) Put(ctx context.Context, path string, content io.Reader, option
 	}
 	defer chunkPool.Put(chunk)
 	if length == chunkSize {
-		saved, err := c.putUpload(ctx, request, func(upload *handle) error {
+		return c.putUpload(ctx, request, func(upload *handle) error {
 			return writeUpload(ctx, upload, io.MultiReader(bytes.NewReader(chunk[:]), content), options.OnProgress)
 		})
-		return saved, addPath(err, path)
 	}
 	reportProgress(options.OnProgress, length)
 	request.Data = chunk[:length]
-	var response localapipb.FileInfo
-	if err := c.callWrite(ctx, localapipb.PutMethod, request, &response); err != nil {
-		return nil, addPath(err, path)
-	}
-	return decodeFileInfo(&response), nil
+	response := &localapipb.FileInfo{}
+	return response, c.callWrite(ctx, localapipb.PutMethod, request, response)
 }
 
 func newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
@@ -65,7 +69,7 @@ func newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
 }
 
 // putUpload saves the content that write sends to an upload handle.
-func (c *Client) putUpload(ctx context.Context, request *localapipb.PutRequest, write func(upload *handle) error) (*FileInfo, error) {
+func (c *Client) putUpload(ctx context.Context, request *localapipb.PutRequest, write func(upload *handle) error) (*localapipb.FileInfo, error) {
 	upload, err := c.openHandle(ctx, localapipb.OpenUploadMethod, request.Destination, &localapipb.OpenUploadResponse{})
 	if err != nil {
 		return nil, err
@@ -75,11 +79,8 @@ func (c *Client) putUpload(ctx context.Context, request *localapipb.PutRequest, 
 		return nil, err
 	}
 	request.Handle = upload.number
-	var response localapipb.FileInfo
-	if err := upload.call(ctx, localapipb.PutMethod, request, &response, false); err != nil {
-		return nil, err
-	}
-	return decodeFileInfo(&response), nil
+	response := &localapipb.FileInfo{}
+	return response, upload.call(ctx, localapipb.PutMethod, request, response, false)
 }
 
 // writeUpload sends content to an upload handle, reading ahead while earlier chunks are in flight.

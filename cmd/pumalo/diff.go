@@ -40,7 +40,7 @@ The exit code is 0 whether or not anything differs.`,
 				return err
 			}
 			printer := env.newListPrinter(env.stdout)
-			for change, err := range peer.Diff(command.Context(), treePath, string(from), string(to)) {
+			for change, err := range peer.Diff(command.Context(), keepTrailingSlash(arguments[0], treePath), string(from), string(to)) {
 				if err == nil {
 					err = printChange(printer, path.Join(treePath, change.Path), change)
 				}

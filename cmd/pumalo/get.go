@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -98,7 +99,7 @@ func runGet(ctx context.Context, env *environment, options getOptions) error {
 		return err
 	}
 	if info, err := os.Stat(options.localPath); err == nil && info.IsDir() {
-		options.localPath = filepath.Join(options.localPath, filepath.Base(treePath))
+		options.localPath = strings.TrimSuffix(options.localPath, "/") + "/" + filepath.Base(treePath) // filepath.Join would drop a symlink before ".."
 	}
 	err = file.WriteLocalFile(options.localPath, applyUmask(file.Info().Mode.Perm()), status.addBytes)
 	if status.stop(); err != nil {

@@ -21,8 +21,8 @@ func newImportCommand(env *environment) *cobra.Command {
 		Short: "Copy a local tree of any size into the tree",
 		Long: `Import copies the content of LOCAL_DIRECTORY into the directory PATH, in parallel and with thousands of files in
 each transaction. It keeps symlinks, hard links, modes, times, extended attributes and holes, and owners when
-root runs it. Even --overwrite leaves out a file that was saved after export or get fetched it into
-LOCAL_DIRECTORY, or after --base.
+root runs it. Even --overwrite replaces only the versions that export or get fetched into LOCAL_DIRECTORY, that
+were saved from there, or that the tree had at --base.
 
 ` + resumeHelp,
 		Example: "  pumalo import /mnt/filer/projects /projects",

@@ -34,7 +34,7 @@ and rename, through deletions, and through renames of its directories. PATH may 
 			return err
 		}
 		printer := env.newListPrinter(env.stdout)
-		for entry, err := range peer.Log(command.Context(), treePath, getAt()) {
+		for entry, err := range peer.Log(command.Context(), keepTrailingSlash(arguments[0], treePath), getAt()) {
 			if err == nil {
 				err = printer.printItem(logEntryJSON{newFileInfoJSON(treePath, entry.FileInfo), entry.RemovalIndex}, formatLogEntry(entry, printer.itemCount == 0))
 			}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/mounttable"
@@ -28,4 +30,12 @@ func getDefaultPath() string {
 		return "/"
 	}
 	return "."
+}
+
+// keepTrailingSlash returns treePath with the final slash of argument, which follows a symlink to a directory.
+func keepTrailingSlash(argument, treePath string) string {
+	if treePath != "/" && (strings.HasSuffix(argument, "/") || strings.HasSuffix(argument, "/.")) {
+		return treePath + "/"
+	}
+	return treePath
 }

@@ -20,9 +20,9 @@ func newPublishCommand(env *environment) *cobra.Command {
 every pinned mount, shows all of it or none. Files of the same name are replaced and stay in history. Other files
 are kept. The limit is 90,000 files and directories.
 
-Nothing is changed, and the exit code is 3, if a file that it would replace was saved after the publish started,
-or after export or get fetched it into LOCAL_DIRECTORY. --base names the tree that the files were derived from
-instead: --base now replaces whatever is current.`,
+Nothing is changed, and the exit code is 3, if it would replace a version that was neither fetched into
+LOCAL_DIRECTORY by export or get, nor saved from there, or bring back a fetched file that was deleted since. --base names
+the tree that the files were derived from instead: --base now replaces whatever is current at the start.`,
 		Example: "  pumalo publish build/010 /shots/010\n  pumalo publish edited/010 /shots/010 --base @1234 --json",
 		Args:    requireArguments(2, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {

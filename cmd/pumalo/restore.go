@@ -50,7 +50,7 @@ func runRestore(ctx context.Context, env *environment, pathArgument, when string
 	}
 	status := env.startProgress("restore")
 	options.OnProgress = status.addFiles
-	result, err := peer.Restore(ctx, treePath, when, options)
+	result, err := peer.Restore(ctx, keepTrailingSlash(pathArgument, treePath), when, options)
 	if status.stop(); err != nil {
 		return err
 	}

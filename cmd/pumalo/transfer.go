@@ -9,13 +9,13 @@ import (
 	"github.com/pumalo/pumalo/client"
 )
 
-const resumeHelp = `A file with the same size and modification time at the destination is taken to be copied already, so repeating
+const resumeHelp = `A file that the destination has already, with the same content and modification time, is not copied, so repeating
 the command resumes it. A file that differs there is reported and left as it is, unless --overwrite is given.
 Nothing is deleted. If an entry is left out, the rest is still copied and the exit code is 1.`
 
 const (
 	baseFlagUsage     = "refuse to replace a file that changed after that time, commit index or snapshot"
-	staleTransferHint = "Move your copy aside, fetch the current version with `pumalo get`, and merge them. --base now replaces the later saves."
+	staleTransferHint = "Move your copy aside, fetch the current version with `pumalo get`, and merge them. --base now replaces whatever is current."
 )
 
 type transferJSON struct {

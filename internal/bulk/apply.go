@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -12,9 +13,6 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
-
-// parentMode is the mode of the missing parents of a batch's path.
-const parentMode = 0o755
 
 // application drafts one attempt of a batch. Each entry is checked before its first draft, so a refused entry leaves
 // the change as it was.
@@ -25,6 +23,10 @@ type application struct {
 	top    tree.Node // the directory at the batch's path
 	// keptIdentities are the existing files that now hold an entry. Only their owner gives them its modification time.
 	keptIdentities map[id.Identity]bool
+	// leftOutPaths has the files that were refused, below the batch's path.
+	leftOutPaths map[string]bool
+	// linkedSources is that of the batch, with this attempt's files.
+	linkedSources map[id.Identity]id.Identity
 	// directoryEdits set attributes after the last entry, because adding an entry changes the directory's
 	// modification time and needs write permission.
 	directoryEdits []directoryEdit
@@ -40,20 +42,34 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 	if err != nil {
 		return fmt.Errorf("%q: %w", a.getPath(0), err)
 	}
-	parents := []tree.Node{parent} // by depth; a skipped one does not exist
+	parents, names := []tree.Node{parent}, []string{} // by depth; a skipped parent does not exist
 	for index := range a.Entries {
 		entry := a.Entries[index]
-		if entry.Depth == 0 {
+		if names = append(names[:entry.Depth], entry.Name); entry.Depth == 0 {
 			entry.Name = topName
 		}
 		var node tree.Node
-		if parents = parents[:entry.Depth+1]; entry.Action != Skip && parents[entry.Depth].Exists() {
-			if node, err = a.applyEntry(ctx, parents[entry.Depth], &entry); err != nil {
+		parents = parents[:entry.Depth+1]
+		isApplied := entry.Action != Skip && parents[entry.Depth].Exists()
+		if isApplied {
+			node, err = a.applyEntry(ctx, parents[entry.Depth], &entry)
+			if err == nil && index < len(a.OpenDirectories) && !a.OpenDirectories[index].IsZero() && node.Identity != a.OpenDirectories[index] {
+				err = ErrDirectoryMoved
+			}
+			if err != nil {
 				if !a.SkipsRefusals || entry.Depth == 0 || !isRefusal(err) {
 					return fmt.Errorf("%q: %w", a.getPath(index), err)
 				}
-				node, a.result.Refusals[index] = tree.Node{}, err
+				node, a.result.Refusals[index], isApplied = tree.Node{}, err, false
 			}
+		}
+		if !isApplied {
+			a.leftOutPaths[path.Join(names[1:]...)] = true
+		}
+		if entry.IsIncomplete {
+			a.result.OpenDirectories = append(a.result.OpenDirectories, node.Identity)
+		} else if entry.coversDirectory && (entry.Base.Identity.IsZero() || entry.Base.Identity == node.Identity) {
+			a.result.CoveredDirectories[index] = node.Identity
 		}
 		parents = append(parents, node)
 		a.top = parents[1]
@@ -74,9 +90,11 @@ func (a *application) createParents(ctx context.Context, target destination) (tr
 	}
 	names := target.names
 	for ; err == nil && len(names) > 1; names = names[1:] {
-		parent, err = a.applyEntry(ctx, parent, &Entry{Name: names[0], Template: &version.Root{
-			Kind: version.KindDirectory, Mode: parentMode, UID: a.Credentials.UID, GID: a.Credentials.GID, AccessTime: a.change.GetTime(), ModifyTime: a.change.GetTime(),
-		}})
+		template := &version.Root{Kind: version.KindDirectory, Mode: a.ParentMode | ownerAccess, AccessTime: a.change.GetTime(), ModifyTime: a.change.GetTime()}
+		if a.Credentials.InitializeOwnership(template, parent); len(names)-2 < len(a.Parents) && a.Parents[len(names)-2] != nil {
+			template = a.Parents[len(names)-2]
+		}
+		parent, err = a.applyEntry(ctx, parent, &Entry{Name: names[0], Template: template})
 	}
 	return parent, strings.Join(names, ""), err
 }
@@ -145,30 +163,37 @@ func (a *application) putDirectory(ctx context.Context, target namespace.Locatio
 }
 
 func (a *application) putFile(ctx context.Context, target namespace.Location, entry *Entry) (err error) {
-	template, current := entry.Template, target.Node
+	current := target.Node
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
-	if err := a.checkKeptContent(ctx, entry, template, current); err != nil {
+	template := entry.kept.mergeInto(entry.Template, current.Root)
+	if err := a.checkKeptContent(ctx, target, entry, template); err != nil {
 		return err
 	}
-	if a.isUnchanged(ctx, target.Parent, template, current) {
-		a.keptIdentities[current.Identity] = true
+	if current.Exists() && !current.IsLost() && current.Identity == template.Identity && a.needsOwner(current.Root, template) {
+		return errkind.NotPermitted.Errorf("only the owner can restore the mode or group of this file")
+	}
+	// Each name of current shows what a restore has left under another.
+	source, isKept := a.linkedSources[current.Identity]
+	isFree := !isKept || source == template.Identity
+	switch {
+	case entry.contentRefusal != nil || isFree && a.isUnchanged(ctx, target.Parent, template, current):
+		a.keepFile(current, template)
 		a.result.UnchangedCount++
 		return nil
-	}
-	if a.canSaveInPlace(template, current) {
+	case isFree && a.canSaveInPlace(template, current):
 		a.change.SetDirectory(target.Parent.Identity)
 		err = a.change.Modify(ctx, current, func(_ *namespace.Credentials, root *version.Root) error {
 			a.change.SetContent(root, template)
-			a.setFileAttributes(root, target.Parent, template)
+			a.setFileAttributes(root, target.Parent, revokeSetID(template, entry.Template))
 			return nil
 		})
 		if err == nil {
-			a.keptIdentities[current.Identity] = true
+			a.keepFile(current, template)
 		}
-	} else {
-		_, err = a.createNode(ctx, target, template)
+	default:
+		_, err = a.createNode(ctx, target, revokeSetID(template, entry.Template))
 	}
 	if err == nil {
 		a.result.WrittenCount++
@@ -176,11 +201,19 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 	return err
 }
 
+// keepFile records that the existing file current holds the entry with template.
+func (a *application) keepFile(current tree.Node, template *version.Root) {
+	if a.keptIdentities[current.Identity] = true; current.Root.LinkCount > 1 && !template.Identity.IsZero() {
+		a.linkedSources[current.Identity] = template.Identity
+	}
+}
+
 // canSaveInPlace reports whether current may keep its identity. A file with other names keeps it only for one of its
-// own earlier versions, because those names would change too.
+// own earlier versions that had as many, because those names would change too.
 func (a *application) canSaveInPlace(template *version.Root, current tree.Node) bool {
 	return current.Exists() && !current.IsLost() && current.Root.Kind == version.KindFile && template.Kind == version.KindFile &&
-		(current.Root.LinkCount == 1 || current.Identity == template.Identity) && a.Credentials.CheckAccess(current.Root, namespace.AccessWrite) == nil
+		(current.Root.LinkCount == 1 || current.Identity == template.Identity && current.Root.LinkCount <= template.LinkCount) &&
+		a.Credentials.CheckAccess(current.Root, namespace.AccessWrite) == nil
 }
 
 func (a *application) putLink(ctx context.Context, target namespace.Location, entry *Entry) error {
@@ -196,24 +229,37 @@ func (a *application) putLink(ctx context.Context, target namespace.Location, en
 		}
 		source = location.Node
 	}
-	if source.Exists() && source.Identity == current.Identity {
+	isLeftOut := a.leftOutPaths[entry.LinkPath]
+	if !isLeftOut && source.Exists() && source.Identity == current.Identity {
 		a.result.UnchangedCount++
 		return nil
 	}
-	if !entry.matchesFile(source) && !a.keptIdentities[source.Identity] {
+	if isLeftOut || !entry.matchesFile(source) && !a.keptIdentities[source.Identity] {
 		return errkind.Stale.Errorf("it is a hard link to %q, which is missing or different at the destination", entry.LinkPath)
 	}
 	if err := checkBase(entry, current); err != nil {
 		return err
 	}
-	if err := a.checkKeptContent(ctx, entry, source.Root, current); err != nil {
+	if err := a.checkKeptContent(ctx, target, entry, source.Root); err != nil {
 		return err
+	} else if entry.contentRefusal != nil {
+		a.result.UnchangedCount++
+		return nil
+	}
+	if !a.mayLink(source.Root) {
+		return errkind.NotPermitted.Errorf("it is a hard link to %q, which only its owner, or a user who may read and write it, can link", entry.LinkPath)
 	}
 	if err := a.change.Link(ctx, target, source); err != nil {
 		return err
 	}
 	a.result.WrittenCount++
 	return nil
+}
+
+// mayLink is the rule of fs.protected_hardlinks, which the kernel applies on a mount.
+func (a *application) mayLink(file *version.Root) bool {
+	return a.Credentials.IsOwnerOrRoot(file) || file.Kind == version.KindFile && file.Mode&setIDBits == 0 &&
+		a.Credentials.CheckAccess(file, namespace.AccessRead|namespace.AccessWrite) == nil
 }
 
 // checkBase fails unless current is what the author of entry, which is not a directory, saw.

@@ -16,7 +16,9 @@ const (
 	// transfer tells it from a directory that existed before. No user can see or set an attribute with this prefix.
 	incompleteXattrName = "pumalo.incomplete"
 
-	ownerAccess = 0o700
+	ownerAccess           = 0o700
+	groupRead, othersRead = 0o040, 0o004
+	setIDBits             = syscall.S_ISUID | syscall.S_ISGID
 )
 
 // setFileAttributes gives root as many of the attributes of template as the caller could set after writing it.
@@ -26,7 +28,8 @@ func (a *application) setFileAttributes(root *version.Root, parent tree.Node, te
 		a.setPermissions(root, parent, template)
 	} else {
 		root.ModifyTime = a.change.GetTime()
-		root.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+		root.Mode &^= setIDBits
+		a.copyXattrs(root, template)
 	}
 }
 
@@ -38,7 +41,10 @@ func (a *application) setPermissions(root *version.Root, parent tree.Node, templ
 	case a.Credentials.IsRoot():
 		root.UID, root.GID = template.UID, template.GID
 	case parent.Root.Mode&syscall.S_ISGID == 0 || !template.Identity.IsZero():
-		_ = namespace.Attributes{GID: &template.GID}.Apply(a.Credentials, root) // a group that the caller is not in stays unset
+		// A group that the caller is not in stays unset, and its permission must not pass to another.
+		if (namespace.Attributes{GID: &template.GID}).Apply(a.Credentials, root) != nil && mode&groupRead != 0 && mode&othersRead == 0 {
+			mode &^= 0o070
+		}
 	case root.Kind == version.KindDirectory:
 		mode |= syscall.S_ISGID
 	}
@@ -49,6 +55,11 @@ func (a *application) setPermissions(root *version.Root, parent tree.Node, templ
 		mode &^= syscall.S_ISGID
 	}
 	_ = namespace.Attributes{Mode: &mode}.Apply(a.Credentials, root) // the owner may always set the mode
+	a.copyXattrs(root, template)
+}
+
+// copyXattrs replaces the extended attributes of root that the caller can see with those of template.
+func (a *application) copyXattrs(root, template *version.Root) {
 
 	if len(root.Xattrs)+len(template.Xattrs) == 0 {
 		return
@@ -75,6 +86,18 @@ func (a *application) hasPermissions(root *version.Root, parent tree.Node, templ
 	return edited.HasSameAttributes(root)
 }
 
+// needsOwner reports whether a restore of template must change a mode or group that only the owner of root can.
+func (a *application) needsOwner(root, template *version.Root) bool {
+	return !template.Identity.IsZero() && !a.Credentials.IsOwnerOrRoot(root) && (root.Mode&^setIDBits != template.Mode&^setIDBits || root.GID != template.GID)
+}
+
+// hasXattrs reports whether copyXattrs would leave root as it is.
+func (a *application) hasXattrs(root, template *version.Root) bool {
+	edited := *root
+	a.copyXattrs(&edited, template)
+	return edited.HasSameAttributes(root)
+}
+
 // isUnchanged reports whether current needs no new version to match template, which is not a directory. It is false
 // for a file that the caller cannot read, whose content the answer would otherwise disclose.
 func (a *application) isUnchanged(ctx context.Context, parent tree.Node, template *version.Root, current tree.Node) bool {
@@ -83,6 +106,9 @@ func (a *application) isUnchanged(ctx context.Context, parent tree.Node, templat
 		return false
 	}
 	if a.Credentials.IsOwnerOrRoot(root) && (!root.ModifyTime.Equal(template.ModifyTime) || !a.hasPermissions(root, parent, template)) {
+		return false
+	}
+	if !a.hasXattrs(root, template) {
 		return false
 	}
 	hasSameContent, err := a.Namespace.Tree.Versions.HasSameContent(ctx, root, template)

@@ -5,6 +5,8 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -57,8 +59,14 @@ type Entry struct {
 	// IsIncomplete marks a directory to which a later batch adds entries. That batch sets its mode and times.
 	IsIncomplete bool
 
-	// mustKeepContent refuses the entry unless its content is that of the file which it replaces.
-	mustKeepContent bool
+	// The rest is set by Compare.
+	// contentRefusal, if not nil, refuses the entry unless its content is that of the file at its name, which then stays as it is.
+	contentRefusal error
+	// refusesAttributes extends contentRefusal to an entry that would change the permissions.
+	refusesAttributes bool
+	kept              keptAttributes
+	// coversDirectory marks a directory that has no names besides those of the batch.
+	coversDirectory bool
 }
 
 // Batch is a list of entries in depth-first order.
@@ -68,12 +76,20 @@ type Batch struct {
 	// Path is the destination. Its missing parents are created.
 	Path    string
 	Entries []Entry
+	// Parents has the templates of the missing parents, innermost first. Any other gets ParentMode.
+	Parents    []*version.Root
+	ParentMode uint32
+	// OpenDirectories is from the Result of the previous batch, whose incomplete directories are the first entries.
+	OpenDirectories []id.Identity
 
 	// Upload, which may be nil, holds the new blocks of the templates. SourceIndex is as in pointer.Transaction.
 	Upload      storage.Upload
 	SourceIndex id.CommitIndex
 	// SkipsRefusals commits the other entries when one is refused, instead of failing.
 	SkipsRefusals bool
+
+	// linkedSources has, for each existing file with several names that a restore has kept, the identity of its source.
+	linkedSources map[id.Identity]id.Identity
 }
 
 // Result describes a committed Batch.
@@ -82,6 +98,10 @@ type Result struct {
 	WrittenCount, RemovedCount int64          // of anything but directories
 	UnchangedCount             int64
 	Refusals                   map[int]error // by entry index, with SkipsRefusals
+	// OpenDirectories has the incomplete directories by depth, and zero for one that was left out.
+	OpenDirectories []id.Identity
+	// CoveredDirectories has, by entry index, the directories in which Compare found no other names than the batch's.
+	CoveredDirectories map[int]id.Identity
 }
 
 // destination is the deepest existing directory on a batch's path, and the names that lead from it to that path.
@@ -117,7 +137,7 @@ func (b *Batch) getPath(entryIndex int) string {
 
 // isRefusal reports whether err concerns one entry, as opposed to the cluster.
 func isRefusal(err error) bool {
-	return slices.Contains([]errkind.Kind{errkind.Stale, errkind.Exists, errkind.NotDirectory, errkind.IsDirectory, errkind.AccessDenied,
+	return !errors.Is(err, ErrDirectoryMoved) && slices.Contains([]errkind.Kind{errkind.Stale, errkind.Exists, errkind.NotDirectory, errkind.IsDirectory, errkind.AccessDenied,
 		errkind.NotPermitted, errkind.CheckedOut, errkind.NameTooLong, errkind.ReadOnly, errkind.Invalid, errkind.TooLarge}, errkind.Of(err))
 }
 
@@ -130,6 +150,10 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 	})
 	if err != nil {
 		return Result{}, err
+	}
+	if top := b.Entries[0]; top.Action == Put && top.Template.Kind == version.KindDirectory &&
+		!top.Base.Identity.IsZero() && top.Base.Identity != target.node.Identity {
+		return Result{}, fmt.Errorf("%q: %w", b.Path, ErrDirectoryMoved)
 	}
 	// Starting below the parent keeps it out of the read set, so that changes to siblings never conflict.
 	if top := b.Entries[0]; target.node.IsDirectory() && top.Action == Put && top.Template.Kind == version.KindDirectory {
@@ -156,12 +180,14 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		if err := change.Preload(ctx, identities); err != nil {
 			return err
 		}
-		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, result: Result{Refusals: map[int]error{}}}
+		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, leftOutPaths: map[string]bool{},
+			linkedSources: map[id.Identity]id.Identity{}, result: Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}}}
+		maps.Copy(attempt.linkedSources, b.linkedSources)
 		return attempt.applyEntries(ctx, target)
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	attempt.result.Index = commit.Index
+	attempt.result.Index, b.linkedSources = commit.Index, attempt.linkedSources
 	return attempt.result, nil
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,61 +14,116 @@ import (
 
 // Policy selects what Compare does about a name that is in use.
 type Policy struct {
-	// SkipsMatches takes a file with the template's kind, size and modification time to be transferred already.
-	SkipsMatches bool
-	// Overwrites replaces a file, instead of refusing the entry.
+	// Overwrites replaces a file that the author has seen, instead of refusing the entry.
 	Overwrites bool
-	// FindOrigin, which may be nil, reports whether the file name was fetched from directory, the destination of the
-	// entry at directoryIndex. It then replaces only content that its author has seen.
-	FindOrigin func(directoryIndex int, directory id.Identity, name string) (Origin, bool)
+	// BaseIndex, if not zero, is the tree that the author has seen.
+	BaseIndex id.CommitIndex
+	// FindOrigin otherwise says what the author has seen of the file name in directory, which is the destination of
+	// the entry at directoryIndex.
+	FindOrigin func(directoryIndex int, directory id.Identity, name string) Origin
+}
+
+// Comparison is the result of Compare.
+type Comparison struct {
+	Result
+	// Existing has the node at the name of each entry, and Directories the closest existing directory above it.
+	Existing    []tree.Node
+	Directories []id.Identity
+}
+
+// comparer holds the state of one Compare.
+type comparer struct {
+	*Batch
+	Policy
+	Comparison
+	parentIndexes []int
+	// baseDirectories has, with BaseIndex, the directory that the name of each entry had in that tree.
+	baseDirectories []tree.Node
 }
 
 // Compare validates entries that come from outside the peer, before their content is sent. It sets each Base from
-// snapshot, and the Action of each entry that is refused or transferred already to Skip.
-func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Policy) (Result, error) {
+// snapshot, the current tree, and the Action of each entry that is refused to Skip.
+func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Policy) (Comparison, error) {
 	parentIndexes, levels, err := b.indexEntries()
 	if err != nil {
-		return Result{}, err
+		return Comparison{}, err
 	}
 	target, err := b.resolveDestination(ctx, snapshot, b.Path)
 	if err != nil {
-		return Result{}, err
+		return Comparison{}, err
 	}
-	result, existing := Result{Refusals: map[int]error{}}, make([]tree.Node, len(b.Entries))
-	existing[0] = target.node
-	if err := b.compareEntry(&b.Entries[0], target.directory, target.node, policy); err != nil {
-		return Result{}, fmt.Errorf("%q: %w", b.getPath(0), err)
+	count := len(b.Entries)
+	c := &comparer{Batch: b, Policy: policy, parentIndexes: parentIndexes, baseDirectories: make([]tree.Node, count),
+		Comparison: Comparison{Result{Refusals: map[int]error{}}, make([]tree.Node, count), make([]id.Identity, count)}}
+	c.Existing[0], c.Directories[0] = target.node, target.directory.Identity
+	if err := cmp.Or(b.compareEntry(&b.Entries[0], target.directory, target.node), c.resolveBaseDirectory(ctx)); err != nil {
+		return Comparison{}, fmt.Errorf("%q: %w", b.getPath(0), err)
 	}
 	for _, level := range levels[1:] {
-		if err := b.loadLevel(ctx, snapshot, level, parentIndexes, existing); err != nil {
-			return Result{}, err
+		if err := b.loadLevel(ctx, snapshot, level, parentIndexes, c.Existing); err != nil {
+			return Comparison{}, err
 		}
 		for _, index := range level {
-			entry, parent := &b.Entries[index], existing[parentIndexes[index]]
-			if b.Entries[parentIndexes[index]].Action == Skip {
-				entry.Action = Skip
-				continue
-			}
-			err := namespace.CheckName(parent.Identity, entry.Name)
-			if err == nil {
-				err = b.compareEntry(entry, parent, existing[index], policy)
-			}
-			if err == nil && entry.Action == Put && existing[index].Exists() && !existing[index].IsDirectory() && policy.FindOrigin != nil {
-				if origin, isFetched := policy.FindOrigin(parentIndexes[index], parent.Identity, entry.Name); isFetched {
-					err = b.checkOrigin(ctx, entry, origin, parent, existing[index])
-				}
-			}
-			switch {
-			case err != nil && (!b.SkipsRefusals || !isRefusal(err)):
-				return Result{}, fmt.Errorf("%q: %w", b.getPath(index), err)
-			case err != nil:
-				entry.Action, result.Refusals[index] = Skip, err
-			case entry.Action == Skip:
-				result.UnchangedCount++
+			if err := c.compareChild(ctx, index); err != nil && (!b.SkipsRefusals || !isRefusal(err)) {
+				return Comparison{}, fmt.Errorf("%q: %w", b.getPath(index), err)
+			} else if err != nil {
+				b.Entries[index].Action, c.Refusals[index] = Skip, err
 			}
 		}
 	}
-	return result, nil
+	c.markCoveredDirectories()
+	return c.Comparison, nil
+}
+
+func (c *comparer) compareChild(ctx context.Context, index int) error {
+	entry, parentIndex := &c.Entries[index], c.parentIndexes[index]
+	if c.Entries[parentIndex].Action == Skip {
+		entry.Action = Skip
+		return nil
+	}
+	parent, existing := c.Existing[parentIndex], c.Existing[index]
+	c.Directories[index] = cmp.Or(parent.Identity, c.Directories[parentIndex])
+	if err := namespace.CheckName(parent.Identity, entry.Name); err != nil {
+		return err
+	}
+	if err := c.compareEntry(entry, parent, existing); err != nil {
+		return err
+	}
+	if existing.Exists() && !existing.IsDirectory() && !c.Overwrites {
+		return c.requireSameContent(entry, existing, entry.matchesFile(existing), errDestinationDiffers)
+	}
+	if c.BaseIndex != 0 {
+		return c.checkBaseTree(ctx, index)
+	}
+	return c.checkOrigin(ctx, entry, c.FindOrigin(parentIndex, parent.Identity, entry.Name), parent, existing)
+}
+
+var errDestinationDiffers = errkind.Exists.Errorf("the destination exists, and differs in type, content or modification time")
+
+// requireSameContent returns refusal, or leaves it to the commit if the content of entry may be that of existing.
+func (c *comparer) requireSameContent(entry *Entry, existing tree.Node, mayBeEqual bool, refusal error) error {
+	// For a file that the caller cannot read, the answer would disclose the content.
+	if !mayBeEqual || existing.IsLost() || c.Credentials.CheckAccess(existing.Root, namespace.AccessRead) != nil {
+		return refusal
+	}
+	entry.contentRefusal = refusal
+	return nil
+}
+
+// ExpectsSameContent reports, after Compare, whether the commit refuses e unless it has the content of the existing file.
+func (e *Entry) ExpectsSameContent() bool { return e.contentRefusal != nil }
+
+func (c *comparer) markCoveredDirectories() {
+	existingCounts := make([]int64, len(c.Entries))
+	for index := 1; index < len(c.Entries); index++ {
+		if c.Existing[index].Exists() {
+			existingCounts[c.parentIndexes[index]]++
+		}
+	}
+	for index, existing := range c.Existing {
+		entry := &c.Entries[index]
+		entry.coversDirectory = entry.Template.Kind == version.KindDirectory && (!existing.Exists() || existing.Root.Content.Size == existingCounts[index])
+	}
 }
 
 // indexEntries returns the index of each entry's parent, and the entry indexes at each depth.
@@ -118,7 +174,7 @@ func (b *Batch) loadLevel(ctx context.Context, snapshot *tree.Snapshot, level, p
 	return err
 }
 
-func (b *Batch) compareEntry(entry *Entry, parent, existing tree.Node, policy Policy) error {
+func (b *Batch) compareEntry(entry *Entry, parent, existing tree.Node) error {
 	if err := checkTemplate(entry.Template); err != nil {
 		return err
 	}
@@ -129,18 +185,10 @@ func (b *Batch) compareEntry(entry *Entry, parent, existing tree.Node, policy Po
 		return b.Credentials.CheckDirectory(parent, namespace.AccessWrite|namespace.AccessExecute)
 	}
 	entry.Base = namespace.GetBase(existing)
-	if err := checkKinds(existing, entry.Template); err != nil || existing.IsDirectory() {
-		return err
-	}
-	if policy.SkipsMatches && entry.matchesFile(existing) {
-		entry.Action = Skip
-	} else if !policy.Overwrites {
-		return errkind.Exists.Errorf("the destination exists, and differs in type, size or modification time")
-	}
-	return nil
+	return checkKinds(existing, entry.Template)
 }
 
-// matchesFile reports whether node is a copy of the entry. A regular file is judged by its size and modification time.
+// matchesFile reports whether node may be a copy of the entry. Of a regular file it compares the size and modification time.
 func (e *Entry) matchesFile(node tree.Node) bool {
 	if node.Exists() && node.Root.Kind == version.KindFile && e.Template.Kind == version.KindFile {
 		return node.Root.Content.Size == e.Size && node.Root.ModifyTime.Equal(e.Template.ModifyTime)

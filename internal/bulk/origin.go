@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -12,55 +13,126 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// Origin says which versions the author of a local file has seen at its destination.
+// maxCheckedOwnCommits bounds the past trees in which a file with changed attributes is looked up.
+const maxCheckedOwnCommits = 8
+
+// Origin says which versions the author of a local file has seen at its destination. The zero value has none.
 type Origin struct {
-	// FetchIndex is the commit index at which the file was fetched, and zero if it came from a directory that has
-	// since been replaced.
+	// IsFetched is set if files were fetched from this directory, or from one that had its path, which IsReplaced says.
+	IsFetched, IsReplaced bool
+	// FetchIndex is the commit index at which the file was fetched from this directory, or zero.
 	FetchIndex id.CommitIndex
-	// OwnCommits saved files of the same local directory, oldest first.
-	OwnCommits []uint64
+	// HasName is set if the base is that of this one name. InodeNumber, if not zero, then had the name at FetchIndex.
+	HasName     bool
+	InodeNumber uint64
+	// FetchedMode, which may be nil, has the permissions that the local copy was given.
+	FetchedMode *uint32
+	// OwnCommits saved files of the same local directory, and EarlierExports were exported into it. Both are oldest first.
+	OwnCommits, EarlierExports []uint64
+	// ExportTime is the local time of the last export.
+	ExportTime time.Time
 }
 
 func (o Origin) hasSeen(node tree.Node) bool {
-	return node.Pointer.Index <= o.FetchIndex || slices.Contains(o.OwnCommits, uint64(node.Pointer.Index))
+	index := node.Pointer.Index
+	if index < o.FetchIndex || index == o.FetchIndex && (o.InodeNumber == 0 || o.InodeNumber == node.Identity.InodeNumber()) {
+		return true
+	}
+	// A commit also gives a version to a file that only loses one of its names, and whose content it does not write.
+	return slices.Contains(o.OwnCommits, uint64(index)) && node.Root.ContentSequence == node.Root.Sequence
 }
 
+// listSeenIndexes returns the trees in which the author may have seen a file, with the last ownCommitCount own commits.
+func (o Origin) listSeenIndexes(ownCommitCount int) []uint64 {
+	return append([]uint64{uint64(o.FetchIndex)}, o.OwnCommits[max(len(o.OwnCommits)-ownCommitCount, 0):]...)
+}
+
+var errDeleted = errkind.Stale.Errorf("stale update refused: it was deleted or renamed in the tree after the local copy was fetched")
+
 // checkOrigin refuses entry if existing, which it replaces in directory, has content that its author has not seen.
-func (b *Batch) checkOrigin(ctx context.Context, entry *Entry, origin Origin, directory, existing tree.Node) error {
-	if origin.hasSeen(existing) {
+func (c *comparer) checkOrigin(ctx context.Context, entry *Entry, origin Origin, directory, existing tree.Node) error {
+	switch {
+	case existing.IsDirectory() || !directory.Exists():
+		return nil
+	case !existing.Exists():
+		return c.checkNotDeleted(ctx, entry, origin, directory)
+	case origin.hasSeen(existing):
+		entry.kept = findKeptAttributes(c.Credentials, entry.Template, existing.Root, origin.FetchedMode)
 		return nil
 	}
 	// Only the attributes may have changed. That cannot be established once the earlier tree has expired.
-	indexes := []id.CommitIndex{origin.FetchIndex}
-	if count := len(origin.OwnCommits); count > 0 {
-		indexes = append(indexes, id.CommitIndex(origin.OwnCommits[count-1]))
-	}
-	for _, index := range indexes {
-		earlier, err := lookupAt(ctx, b.Namespace.Tree.At(index), directory.Identity, entry.Name)
+	for _, index := range slices.Backward(origin.listSeenIndexes(maxCheckedOwnCommits)) {
+		earlier, err := lookupAt(ctx, c.Namespace.Tree.At(id.CommitIndex(index)), directory.Identity, entry.Name)
 		if err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) {
 			return err
 		}
 		if earlier.Exists() && origin.hasSeen(earlier) && namespace.GetBase(earlier) == namespace.GetBase(existing) {
+			entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.FetchedMode)
 			return nil
 		}
 	}
-	if entry.mustKeepContent = entry.matchesFile(existing); entry.mustKeepContent {
-		return nil // The commit compares the content.
+	cause := "after the local copy was fetched"
+	if !origin.IsFetched {
+		cause = "and the local directory has no record of that version"
 	}
-	return newUnseenError(existing)
+	return c.refuseUnseen(entry, existing, origin.FetchedMode, cause)
 }
 
-// checkKeptContent completes checkOrigin once replacement, the new version for entry, has its content.
-func (a *application) checkKeptContent(ctx context.Context, entry *Entry, replacement *version.Root, current tree.Node) error {
-	if !entry.mustKeepContent {
+// refuseUnseen accepts entry only if it would change nothing but the times of existing.
+func (c *comparer) refuseUnseen(entry *Entry, existing tree.Node, fetchedMode *uint32, cause string) error {
+	entry.kept, entry.refusesAttributes = findKeptAttributes(c.Credentials, entry.Template, existing.Root, fetchedMode), true
+	hasSameSize := existing.Root.Kind == version.KindFile && entry.Template.Kind == version.KindFile && existing.Root.Content.Size == entry.Size
+	return c.requireSameContent(entry, existing, hasSameSize || entry.matchesFile(existing),
+		errkind.Stale.Errorf("stale update refused: %q on %q saved it at @%d, %s", existing.Root.Author, existing.Root.Host, existing.Pointer.Index, cause))
+}
+
+// checkNotDeleted refuses entry, whose name is unused in directory, if it was fetched from there.
+func (c *comparer) checkNotDeleted(ctx context.Context, entry *Entry, origin Origin, directory tree.Node) error {
+	// Without the earlier tree, only the time tells a fetched file from a new one.
+	precedesExport := entry.Template.Kind != version.KindDirectory && entry.Template.ModifyTime.Before(origin.ExportTime)
+	switch {
+	case !origin.IsFetched:
+		return nil
+	case origin.FetchIndex == 0:
+		// An import may itself have created the directory, in an earlier batch.
+		if !c.SkipsRefusals && origin.IsReplaced && (origin.HasName || precedesExport) {
+			return errDeleted
+		}
+		return nil
+	case origin.HasName:
+		return errDeleted
+	}
+	for position, index := range slices.Concat(origin.listSeenIndexes(1), origin.EarlierExports) {
+		if directory.Pointer.Index <= id.CommitIndex(index) {
+			continue
+		}
+		earlier, err := lookupAt(ctx, c.Namespace.Tree.At(id.CommitIndex(index)), directory.Identity, entry.Name)
+		switch {
+		case earlier.Exists() && origin.hasSeen(earlier),
+			errors.Is(err, errkind.Expired) && position == 0 && precedesExport:
+			return errDeleted
+		case err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound):
+			return err
+		}
+	}
+	return nil
+}
+
+// checkKeptContent completes the contentRefusal of entry once replacement, its new version, has its content.
+func (a *application) checkKeptContent(ctx context.Context, target namespace.Location, entry *Entry, replacement *version.Root) error {
+	if entry.contentRefusal == nil {
 		return nil
 	}
-	hasSameContent, err := a.Namespace.Tree.Versions.HasSameContent(ctx, current.Root, replacement)
-	// For a file that the caller cannot read, the answer would disclose the content.
-	if err == nil && (!hasSameContent || a.Credentials.CheckAccess(current.Root, namespace.AccessRead) != nil) {
-		return newUnseenError(current)
+	current := target.Node.Root
+	hasSameContent, err := a.Namespace.Tree.Versions.HasSameContent(ctx, current, replacement)
+	if err != nil {
+		return tree.ClassifyBlockError(err)
 	}
-	return tree.ClassifyBlockError(err)
+	changesAttributes := !a.hasXattrs(current, replacement) || a.Credentials.IsOwnerOrRoot(current) && !a.hasPermissions(current, target.Parent, replacement)
+	if !hasSameContent || entry.refusesAttributes && changesAttributes {
+		return entry.contentRefusal
+	}
+	return nil
 }
 
 func lookupAt(ctx context.Context, snapshot *tree.Snapshot, directory id.Identity, name string) (tree.Node, error) {
@@ -72,9 +144,4 @@ func lookupAt(ctx context.Context, snapshot *tree.Snapshot, directory id.Identit
 		return tree.Node{}, err
 	}
 	return snapshot.Lookup(ctx, node, name)
-}
-
-func newUnseenError(existing tree.Node) error {
-	return errkind.Stale.Errorf("stale update refused: %q on %q saved it at @%d, after the local copy was fetched",
-		existing.Root.Author, existing.Root.Host, existing.Pointer.Index)
 }

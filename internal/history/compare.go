@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -28,6 +29,8 @@ type Pair struct {
 	// entries belong to From and To, and grants is the access to them that today's permissions leave the caller.
 	entries [2]*namespace.PastEntry
 	grants  [2]namespace.Access
+	// isRetargeted marks the compared path if a symlink on it leads elsewhere than at the earlier time.
+	isRetargeted bool
 }
 
 func (p *Pair) getNodes() [2]tree.Node { return [...]tree.Node{p.From, p.To} }
@@ -46,6 +49,8 @@ type Visitor struct {
 	Enter func(*Pair) error
 	// Leave, which may be nil, follows a directory's entries.
 	Leave func(*Pair) error
+	// IncludesUnchanged also visits the names whose versions are equal.
+	IncludesUnchanged bool
 }
 
 // Diff compares a path between two commit indexes. It follows the path of the later one back through the renames of
@@ -71,14 +76,24 @@ func (h *History) resolvePair(ctx context.Context, request Request, from, to id.
 		return Pair{}, err
 	}
 	earlier, err := h.resolveTrackedPath(ctx, request.Credentials, h.tree.At(min(from, to)), later)
-	pair := Pair{From: earlier, To: later.node}
+	if err != nil {
+		return Pair{}, err
+	}
+	pair := Pair{From: earlier, To: later.node, entries: [2]*namespace.PastEntry{
+		namespace.NewPastEntry(later.entry.Parent, later.entry.Name, earlier), namespace.NewPastEntry(later.entry.Parent, later.entry.Name, later.node)}}
+	if later.isRedirected || !earlier.Exists() { // A symlink counts as it was at each time.
+		past, err := h.trackPath(ctx, request.Credentials, h.tree.At(min(from, to)), request.Path)
+		if kind := errkind.Of(err); err != nil && !slices.Contains([]errkind.Kind{errkind.AccessDenied, errkind.Invalid, errkind.SymlinkLoop}, kind) {
+			return Pair{}, err
+		}
+		if past.node.Exists() && past.node.Identity != earlier.Identity {
+			pair.From, pair.entries[0], pair.isRetargeted = past.node, past.entry, later.isRedirected && past.start != later.start
+		}
+	}
 	if from > to {
-		pair.From, pair.To = pair.To, pair.From
+		pair.From, pair.To, pair.entries[0], pair.entries[1] = pair.To, pair.From, pair.entries[1], pair.entries[0]
 	}
-	for side, node := range pair.getNodes() {
-		pair.entries[side] = namespace.NewPastEntry(later.entry.Parent, later.entry.Name, node)
-	}
-	return pair, err
+	return pair, nil
 }
 
 // Walk visits top, the result of ResolvePast for the request's path at index, and everything below it, as the To side

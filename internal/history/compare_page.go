@@ -39,7 +39,7 @@ func (c *comparison) listRows(ctx context.Context, directories [2]tree.Node, aft
 		}
 	}
 	rows = slices.DeleteFunc(rows, func(row comparisonRow) bool {
-		return row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version && (row.isDirectory == [2]bool{} || row.nodes[0].Identity.IsZero())
+		return row.nodes[0].Pointer.Version == row.nodes[1].Pointer.Version && (row.isDirectory == [2]bool{} && !c.IncludesUnchanged || row.nodes[0].Identity.IsZero())
 	})
 	return rows, lastName, c.loadRoots(ctx, rows)
 }

@@ -16,11 +16,13 @@ import (
 // unused, it continues in the directory that has the name in the original snapshot, wherever that directory then was.
 // So the history of a file survives the rename of a parent.
 type trackedPath struct {
-	text       string
-	start      id.Identity // the root, or where the last symlink or ".." leads
-	components []pathComponent
-	node       tree.Node            // in the original snapshot
-	entry      *namespace.PastEntry // of node
+	text  string
+	start id.Identity // the root, or where the last symlink or ".." leads
+	// isRedirected is set if the path has a symlink or "..".
+	isRedirected bool
+	components   []pathComponent
+	node         tree.Node            // in the original snapshot
+	entry        *namespace.PastEntry // of node
 }
 
 type pathComponent struct {
@@ -28,7 +30,7 @@ type pathComponent struct {
 	directory id.Identity // zero unless the name is a directory in the original snapshot
 }
 
-// trackPath accepts a path of which any part is missing. It does not follow a symlink in the last component.
+// trackPath accepts a path of which any part is missing. It follows a symlink in the last component only before a slash.
 func (h *History) trackPath(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, path string) (trackedPath, error) {
 	root, err := snapshot.Load(ctx, id.RootIdentity)
 	if err != nil {
@@ -38,7 +40,7 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	for index, name := range names {
 		prefix += "/" + name
-		location, err := h.namespace.ResolvePast(ctx, snapshot, credentials, prefix, index < len(names)-1, 0)
+		location, err := h.namespace.ResolvePast(ctx, snapshot, credentials, prefix, index < len(names)-1 || strings.HasSuffix(path, "/"), 0)
 		if err != nil && !errors.Is(err, errkind.NotFound) && !errors.Is(err, errkind.NotDirectory) {
 			return trackedPath{}, err
 		}
@@ -46,7 +48,7 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 		case !location.Node.IsDirectory():
 			tracked.components = append(tracked.components, pathComponent{name: name})
 		case isRedirected:
-			tracked.start, tracked.components = location.Node.Identity, nil
+			tracked.start, tracked.components, tracked.isRedirected = location.Node.Identity, nil, true
 		default:
 			tracked.components = append(tracked.components, pathComponent{name, location.Node.Identity})
 		}

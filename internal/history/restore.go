@@ -5,11 +5,13 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -29,9 +31,12 @@ type RestoreOptions struct {
 
 // Restore makes a path what it was at an earlier commit index, by new versions that share the blocks of the old ones.
 func (h *History) Restore(ctx context.Context, request Request, options RestoreOptions) error {
-	r := &restoration{Request: request, RestoreOptions: options, linkPaths: map[id.Identity]string{},
+	r := &restoration{History: h, Request: request, RestoreOptions: options, linkPaths: map[id.Identity]string{},
 		batch: bulk.Batch{Namespace: h.namespace, Credentials: request.Credentials, Path: request.Path, SourceIndex: options.Source}}
 	err := request.runStep(ctx, func(ctx context.Context) error { return h.checkSource(ctx, request, options) })
+	if err == nil {
+		err = r.findParents(ctx)
+	}
 	if err == nil {
 		err = h.Diff(ctx, request, options.Current, options.Source, Visitor{
 			Enter: func(pair *Pair) error { return r.enterPair(ctx, pair) },
@@ -53,18 +58,75 @@ func (h *History) checkSource(ctx context.Context, request Request, options Rest
 	if err == nil && !top.To.Exists() {
 		return errkind.NotFound.Errorf("%q did not exist at @%d; `pumalo log` shows when it did", request.Path, options.Source)
 	}
+	if err == nil && top.isRetargeted {
+		return errkind.Invalid.Errorf("%q: a symlink on the path led to another directory at @%d; restore the symlink, or give the path without it",
+			request.Path, options.Source)
+	}
 	return err
+}
+
+// findParents gives the batch the versions of the missing parents, so that a private directory returns as one.
+func (r *restoration) findParents(ctx context.Context) error {
+	for request := r.Request; ; {
+		parentPath, _ := path.Split(strings.TrimRight(request.Path, "/"))
+		if request.Path = strings.TrimRight(parentPath, "/"); request.Path == "" {
+			return nil
+		}
+		var parent Pair
+		err := r.runStep(ctx, func(ctx context.Context) (err error) {
+			parent, err = r.resolvePair(ctx, request, r.Current, r.Source)
+			return err
+		})
+		if err != nil || parent.From.Exists() {
+			return err
+		}
+		var template *version.Root
+		if parent.To.IsDirectory() {
+			if template = new(*parent.To.Root); !r.Credentials.CanObtainReadAccess(template) {
+				template.Xattrs = nil
+			}
+		}
+		r.batch.Parents = append(r.batch.Parents, template)
+	}
+}
+
+// findUnchangedLinks adds to linkPaths the names of linked files that need no restore, which the comparison omits. It runs
+// only once such a file has lost a name without getting a version, by the rename of a directory.
+func (r *restoration) findUnchangedLinks(ctx context.Context, source tree.Node) error {
+	if r.hasUnchangedLinks {
+		return nil
+	}
+	var current tree.Node
+	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		current, err = r.tree.At(r.Current).Load(ctx, source.Identity)
+		return err
+	})
+	if err != nil || current.Pointer.Version != source.Pointer.Version {
+		return err
+	}
+	r.hasUnchangedLinks = true
+	return r.Diff(ctx, r.Request, r.Current, r.Source, Visitor{IncludesUnchanged: true, Enter: func(pair *Pair) error {
+		if !pair.To.Exists() || !pair.From.Exists() {
+			return fs.SkipDir
+		}
+		if !pair.IsDirectory() && pair.To.Root.LinkCount > 1 && pair.From.Pointer.Version == pair.To.Pointer.Version {
+			r.linkPaths[pair.To.Identity] = pair.Path
+		}
+		return nil
+	}})
 }
 
 // restoration turns the pairs of the current tree (From) and the source (To) into batches.
 type restoration struct {
+	*History
 	Request
 	RestoreOptions
 	batch bulk.Batch
 	// openDirectories has the index in the batch of each directory that has been entered and not left.
 	openDirectories []int
 	// linkPaths has the first restored path of each source file with several names.
-	linkPaths map[id.Identity]string
+	linkPaths         map[id.Identity]string
+	hasUnchangedLinks bool
 }
 
 func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
@@ -93,6 +155,9 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	case source == nil:
 		entry.Action = bulk.Remove
 	case source.LinkCount > 1:
+		if err := r.findUnchangedLinks(ctx, pair.To); err != nil {
+			return err
+		}
 		entry.Size = source.Content.Size
 		if entry.LinkPath = r.linkPaths[source.Identity]; entry.LinkPath == "" {
 			r.linkPaths[source.Identity] = pair.Path
@@ -121,6 +186,7 @@ func (r *restoration) leaveDirectory(pair *Pair) error {
 		r.batch.Entries = append(r.batch.Entries, bulk.Entry{Depth: entry.Depth, Name: entry.Name, Action: bulk.Remove, Base: entry.Base})
 	case index == len(r.batch.Entries)-1 && pair.From.Pointer.Version == pair.To.Pointer.Version:
 		r.batch.Entries = r.batch.Entries[:index] // nothing in it has changed
+		r.batch.OpenDirectories = r.batch.OpenDirectories[:min(index, len(r.batch.OpenDirectories))]
 	}
 	return nil
 }
@@ -139,6 +205,7 @@ func (r *restoration) commitBatch(ctx context.Context) error {
 		return err
 	}
 	r.batch.Entries = slices.DeleteFunc(r.batch.Entries, func(entry bulk.Entry) bool { return !entry.IsIncomplete })
+	r.batch.OpenDirectories = result.OpenDirectories
 	for depth := range r.openDirectories {
 		r.openDirectories[depth] = depth
 	}

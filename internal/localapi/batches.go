@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -9,7 +10,9 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -34,14 +37,19 @@ type stagedBatch struct {
 	bulk.Batch
 	files       map[uint32]*stagedFile // by entry index; nil after a commit
 	editorCount atomic.Int32
+	// compareIndex is the tree that the entries were compared with, and directoryPaths is as in listDirectoryPaths.
+	compareIndex   id.CommitIndex
+	directoryPaths map[int]string
 }
 
 type stagedFile struct {
 	mu         sync.Mutex
 	size       int64
+	putter     *filePutter
 	editor     *version.FileEditor
 	isClosed   bool // also after a failure, so that content with a missing part is never saved
 	isComplete bool
+	failure    error // answers the chunks that were in flight
 }
 
 func (b *stagedBatch) release() {
@@ -74,22 +82,34 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	for index, entry := range request.Entries {
 		batch.Entries[index] = decodeTransferEntry(entry)
 	}
-	baseIndex, err := s.resolveWhenOrNow(ctx, request.BaseWhen)
+	const defaultUmask = 0o022
+	batch.ParentMode, batch.directoryPaths = 0o777&^*cmp.Or(request.Umask, new(uint32(defaultUmask))), listDirectoryPaths(request)
+	policy := bulk.Policy{Overwrites: request.Overwrites, FindOrigin: newOriginFinder(request, batch.directoryPaths)}
+	var err error
+	if len(request.BaseWhen) > 0 {
+		if policy.BaseIndex, err = s.ResolveWhen(ctx, string(request.BaseWhen)); err != nil {
+			return nil, err
+		}
+	}
+	if batch.compareIndex, err = s.resolveWhenOrNow(ctx, nil); err != nil {
+		return nil, err
+	}
+	comparison, err := batch.Compare(ctx, s.Namespace.Tree.At(batch.compareIndex), policy)
 	if err != nil {
 		return nil, err
 	}
-	policy := bulk.Policy{SkipsMatches: !request.IsAtomic, Overwrites: request.Overwrites}
-	if len(request.BaseWhen) == 0 {
-		policy.FindOrigin = newOriginFinder(request)
-	}
-	result, err := batch.Compare(ctx, s.Namespace.Tree.At(baseIndex), policy)
-	if err != nil {
-		return nil, err
-	}
-	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(result)}, int64(0)
+	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(comparison.Result)}, int64(0)
+	newByteCounts := map[id.Identity]*atomic.Int64{}
 	for index, entry := range batch.Entries {
 		if entry.Action == bulk.Put && entry.Template.Kind == version.KindFile && entry.LinkPath == "" {
-			batch.files[uint32(index)] = &stagedFile{size: entry.Size}
+			directory, existing := comparison.Directories[index], comparison.Existing[index]
+			newByteCounts[directory] = cmp.Or(newByteCounts[directory], new(atomic.Int64))
+			putter := &filePutter{batch: &batch.Batch, directory: directory, newByteCount: newByteCounts[directory]}
+			if existing.Exists() && batch.Credentials.CheckAccess(existing.Root, namespace.AccessRead) == nil {
+				isResumed := !request.IsAtomic && existing.Root.Content.Size == entry.Size && existing.Root.ModifyTime.Equal(entry.Template.ModifyTime)
+				putter.replaced, putter.skipsReplacedBlocks = existing.Root.Content, isResumed || entry.ExpectsSameContent()
+			}
+			batch.files[uint32(index)] = &stagedFile{size: entry.Size, putter: putter}
 			response.NeededIndexes = append(response.NeededIndexes, uint32(index))
 			if entry.Size <= version.MaxInlineSize {
 				inlineBytes += max(entry.Size, 0)
@@ -129,19 +149,22 @@ func (b *stagedBatch) writeChunk(ctx context.Context, chunk *localapipb.FileChun
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if file.isClosed {
-		return errkind.Invalid.Errorf("entry %d of the batch is closed", chunk.EntryIndex)
+		return cmp.Or(file.failure, errkind.Invalid.Errorf("entry %d of the batch is closed", chunk.EntryIndex))
 	}
 	defer func() {
 		if file.isClosed = err != nil || chunk.IsLast || chunk.IsAbandoned; file.isClosed {
 			file.editor.Close()
-			file.editor, file.isComplete = nil, err == nil && !chunk.IsAbandoned
+			file.editor, file.putter, file.failure, file.isComplete = nil, nil, err, err == nil && !chunk.IsAbandoned
 			b.editorCount.Add(-1)
 		}
 	}()
 	if file.editor == nil {
-		file.editor = b.Namespace.Tree.Versions.NewFileEditor(version.Content{}, b.Upload)
+		file.editor = b.Namespace.Tree.Versions.NewFileEditor(version.Content{}, file.putter)
 		if b.editorCount.Add(1) > maxBatchEditors {
 			return errkind.Overloaded.Errorf("the batch has %d partly written files, which is the limit", maxBatchEditors)
+		}
+		if err := file.putter.loadReplacedBlocks(ctx); err != nil {
+			return err
 		}
 	}
 	if err := file.editor.WriteAt(ctx, chunk.Data, chunk.Offset); err != nil || !chunk.IsLast {
@@ -173,6 +196,21 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 	}
 	batch.closeFiles()
 	s.recordActivity(activity.Change, []byte(batch.Path), 0)
+	for _, field := range request.OpenDirectories {
+		directory, err := id.IdentityFromBytes(field)
+		if err != nil {
+			return nil, err
+		}
+		batch.OpenDirectories = append(batch.OpenDirectories, directory)
+	}
 	result, err := batch.Commit(ctx)
-	return encodeBatchResult(result), err
+	message := encodeBatchResult(result)
+	if !batch.SkipsRefusals {
+		message.Bases = map[uint32]*localapipb.FetchBase{}
+		for index, directory := range result.CoveredDirectories {
+			base := localapipb.NewFetchBase(directory, batch.directoryPaths[index], batch.compareIndex)
+			base.IsSaved, message.Bases[uint32(index)] = true, base
+		}
+	}
+	return message, err
 }

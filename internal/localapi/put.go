@@ -138,7 +138,10 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 		return nil, err
 	}
 	s.recordActivity(activity.Change, request.Destination.GetPath(), int64(len(request.Data)))
-	return encodeFileInfo(credentials, location.Name, saved), nil
+	info := encodeFileInfo(credentials, location.Name, saved)
+	info.Base = newFileBase(location.Parent, string(request.Destination.GetPath()), location.Name, saved)
+	info.Base.IsSaved = true
+	return info, nil
 }
 
 // resolveDestination checks everything about a put except whether replaces is current.

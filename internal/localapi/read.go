@@ -3,7 +3,6 @@ package localapi
 import (
 	"context"
 	"fmt"
-	"path"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -100,8 +99,8 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, err
 	}
 	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node)}
-	if directoryPath, name := path.Split(string(target.GetPath())); location.Parent.Exists() && name == location.Name {
-		response.Base = localapipb.NewFetchBase(location.Parent.Identity, directoryPath, node.Pointer.Index).WithName(name)
+	if location.Parent.Exists() {
+		response.Base = newFileBase(location.Parent, string(target.GetPath()), location.Name, node)
 	}
 	if request.NeedsExtents {
 		if response.Extents, err = findExtents(ctx, s.Namespace.Tree.Versions, node.Root.Content); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -50,36 +51,58 @@ func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath), IsIncomplete: entry.IsIncomplete}
 }
 
-// newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
-func newOriginFinder(request *localapipb.OpenBatchRequest) func(int, id.Identity, string) (bulk.Origin, bool) {
+// listDirectoryPaths returns the destination of each directory of request, by entry index.
+func listDirectoryPaths(request *localapipb.OpenBatchRequest) map[int]string {
 	directoryPaths, names := map[int]string{}, []string{string(request.Path)}
 	for index, entry := range request.Entries {
 		if depth := int(entry.Depth); depth > 0 && depth <= len(names) { // Compare refuses any other depth
 			names = append(names[:depth], string(entry.Name))
 		}
-		if entry.FetchRecord != nil {
+		if version.GetKind(entry.Mode) == version.KindDirectory {
 			directoryPaths[index] = path.Join(names...)
 		}
 	}
-	return func(directoryIndex int, directory id.Identity, name string) (bulk.Origin, bool) {
+	return directoryPaths
+}
+
+// newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
+func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[int]string) func(int, id.Identity, string) bulk.Origin {
+	return func(directoryIndex int, directory id.Identity, name string) bulk.Origin {
 		record := request.Entries[directoryIndex].FetchRecord
 		if record == nil {
-			return bulk.Origin{}, false
+			return bulk.Origin{}
+		}
+		origin := bulk.Origin{OwnCommits: record.OwnCommits, EarlierExports: record.EarlierExports}
+		if record.ExportUnixNano != 0 {
+			origin.ExportTime = time.Unix(0, record.ExportUnixNano)
 		}
 		key := localapipb.NewFetchBase(directory, directoryPaths[directoryIndex], 0).WithName(name)
-		base, origin := record.FindBase(key), bulk.Origin{OwnCommits: record.OwnCommits}
-		if base.GetDirectory() == key.Directory {
-			origin.FetchIndex = id.CommitIndex(base.CommitIndex)
+		if base := record.FindBase(key); base != nil {
+			origin.IsFetched, origin.IsReplaced, origin.HasName = !base.IsSaved, base.Directory != key.Directory, base.NameHash != 0
+			if origin.FetchedMode = base.LocalMode; !origin.IsReplaced {
+				origin.FetchIndex, origin.InodeNumber = id.CommitIndex(base.CommitIndex), base.File
+			}
 		}
-		return origin, base != nil
+		return origin
 	}
 }
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {
 	message := &localapipb.BatchResult{CommitIndex: uint64(result.Index), WrittenCount: result.WrittenCount, RemovedCount: result.RemovedCount, UnchangedCount: result.UnchangedCount}
+	for _, directory := range result.OpenDirectories {
+		message.OpenDirectories = append(message.OpenDirectories, directory[:])
+	}
 	for _, index := range slices.Sorted(maps.Keys(result.Refusals)) {
 		err := result.Refusals[index]
 		message.Refusals = append(message.Refusals, &localapipb.Refusal{EntryIndex: uint32(index), ErrorKind: uint32(errkind.Of(err)), Message: []byte(err.Error())})
 	}
 	return message
+}
+
+// newFileBase returns the base of file, which filePath has led to as name in directory. One commit can save a name twice,
+// so the base also has the inode.
+func newFileBase(directory tree.Node, filePath, name string, file tree.Node) *localapipb.FetchBase {
+	base := localapipb.NewFetchBase(directory.Identity, path.Dir(filePath), file.Pointer.Index).WithName(name)
+	base.File = file.Identity.InodeNumber()
+	return base
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -63,47 +64,48 @@ type localDirectory struct {
 	isCreated  bool // by this export, or by one that was interrupted
 	userCount  atomic.Int32
 
-	// hasOlderFiles is set while the directory's record has a base from an earlier fetch, and hasProblem once a file is
-	// left out. If both are, only writtenNames get the new base.
-	hasOlderFiles bool
-	hasProblem    atomic.Bool
-	mu            sync.Mutex
-	writtenNames  []string
+	// olderNames are those that the directory had before this export. keptNames are the ones that it leaves as they are.
+	olderNames map[string]bool
+	mu         sync.Mutex
+	keptNames  []string
 }
 
-func (d *localDirectory) addWrittenName(name string) {
-	if d.hasOlderFiles {
+// addProblem notes that the entry name was left out.
+func (d *localDirectory) addProblem(name string) {
+	if d.olderNames[name] {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.writtenNames = append(d.writtenNames, name)
+		d.keptNames = append(d.keptNames, name)
 	}
 }
 
 // beginFetch precedes the first file, so that the record also holds for an export that is killed.
-func (d *localDirectory) beginFetch() error {
-	base := d.event.Base
-	if base == nil { // from a peer of an earlier release
+func (d *localDirectory) beginFetch(isEmpty bool) error {
+	if !isEmpty {
+		names, err := RemoveAbandonedFiles(getDescriptorPath(d.descriptor))
+		if err != nil {
+			return err
+		}
+		d.olderNames = make(map[string]bool, len(names))
+		for _, name := range names {
+			d.olderNames[name] = true
+		}
+	}
+	if d.event.Base == nil { // from a peer of an earlier release
 		return nil
 	}
-	return updateFetchRecord(getDescriptorPath(d.descriptor), func(record *localapipb.FetchRecord) {
-		d.hasOlderFiles = len(record.Bases) > 0
-		record.BeginFetch(base)
+	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
+		record.ExportUnixNano = time.Now().UnixNano()
+		record.BeginFetch(d.event.Base, len(d.olderNames) > 0)
 	})
 }
 
-func (d *localDirectory) finishFetch(isComplete bool) error {
-	if !d.hasOlderFiles {
+// finishFetch follows the last file of a complete directory.
+func (d *localDirectory) finishFetch() error {
+	if d.olderNames == nil || d.event.Base == nil {
 		return nil
 	}
-	return updateFetchRecord(getDescriptorPath(d.descriptor), func(record *localapipb.FetchRecord) {
-		if isComplete && !d.hasProblem.Load() {
-			record.SetBase(d.event.Base)
-			return
-		}
-		for _, name := range d.writtenNames {
-			record.SetBase(d.event.Base.WithName(name))
-		}
-	})
+	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) { record.FinishFetch(d.event.Base, d.keptNames) })
 }
 
 // linkSource is the first name of a file with several. isPresent is set before done is closed.
@@ -134,10 +136,13 @@ func (x *Extractor) Run(ctx context.Context, readEvents func(ctx context.Context
 func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent) error {
 	if event.IsUnreadable {
 		if depth := bytes.Count(event.Path, []byte("/")); depth < len(x.openDirectories) && x.openDirectories[depth] != nil {
-			x.openDirectories[depth].hasProblem.Store(true)
+			x.openDirectories[depth].addProblem(path.Base(string(event.Path)))
 		}
 		x.OnProblem(string(event.Path), errkind.AccessDenied)
 		return nil
+	}
+	if err := x.checkEvent(event); err != nil {
+		return err
 	}
 	entry, depth := event.Entry, int(event.Entry.Depth)
 	isDirectory := getType(entry) == unix.S_IFDIR
@@ -166,6 +171,20 @@ func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent)
 		}
 	}
 	return nil
+}
+
+// checkEvent keeps a peer's reply from naming anything outside of the local directory.
+func (x *Extractor) checkEvent(event *localapipb.StreamEvent) error {
+	entry := event.Entry
+	if entry == nil || int(entry.Depth) > len(x.openDirectories) || (entry.Depth == 0) != (len(x.openDirectories) == 0) ||
+		entry.Depth > 0 && (!isValidName(string(entry.Name)) || path.Base(string(event.Path)) != string(entry.Name)) {
+		return errkind.Corrupt.Errorf("the peer sent an invalid name or depth for %q", event.Path)
+	}
+	return nil
+}
+
+func isValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && !strings.Contains(name, "/")
 }
 
 func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
@@ -198,7 +217,7 @@ func openDirectory(parent *localDirectory, name string, event *localapipb.Stream
 	var status unix.Stat_t
 	directory := &localDirectory{descriptor: descriptor, event: event, parent: parent,
 		isCreated: createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)}
-	if err := directory.beginFetch(); err != nil {
+	if err := directory.beginFetch(createErr == nil); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	if directory.userCount.Store(1); parent != nil {
@@ -217,7 +236,9 @@ func (x *Extractor) leaveDirectories(ctx context.Context, depth int) {
 
 func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirectory) {
 	for ; directory != nil && directory.userCount.Add(-1) == 0; directory = directory.parent {
-		x.reportError(directory.event, directory.finishFetch(ctx.Err() == nil))
+		if ctx.Err() == nil {
+			x.reportError(directory.event, directory.finishFetch())
+		}
 		if directory.isCreated && ctx.Err() == nil {
 			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))
 		}
@@ -238,7 +259,7 @@ func (x *Extractor) startRun(ctx context.Context) {
 			file := run[index]
 			err := x.writeFile(ctx, top, directory, file)
 			if err != nil {
-				directory.hasProblem.Store(true)
+				directory.addProblem(string(file.Entry.Name))
 			}
 			if x.reportError(file.StreamEvent, err); file.link != nil && len(file.Entry.LinkPath) == 0 {
 				file.link.isPresent = err == nil

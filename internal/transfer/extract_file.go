@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
@@ -20,38 +21,60 @@ var isRoot = os.Geteuid() == 0
 
 // writeFile creates anything but a directory under a temporary name, and renames it once it is complete.
 func (x *Extractor) writeFile(ctx context.Context, top, directory *localDirectory, file pendingFile) error {
-	entry, name, parent := file.Entry, string(file.Entry.Name), directory.descriptor
+	name, parent := string(file.Entry.Name), directory.descriptor
 	if name == fetchRecordFileName { // of a local directory that was copied through a mount
 		return nil
 	}
-	var status unix.Stat_t
-	switch err := unix.Fstatat(parent, name, &status, unix.AT_SYMLINK_NOFOLLOW); {
-	case errors.Is(err, unix.ENOENT):
-	case err != nil:
+	if isSettled, err := x.checkExisting(ctx, top, parent, file); isSettled || err != nil {
 		return err
-	case matchesStatus(entry, &status) && hasSymlinkTarget(parent, entry):
-		x.OnFile(file.StreamEvent, true)
-		return nil
-	case !x.Overwrites:
-		return errkind.Exists.Errorf("the destination exists, and differs in type, size or modification time")
 	}
-
-	// The temporary name follows from the final one, so a resumed export removes what a killed one left.
-	temporaryName := ".pumalo-export-" + id.HashBlock(entry.Name).String()[:32]
+	temporaryName := NewTemporaryName()
 	err := x.createNode(ctx, top, parent, temporaryName, file)
-	if errors.Is(err, unix.EEXIST) && unix.Unlinkat(parent, temporaryName, 0) == nil {
-		err = x.createNode(ctx, top, parent, temporaryName, file)
-	}
 	if err == nil {
 		err = x.renameFile(parent, temporaryName, name)
 	}
-	if err != nil {
+	if err != nil || len(file.Entry.LinkPath) > 0 { // A rename onto another name of the same file keeps both.
 		_ = unix.Unlinkat(parent, temporaryName, 0) // it may not have been created
-		return err
 	}
-	directory.addWrittenName(name)
-	x.OnFile(file.StreamEvent, false)
-	return nil
+	if errors.Is(err, unix.EEXIST) { // A concurrent export may have written the same file.
+		if isSettled, err := x.checkExisting(ctx, top, parent, file); isSettled || err != nil {
+			return err
+		}
+	}
+	if err == nil {
+		x.OnFile(file.StreamEvent, false)
+	}
+	return err
+}
+
+// checkExisting reports whether parent has a copy of file already. It fails if it has another file, which must stay.
+func (x *Extractor) checkExisting(ctx context.Context, top *localDirectory, parent int, file pendingFile) (isCopy bool, err error) {
+	var status unix.Stat_t
+	if err := unix.Fstatat(parent, string(file.Entry.Name), &status, unix.AT_SYMLINK_NOFOLLOW); errors.Is(err, unix.ENOENT) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	switch {
+	case !matchesStatus(file.Entry, &status) || !hasSymlinkTarget(parent, file.Entry):
+	case len(file.Entry.LinkPath) > 0:
+		err = withLinkSource(ctx, top, file, func(directory int, name string) error {
+			var source unix.Stat_t
+			err := unix.Fstatat(directory, name, &source, unix.AT_SYMLINK_NOFOLLOW)
+			isCopy = source.Dev == status.Dev && source.Ino == status.Ino
+			return err
+		})
+	case getType(file.Entry) == unix.S_IFREG:
+		isCopy, err = x.compareRegularFile(ctx, parent, file.StreamEvent)
+	default:
+		isCopy = true
+	}
+	if isCopy {
+		x.OnFile(file.StreamEvent, true)
+	} else if err == nil && !x.Overwrites {
+		err = errkind.Exists.Errorf("the destination exists, and differs in type, content, permissions or modification time")
+	}
+	return isCopy, err
 }
 
 // hasSymlinkTarget is true for an entry that is not a symlink.
@@ -113,6 +136,13 @@ func createSpecialFile(parent int, name string, entry *localapipb.TransferEntry)
 func getDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
 func createLink(ctx context.Context, top *localDirectory, parent int, name string, file pendingFile) error {
+	return withLinkSource(ctx, top, file, func(directory int, sourceName string) error {
+		return unix.Linkat(directory, sourceName, parent, name, 0)
+	})
+}
+
+// withLinkSource waits for the first name of file, and calls use with it. It follows no symlink on the way.
+func withLinkSource(ctx context.Context, top *localDirectory, file pendingFile, use func(directory int, name string) error) error {
 	if file.link != nil {
 		select {
 		case <-file.link.done: // its run started before this one
@@ -123,7 +153,30 @@ func createLink(ctx context.Context, top *localDirectory, parent int, name strin
 	if file.link == nil || !file.link.isPresent {
 		return errkind.Exists.Errorf("it is a hard link to %q, which was left out", file.Entry.LinkPath)
 	}
-	return unix.Linkat(top.descriptor, string(file.Entry.LinkPath), parent, name, 0)
+	directoryPath, name := path.Split(string(file.Entry.LinkPath))
+	directory, err := openBelow(top.descriptor, directoryPath)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	return use(directory, name)
+}
+
+// openBelow returns an O_PATH descriptor of the directory at relativePath below top, without following a symlink.
+func openBelow(top int, relativePath string) (int, error) {
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+	directory, err := unix.Openat(top, ".", flags, 0)
+	for name := range strings.FieldsFuncSeq(relativePath, func(character rune) bool { return character == '/' }) {
+		if err != nil {
+			break
+		}
+		parent := directory
+		if directory, err = -1, unix.EINVAL; isValidName(name) {
+			directory, err = unix.Openat(parent, name, flags, 0)
+		}
+		_ = unix.Close(parent) // It was only searched.
+	}
+	return directory, err
 }
 
 func (x *Extractor) createRegularFile(ctx context.Context, parent int, name string, event *localapipb.StreamEvent) error {
@@ -171,8 +224,11 @@ func (x *Extractor) setAttributes(descriptor int, entry *localapipb.TransferEntr
 		if err := unix.Fchown(descriptor, int(entry.Uid), int(entry.Gid)); err != nil {
 			return fmt.Errorf("set owner: %w", err)
 		}
-	} else if getType(entry) == unix.S_IFREG {
-		mode &^= unix.S_ISUID | unix.S_ISGID
+	} else {
+		_ = unix.Fchown(descriptor, -1, int(entry.Gid)) // A group that the caller is not in stays unset.
+		if getType(entry) == unix.S_IFREG {
+			mode &^= unix.S_ISUID | unix.S_ISGID
+		}
 	}
 	if err := unix.Fchmod(descriptor, mode); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -45,17 +46,17 @@ func readFetchRecord(directory string) (record *localapipb.FetchRecord, isInFile
 	return record, isInFile, nil
 }
 
-// updateFetchRecord changes the record of a local directory. An empty record is not stored, and neither is one that the
-// caller has no permission to store, as in /tmp.
-func updateFetchRecord(directory string, edit func(*localapipb.FetchRecord)) error {
-	err := writeFetchRecord(directory, edit)
+// updateFetchRecord changes the record of a local directory, unless the caller has no permission to store it, as in /tmp.
+// mayCreateFile allows a new record in fetchRecordFileName.
+func updateFetchRecord(directory string, mayCreateFile bool, edit func(*localapipb.FetchRecord)) error {
+	err := writeFetchRecord(directory, mayCreateFile, edit)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		return nil
 	}
 	return err
 }
 
-func writeFetchRecord(directory string, edit func(*localapipb.FetchRecord)) error {
+func writeFetchRecord(directory string, mayCreateFile bool, edit func(*localapipb.FetchRecord)) error {
 	lock, err := os.Open(directory)
 	if err != nil {
 		return err
@@ -68,22 +69,33 @@ func writeFetchRecord(directory string, edit func(*localapipb.FetchRecord)) erro
 	if err != nil {
 		return err
 	}
-	if record == nil {
+	if mayCreateFile = mayCreateFile || record != nil; record == nil {
 		record = &localapipb.FetchRecord{FormatVersion: fetchRecordFormatVersion}
 	}
-	if edit(record); len(record.Bases) == 0 {
-		return nil
-	}
+	edit(record)
 	data, err := record.MarshalVT()
 	if err != nil {
 		return err
 	}
 	if !isInFile {
-		if err := unix.Setxattr(directory, fetchRecordXattrName, data, 0); !isXattrRefusal(err) {
+		if err := unix.Setxattr(directory, fetchRecordXattrName, data, 0); !isXattrRefusal(err) || !mayCreateFile {
 			return err
 		}
 	}
-	return os.WriteFile(directory+"/"+fetchRecordFileName, data, 0o644)
+	// A full disk or a kill must leave the previous record.
+	temporaryPath := directory + "/" + NewTemporaryName()
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = cmp.Or(err, file.Close()); err == nil {
+		err = os.Rename(temporaryPath, directory+"/"+fetchRecordFileName)
+	}
+	if err != nil {
+		_ = os.Remove(temporaryPath) // A later export removes it otherwise.
+	}
+	return err
 }
 
 // isXattrRefusal reports whether the file system cannot store an extended attribute. ext4 answers ENOSPC if the
@@ -93,16 +105,36 @@ func isXattrRefusal(err error) bool {
 }
 
 // RecordFetchedFile records in directory that the file of base was fetched. A copy that has another name than in the
-// tree leaves a recorded base as it is, because the local file of that name has not changed.
-func RecordFetchedFile(directory string, base *localapipb.FetchBase, hasSameName bool) error {
-	return updateFetchRecord(directory, func(record *localapipb.FetchRecord) {
-		if hasSameName || record.FindBase(base) == nil {
+// tree says nothing about a local file of that name, or one that a base already describes.
+func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, localName string) error {
+	_, err := os.Lstat(directory + "/" + name)
+	hasSameName, isUnused := name == localName, err != nil
+	return updateFetchRecord(directory, true, func(record *localapipb.FetchRecord) {
+		if hasSameName || record.FindBase(base) == nil && isUnused {
 			record.SetBase(base)
 		}
 	})
 }
 
-// RecordOwnCommit records that files of directory were saved at index, if files were ever fetched into it.
-func RecordOwnCommit(directory string, index id.CommitIndex) error {
-	return updateFetchRecord(directory, func(record *localapipb.FetchRecord) { record.AddOwnCommit(index) })
+// RecordSavedFile records in directory that the file of base was saved from there.
+func RecordSavedFile(directory string, base *localapipb.FetchBase) error {
+	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) {
+		if known := record.FindBase(base); known != nil {
+			base.IsSaved, base.LocalMode = known.IsSaved, known.LocalMode
+		}
+		record.SetBase(base)
+	})
+}
+
+// RecordOwnCommit records that a batch saved files of directory at index, which may be zero. base, which may be nil,
+// is the tree of which the batch had every file.
+func RecordOwnCommit(directory string, index id.CommitIndex, base *localapipb.FetchBase) error {
+	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) {
+		if index != 0 {
+			record.AddOwnCommit(index)
+		}
+		if base != nil {
+			record.AdvanceBase(base)
+		}
+	})
 }

@@ -33,7 +33,10 @@ type Entry struct {
 	// HasDroppedXattrs is set if the entry has an ACL or another extended attribute that the tree cannot store.
 	HasDroppedXattrs bool
 
-	inode inodeKey
+	inode      inodeKey
+	changeTime unix.Timespec
+	// names are those of a directory.
+	names []string
 }
 
 type inodeKey struct{ device, number uint64 }
@@ -63,20 +66,25 @@ type Scanner struct {
 
 // Run scans the whole tree.
 func (s *Scanner) Run() error {
-	top, err := s.readEntry("", 0)
+	top, err := readEntry(s.Directory+"/", "", 0) // The trailing slash follows a symlink and requires a directory.
 	if err != nil {
 		return &fs.PathError{Op: "open directory", Path: s.Directory, Err: err}
 	}
 	s.linkPaths = map[inodeKey][]byte{}
-	return s.addEntry(top)
+	return s.addEntry(top, s.Directory+"/")
 }
 
-func (s *Scanner) addEntry(entry Entry) error {
+// addEntry reaches the children of a directory through its descriptor, so that a symlink which replaces it is never followed.
+func (s *Scanner) addEntry(entry Entry, localPath string) error {
 	isDirectory := getType(entry.TransferEntry) == unix.S_IFDIR
-	var names []fs.DirEntry
 	if isDirectory {
-		var err error
-		if names, err = s.readDirectory(entry); err != nil && entry.Depth == 0 {
+		directory, err := openScanned(localPath, entry)
+		if err == nil {
+			defer directory.Close()
+			localPath = getDescriptorPath(int(directory.Fd()))
+			err = entry.readDirectory(directory)
+		}
+		if err != nil && entry.Depth == 0 {
 			return fmt.Errorf("%q: %w", s.Directory, err)
 		} else if err != nil {
 			return s.OnProblem(entry.Path, err)
@@ -97,8 +105,8 @@ func (s *Scanner) addEntry(entry Entry) error {
 		return nil
 	}
 	s.openDirectories = append(s.openDirectories, len(s.batch)-1)
-	for page := range slices.Chunk(names, statConcurrency*statRunLength) {
-		if err := s.addChildren(entry, page); err != nil {
+	for page := range slices.Chunk(entry.names, statConcurrency*statRunLength) {
+		if err := s.addChildren(entry, localPath, page); err != nil {
 			return err
 		}
 	}
@@ -108,24 +116,26 @@ func (s *Scanner) addEntry(entry Entry) error {
 	return nil
 }
 
-// readDirectory lists directory, and sets its FetchRecord.
-func (s *Scanner) readDirectory(directory Entry) ([]fs.DirEntry, error) {
-	localPath := s.Directory + "/" + directory.Path
-	names, err := os.ReadDir(localPath)
-	if err != nil {
-		return nil, errors.Unwrap(err)
+// readDirectory sets the names and the FetchRecord of e. The record is read before the files are, so it describes no later fetch.
+func (e *Entry) readDirectory(directory *os.File) (err error) {
+	if e.names, err = listNames(directory); err == nil && len(e.names) > 0 { // An empty directory needs no record, and may not be searchable.
+		e.FetchRecord, _, err = readFetchRecord(getDescriptorPath(int(directory.Fd())))
 	}
-	if len(names) > 0 { // An empty directory needs no record, and may not be searchable.
-		directory.FetchRecord, _, err = readFetchRecord(localPath)
-	}
-	return slices.DeleteFunc(names, func(name fs.DirEntry) bool { return name.Name() == fetchRecordFileName }), err
+	return err
 }
 
-func (s *Scanner) addChildren(directory Entry, names []fs.DirEntry) error {
+// listNames returns the names that a transfer copies, in order.
+func listNames(directory *os.File) ([]string, error) {
+	names, err := directory.Readdirnames(-1)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return name == fetchRecordFileName || isTemporaryName(name) }), errors.Unwrap(err)
+}
+
+func (s *Scanner) addChildren(directory Entry, localPath string, names []string) error {
 	children, errs := make([]Entry, len(names)), make([]error, len(names))
 	readRun := func(first int) {
 		for index := first; index < min(first+statRunLength, len(names)); index++ {
-			children[index], errs[index] = s.readEntry(path.Join(directory.Path, names[index].Name()), directory.Depth+1)
+			children[index], errs[index] = readEntry(localPath+"/"+names[index], path.Join(directory.Path, names[index]), directory.Depth+1)
 		}
 	}
 	var group sync.WaitGroup
@@ -138,7 +148,7 @@ func (s *Scanner) addChildren(directory Entry, names []fs.DirEntry) error {
 		if err != nil {
 			err = s.OnProblem(children[index].Path, err)
 		} else {
-			err = s.addEntry(children[index])
+			err = s.addEntry(children[index], localPath+"/"+names[index])
 		}
 		if err != nil {
 			return err
@@ -157,14 +167,16 @@ func (s *Scanner) startNextBatch() error {
 	return s.OnBatch(full)
 }
 
-func (s *Scanner) readEntry(relativePath string, depth uint32) (Entry, error) {
-	// For the top, the trailing slash follows a symlink and requires a directory.
-	localPath, entry := s.Directory+"/"+relativePath, Entry{Path: relativePath}
+func readEntry(localPath, relativePath string, depth uint32) (Entry, error) {
+	entry := Entry{Path: relativePath}
+	if len(relativePath) >= unix.PathMax {
+		return entry, unix.ENAMETOOLONG
+	}
 	var status unix.Stat_t
 	if err := unix.Lstat(localPath, &status); err != nil {
 		return entry, err
 	}
-	entry.TransferEntry, entry.inode = encodeStatus(&status), inodeKey{status.Dev, status.Ino}
+	entry.TransferEntry, entry.inode, entry.changeTime = encodeStatus(&status), inodeKey{status.Dev, status.Ino}, status.Ctim
 	entry.Depth, entry.Name = depth, []byte(path.Base(relativePath))
 	if getType(entry.TransferEntry) == unix.S_IFLNK {
 		target, err := os.Readlink(localPath)
@@ -172,7 +184,7 @@ func (s *Scanner) readEntry(relativePath string, depth uint32) (Entry, error) {
 			return entry, errors.Unwrap(err)
 		}
 	}
-	err := entry.readXattrs(localPath)
+	err := entry.readXattrs(localPath, unix.Llistxattr, unix.Lgetxattr)
 	return entry, err
 }
 
@@ -198,8 +210,8 @@ func matchesStatus(entry *localapipb.TransferEntry, status *unix.Stat_t) bool {
 		local.ModifySeconds == entry.ModifySeconds && local.ModifyNanoseconds == entry.ModifyNanoseconds
 }
 
-func (e *Entry) readXattrs(localPath string) error {
-	names, err := readSizedValue(func(buffer []byte) (int, error) { return unix.Llistxattr(localPath, buffer) })
+func (e *Entry) readXattrs(localPath string, list func(string, []byte) (int, error), get func(string, string, []byte) (int, error)) error {
+	names, err := readSizedValue(func(buffer []byte) (int, error) { return list(localPath, buffer) })
 	if err != nil && !errors.Is(err, unix.ENOTSUP) {
 		return err
 	}
@@ -207,7 +219,7 @@ func (e *Entry) readXattrs(localPath string) error {
 		switch {
 		case string(name) == fetchRecordXattrName:
 		case bytes.HasPrefix(name, []byte("user.")) || bytes.HasPrefix(name, []byte("trusted.")):
-			value, err := readSizedValue(func(buffer []byte) (int, error) { return unix.Lgetxattr(localPath, string(name), buffer) })
+			value, err := readSizedValue(func(buffer []byte) (int, error) { return get(localPath, string(name), buffer) })
 			if err != nil {
 				return err
 			}

@@ -31,9 +31,10 @@ func IterateData(file *os.File, size int64) iter.Seq2[int64, int64] {
 			end := size
 			if holeOffset, holeErr := file.Seek(dataOffset, unix.SEEK_HOLE); err == nil && holeErr == nil && holeOffset > dataOffset {
 				offset = max(offset, dataOffset/version.BlockSize*version.BlockSize)
-				end = min(size, (holeOffset+version.BlockSize-1)/version.BlockSize*version.BlockSize)
+				end = min(size, holeOffset)
+				end += min(size-end, -end&(version.BlockSize-1)) // Rounding up could overflow.
 			}
-			for ; offset < end; offset = min(offset+localapipb.MaxChunkSize, end) {
+			for ; offset < end; offset += min(localapipb.MaxChunkSize, end-offset) {
 				if !yield(offset, min(localapipb.MaxChunkSize, end-offset)) {
 					return
 				}

@@ -1,7 +1,13 @@
 package transfer
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,12 +41,56 @@ func TestSparseFileSurvivesWritingAndReading(t *testing.T) {
 	})
 }
 
+func TestIterationOfTheLargestFileEnds(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("sparse", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	file := os.NewFile(uintptr(descriptor), "sparse")
+	defer file.Close()
+	_, err = file.WriteAt([]byte{1}, math.MaxInt64-2*holeSize)
+	require.NoError(t, errors.Join(err, file.Truncate(math.MaxInt64)))
+	var offsets []int64
+	for offset := range IterateData(file, math.MaxInt64) {
+		offsets = append(offsets, offset)
+		require.Len(t, offsets, 1)
+	}
+	require.Len(t, offsets, 1)
+}
+
+func TestExportRefusesNamesThatLeaveItsDirectory(t *testing.T) {
+	for _, name := range []string{"..", "../escaped", "a/b", ""} {
+		parent := t.TempDir()
+		extractor := Extractor{Directory: parent + "/top", OnFile: func(*localapipb.StreamEvent, bool) {}, OnProblem: func(string, error) {}}
+		err := extractor.Run(t.Context(), func(_ context.Context, visit func(*localapipb.StreamEvent) error) error {
+			return cmp.Or(visit(&localapipb.StreamEvent{Entry: &localapipb.TransferEntry{Mode: unix.S_IFDIR | 0o700}}),
+				visit(&localapipb.StreamEvent{Path: []byte(name), Entry: &localapipb.TransferEntry{Depth: 1, Name: []byte(name), Mode: unix.S_IFREG | 0o600}}))
+		})
+		require.ErrorContains(t, err, "invalid name", name)
+		require.NoFileExists(t, parent+"/escaped")
+	}
+}
+
+func TestScanFollowsNoSymlinkThatReplacesADirectory(t *testing.T) {
+	directory, private := t.TempDir(), t.TempDir()
+	require.NoError(t, errors.Join(os.WriteFile(directory+"/a", nil, 0o644), os.WriteFile(directory+"/b", nil, 0o644), os.Mkdir(directory+"/z", 0o755),
+		os.WriteFile(private+"/secret", nil, 0o600)))
+	replaceDirectory := sync.OnceFunc(func() {
+		require.NoError(t, errors.Join(os.Remove(directory+"/z"), os.Symlink(private, directory+"/z")))
+	})
+	scanner := Scanner{Directory: directory, Limits: Limits{2, 1 << 20, 1 << 20}, OnProblem: func(string, error) error { return nil },
+		OnBatch: func(entries []Entry) error {
+			replaceDirectory()
+			require.False(t, slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Path == "z/secret" }))
+			return nil
+		}}
+	require.NoError(t, scanner.Run())
+}
+
 func TestFetchRecordIsAFileWhereTheAttributeDoesNotFit(t *testing.T) {
 	directory, base := t.TempDir(), localapipb.NewFetchBase(id.RootIdentity, "/", 7).WithName("f")
 	for size := 4096; size > 0; size-- { // fills the attribute space of ext4
 		_ = unix.Setxattr(directory, "user.filler"+string(rune('a'+size%26)), make([]byte, size), unix.XATTR_CREATE)
 	}
-	require.NoError(t, RecordFetchedFile(directory, base, true))
+	require.NoError(t, RecordFetchedFile(directory, base, "f", "f"))
 	require.NoError(t, os.WriteFile(directory+"/f", nil, 0o644))
 	var scanned []Entry
 	scanner := Scanner{Directory: directory, Limits: Limits{10, 1 << 20, 1 << 20}, OnBatch: func(entries []Entry) error { scanned = entries; return nil }}

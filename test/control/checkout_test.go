@@ -53,7 +53,7 @@ func TestCheckouts(t *testing.T) {
 				`mv shot moved`, `echo x >shot/scene.blend@`, `cp new shot/scene.blend1`, `sed -i s/i/o/ shot/scene.blend`)
 			assertDenied(c.Shell, `echo root >shot/scene.blend`, `chmod 600 shot/scene.blend`)
 			for _, command := range []string{`put new shot/scene.blend --replaces $(pumalo stat --json shot/scene.blend | sed -n 's/.*"version_id": "\(.*\)".*/\1/p')`, `rm shot/scene.blend`, `rm -r shot`, `mv shot moved`, `mv new shot/scene.blend`,
-				`restore shot/scene.blend --at case-$(basename $B)`, `publish $HOME/local shot`, `checkout shot/scene.blend`, `checkout shot`, `checkin shot/scene.blend`} {
+				`restore shot/scene.blend --at case-$(basename $B)`, `publish $HOME/local shot --base now`, `checkout shot/scene.blend`, `checkout shot`, `checkin shot/scene.blend`} {
 				c.other.AssertFailure(`cd $B; pumalo `+command, 3, `/shot/scene.blend" is checked out by "61001" on "peer1" since `)
 			}
 			c.other.AssertFailure(`pumalo rm $B/shot/scene.blend`, 3, `: "lighting, until Friday"`)

@@ -29,6 +29,7 @@ func TestFetchedFilesNeverReplaceALaterSave(t *testing.T) {
 		"incomplete export":  exportShot + `save colleague $B/shot/f; save edited local/f; ! pumalo export $A/shot local`,
 		"after own publish":  exportShot + `save edited local/f; pumalo publish local $A/shot; save colleague $B/shot/f`,
 		"get":                createShot + `mkdir local; pumalo get $A/shot/f local; save colleague $B/shot/f; save edited local/f`,
+		"export over a copy": createShot + `cp -a $A/shot local; save colleague $B/shot/f; ! pumalo export $A/shot local`,
 		"get of another":     exportShot + `save colleague $B/shot/f; save newer $B/shot/g; pumalo get $A/shot/g local; pumalo get $A/shot/f local/theirs`,
 	} {
 		cases[name] = func(_ *testing.T, c testshell.Case) {
@@ -60,7 +61,7 @@ func TestFetchedFilesReplaceWhatTheirAuthorHasSeen(t *testing.T) {
 		"partly exported":      `save colleague $B/shot/f; rm local/f; save edited local/g; ! pumalo export $A/shot local`,
 		"fetched again":        `save colleague $B/shot/f; pumalo get $A/shot/f local`,
 		"deleted in the tree":  `rm -r $B/shot; pumalo publish local $A/shot`,
-		"another destination":  `mkdir $B/other; save colleague $B/other/f; pumalo publish local $A/other`,
+		"another destination":  `mkdir $B/other; save colleague $B/other/f; pumalo publish local $A/other --base now`,
 		"same content renamed": `cp -a $B/shot/g $B/copy; mv $B/copy $B/shot/g`,
 	} {
 		cases[name] = func(_ *testing.T, c testshell.Case) {
@@ -71,12 +72,75 @@ func TestFetchedFilesReplaceWhatTheirAuthorHasSeen(t *testing.T) {
 	testshell.RunCases(t, cases)
 }
 
+func TestFilesWithoutARecordReplaceOnlyTheirOwnSaves(t *testing.T) {
+	cases := map[string]func(*testing.T, testshell.Case){}
+	for name, script := range map[string]string{
+		"copy from the mount":    createShot + `cp -r $A/shot local; save colleague $B/shot/f`,
+		"copy after the save":    exportShot + `mv local first; save colleague $B/shot/f; cp -r first local; save edited local/f`,
+		"build after a save":     `mkdir local; save built local/f; pumalo publish local $A/shot; save colleague $B/shot/f; save rebuilt local/f`,
+		"equal size and time":    createShot + `cp -a $A/shot local; echo late >$B/shot/f; touch -r local/f $B/shot/f`,
+		"export to another path": createShot + `mkdir $A/other; save other $A/other/f; pumalo export $A/other local`,
+	} {
+		cases[name] = func(_ *testing.T, c testshell.Case) {
+			c.MustRun(defineSave + script + `; cp $B/shot/f expected`)
+			c.AssertFailure(`pumalo publish local $A/shot`, 3, "has no record of that version")
+			c.AssertFailure(`pumalo import local $A/shot --overwrite`, 1, "left out f: stale update refused")
+			c.MustRun(defineSave + `cmp expected $B/shot/f; pumalo publish local $A/shot --base now; save again local/f; pumalo publish local $A/shot; cmp local/f $B/shot/f`)
+		}
+	}
+	cases["repeated build"] = func(_ *testing.T, c testshell.Case) {
+		c.AssertOutput(defineSave+`mkdir local; save 1 local/f; save 1 local/g; save 1 local/h; pumalo publish local $A/shot >/dev/null; rm $B/shot/h
+			for name in f g; do save 2 local/$name; pumalo publish local $A/shot >/dev/null; done; cat $B/shot/{f,g,h}`, "2\n2\n1")
+	}
+	testshell.RunCases(t, cases)
+}
+
+func TestFetchedFilesStayDeleted(t *testing.T) {
+	cases := map[string]func(*testing.T, testshell.Case){}
+	for name, script := range map[string]string{
+		"renamed":            exportShot + `mv $B/shot/f $B/shot/renamed`,
+		"directory":          exportShot + `rm -r $B/shot/sub`,
+		"exported again":     exportShot + `rm $B/shot/f; pumalo export $A/shot local --overwrite`,
+		"get":                createShot + `mkdir local; pumalo get $A/shot/f local; rm $B/shot/f`,
+		"after own publish":  exportShot + `echo own >local/added; pumalo publish local $A/shot; rm $B/shot/added`,
+		"replaced directory": exportShot + `mv $B/shot $B/old; mkdir $B/shot`,
+	} {
+		cases[name] = func(_ *testing.T, c testshell.Case) {
+			c.MustRun(script)
+			c.AssertFailure(`pumalo publish local $A/shot`, 3, "deleted or renamed in the tree")
+			c.MustRun(`pumalo publish local $A/shot --base now; pumalo publish local $A/shot`)
+		}
+	}
+	testshell.RunCases(t, cases)
+}
+
+func TestPublishChangesOnlyTheAttributesThatItsAuthorChanged(t *testing.T) {
+	cases := map[string]func(*testing.T, testshell.Case){}
+	for name, example := range map[string]struct{ script, expected string }{
+		"later chmod":   {`pumalo export $A/shot local; chmod 600 $B/shot/f`, "600"},
+		"local chmod":   {`pumalo export $A/shot local; chmod 700 local/f`, "700"},
+		"umask":         {`mkdir local; (umask 077; pumalo get $A/shot/f local); echo first >>local/f; pumalo publish local $A/shot`, "664"},
+		"existing copy": {`mkdir local; install -m 666 /dev/null local/f; pumalo get $A/shot/f local`, "664"},
+	} {
+		cases[name] = func(_ *testing.T, c testshell.Case) {
+			c.MustRun(createShot + `chmod 664 $A/shot/f; ` + example.script + `; echo edited >>local/f; pumalo publish local $A/shot`)
+			c.AssertOutput(`stat -c %a $B/shot/f`, example.expected)
+		}
+	}
+	cases["missing parents"] = func(_ *testing.T, c testshell.Case) {
+		c.AssertOutput(`mkdir local; (umask 077; pumalo publish local $A/new/shot >/dev/null); stat -c %a $B/new`, "700")
+	}
+	testshell.RunCases(t, cases)
+}
+
 func TestExportIsCheckedAfterItsCommitHasExpired(t *testing.T) {
 	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1, Retention: 3 * time.Second})
 	sh.MustRun(createShot + `index=$(pumalo export $A/shot local | grep -o '@[0-9]*'); echo colleague >$A/shot/f; echo edited >local/g
 		while pumalo stat / --at $index; do touch $A/marker; sleep 0.2; done`)
 	sh.AssertFailure(`pumalo publish local $A/shot`, 3, "/shot/f")
 	sh.AssertOutput(`rm local/f; pumalo publish local $A/shot >/dev/null; cat $A/shot/{f,g}`, "colleague\nedited")
+	sh.AssertFailure(`index=$(pumalo export $A/shot second | grep -o '@[0-9]*'); rm $A/shot/f
+		while pumalo stat / --at $index; do touch $A/marker; sleep 0.2; done; pumalo publish second $A/shot`, 3, "deleted or renamed in the tree")
 }
 
 func TestSparseFilesStaySparse(t *testing.T) {

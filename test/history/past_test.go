@@ -52,7 +52,7 @@ func TestPinnedTreeNeverShowsPartOfAPublish(t *testing.T) {
 	go func() {
 		defer close(published)
 		for _, source := range sources {
-			result, err := publisher.Publish(t.Context(), source, "/shot", client.PublishOptions{})
+			result, err := publisher.Publish(t.Context(), source, "/shot", client.PublishOptions{Base: "now"})
 			publishErr = errors.Join(publishErr, err)
 			published <- result.CommitIndex
 		}

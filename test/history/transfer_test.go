@@ -59,7 +59,8 @@ func TestTransfersNeverOverwriteSilently(t *testing.T) {
 	requireFailure(t, cluster.Run("peer1", "export", "/shot", local), 1, "--overwrite")
 	require.Equal(t, before, describeTree(t, local))
 
-	runJSON[any](t, cluster, "import", local, "/shot", "--overwrite")
+	requireFailure(t, cluster.Run("peer1", "import", local, "/shot", "--overwrite"), 1, "left out differs: stale update refused")
+	runJSON[any](t, cluster, "import", local, "/shot", "--overwrite", "--base", "now")
 	require.Equal(t, []string{"local", "in the tree"}, readLog(t, peer, "/shot/differs"))
 	saveFile(t, peer, "/shot/differs", "newer")
 	runJSON[any](t, cluster, "export", "/shot", local, "--overwrite")

@@ -136,7 +136,7 @@ wrapper, tool = Process(), Process()
 wrapper.run("write_file(A + '/f', b'queued'); read_file(A + '/f')")
 for change in ["write_file(A + '/f', b'running')", "write_file(A + '/t', b'renamed'); os.rename(A + '/t', A + '/f')",
                "os.unlink(A + '/f'); write_file(A + '/f', b'new')", "open(A + '/f', 'ab', buffering=0).write(b'more')",
-               "subprocess.run('echo socket >t; mkdir -p d; mv t d/f; pumalo import --overwrite d $A >/dev/null 2>&1', shell=True, check=True)"]:
+               "subprocess.run('echo socket >t; mkdir -p d; mv t d/f; pumalo import --overwrite --base now d $A >/dev/null 2>&1', shell=True, check=True)"]:
     tool.run(change)
     wrapper.run("write_file(A + '/f', b'done')")
 assert list_conflicts() == []`,

@@ -1,6 +1,7 @@
 package localapipb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"path"
 	"slices"
@@ -12,8 +13,10 @@ import (
 
 // These keep an encoded FetchRecord within the 4 KiB that ext4 has for the extended attributes of an inode.
 const (
-	maxFetchBases = 64
-	maxOwnCommits = 128
+	maxFetchBases     = 64
+	maxFetchBaseBytes = 2560
+	maxOwnCommits     = 128
+	maxEarlierExports = 8
 )
 
 // hashText is never zero.
@@ -29,7 +32,7 @@ func NewFetchBase(directory id.Identity, directoryPath string, index id.CommitIn
 
 // WithName returns the base for one file of the directory.
 func (b *FetchBase) WithName(name string) *FetchBase {
-	return &FetchBase{Directory: b.Directory, PathHash: b.PathHash, NameHash: hashText(name), CommitIndex: b.CommitIndex}
+	return &FetchBase{Directory: b.Directory, PathHash: b.PathHash, NameHash: hashText(name), CommitIndex: b.CommitIndex, IsSaved: b.IsSaved}
 }
 
 // hasSameDirectory also matches a directory that was renamed, and one that took another's path.
@@ -58,13 +61,13 @@ func (r *FetchRecord) SetBase(base *FetchBase) {
 }
 
 func (r *FetchRecord) appendBase(base *FetchBase) {
-	for r.Bases = append(r.Bases, proto.CloneOf(base)); len(r.Bases) > maxFetchBases; {
+	for r.Bases = append(r.Bases, proto.CloneOf(base)); len(r.Bases) > maxFetchBases || (&FetchRecord{Bases: r.Bases}).SizeVT() > maxFetchBaseBytes; {
 		r.shrinkBases()
 	}
 }
 
-// shrinkBases merges the oldest base of a file into that of its directory, which can only cause more refusals. If there
-// is none, it forgets the oldest directory.
+// shrinkBases merges the oldest base of a file into that of its directory. If there is none, it forgets the oldest directory.
+// Neither lets a save that followed a fetch count as seen.
 func (r *FetchRecord) shrinkBases() {
 	position := slices.IndexFunc(r.Bases, func(base *FetchBase) bool { return base.NameHash != 0 })
 	if position < 0 || position == len(r.Bases)-1 {
@@ -72,6 +75,10 @@ func (r *FetchRecord) shrinkBases() {
 		return
 	}
 	merged := r.Bases[position]
+	if whole := r.FindBase(&FetchBase{Directory: merged.Directory, PathHash: merged.PathHash}); merged.IsSaved && (whole == nil || whole.CommitIndex <= merged.CommitIndex) {
+		r.Bases = slices.Delete(r.Bases, position, position+1)
+		return
+	}
 	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex}
 	if whole := r.FindBase(key); whole == nil {
 		r.Bases[position] = key
@@ -89,10 +96,43 @@ func (b *FetchBase) lowerTo(other *FetchBase) {
 }
 
 // BeginFetch records that any file of the directory of base may now be from its commit index, or from an earlier fetch.
-func (r *FetchRecord) BeginFetch(base *FetchBase) {
+// hasFiles states that the local directory has files already, which without a base are of unknown origin.
+func (r *FetchRecord) BeginFetch(base *FetchBase, hasFiles bool) {
+	whole := r.FindBase(base)
+	if whole != nil && whole.CommitIndex != 0 && !slices.Contains(r.EarlierExports, whole.CommitIndex) {
+		r.EarlierExports = keepLast(append(r.EarlierExports, whole.CommitIndex), maxEarlierExports)
+	}
 	for _, known := range r.Bases {
 		if known.hasSameDirectory(base) {
 			known.lowerTo(base)
+		}
+	}
+	if whole == nil && hasFiles {
+		r.appendBase(&FetchBase{Directory: base.Directory, PathHash: base.PathHash})
+	} else if whole == nil {
+		r.appendBase(base)
+	}
+}
+
+// FinishFetch records that the files of the directory of base are from its commit index, except for keptNames.
+func (r *FetchRecord) FinishFetch(base *FetchBase, keptNames []string) {
+	var kept []*FetchBase
+	for _, name := range keptNames {
+		key := base.WithName(name)
+		known := proto.CloneOf(cmp.Or(r.FindBase(key), &FetchBase{Directory: base.Directory, PathHash: base.PathHash}))
+		known.NameHash, kept = key.NameHash, append(kept, known)
+	}
+	r.SetBase(base)
+	for _, known := range kept {
+		r.appendBase(known)
+	}
+}
+
+// AdvanceBase records that the local directory had seen every file of the directory of base, as of its commit index.
+func (r *FetchRecord) AdvanceBase(base *FetchBase) {
+	for _, known := range r.Bases {
+		if known.hasSameDirectory(base) && (known.Directory != base.Directory || known.CommitIndex < base.CommitIndex) {
+			known.Directory, known.CommitIndex, known.File = base.Directory, base.CommitIndex, 0
 		}
 	}
 	if r.FindBase(base) == nil {
@@ -100,9 +140,10 @@ func (r *FetchRecord) BeginFetch(base *FetchBase) {
 	}
 }
 
-// AddOwnCommit records that the commit at index saved files of the local directory. Forgetting the oldest can only
+func keepLast(indexes []uint64, count int) []uint64 { return indexes[max(len(indexes)-count, 0):] }
+
+// AddOwnCommit records that the transaction at index, which had no other author, saved files of the local directory. Forgetting the oldest can only
 // cause more refusals.
 func (r *FetchRecord) AddOwnCommit(index id.CommitIndex) {
-	r.OwnCommits = append(r.OwnCommits, uint64(index))
-	r.OwnCommits = r.OwnCommits[max(len(r.OwnCommits)-maxOwnCommits, 0):]
+	r.OwnCommits = keepLast(append(r.OwnCommits, uint64(index)), maxOwnCommits)
 }

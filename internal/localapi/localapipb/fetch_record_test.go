@@ -24,7 +24,7 @@ func TestFetchRecordNeverOverstatesAFetch(t *testing.T) {
 			directory, index := rapid.IntRange(0, 2).Draw(t, "directory"), rapid.Uint64Range(1, math.MaxInt64).Draw(t, "index")
 			base, kind := newBase(directory, index), rapid.SampledFrom([]string{"get", "killed export", "export"}).Draw(t, "kind")
 			if kind != "get" {
-				record.BeginFetch(base)
+				record.BeginFetch(base, false)
 			}
 			firstName := rapid.IntRange(0, 100).Draw(t, "first name")
 			for name := range rapid.IntRange(1, 100).Draw(t, "name count") {

@@ -176,6 +176,7 @@ type FileInfo struct {
 	Author            []byte                 `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	Host              []byte                 `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
 	SymlinkTarget     []byte                 `protobuf:"bytes,16,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
+	Base              *FetchBase             `protobuf:"bytes,17,opt,name=base,proto3" json:"base,omitempty"` // only in the response to a put
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *FileInfo) GetHost() []byte {
 func (x *FileInfo) GetSymlinkTarget() []byte {
 	if x != nil {
 		return x.SymlinkTarget
+	}
+	return nil
+}
+
+func (x *FileInfo) GetBase() *FetchBase {
+	if x != nil {
+		return x.Base
 	}
 	return nil
 }
@@ -690,6 +698,9 @@ type FetchBase struct {
 	PathHash      uint64                 `protobuf:"fixed64,2,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"` // of its path
 	NameHash      uint64                 `protobuf:"fixed64,3,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"` // of one file's name; zero: every name that has no FetchBase of its own
 	CommitIndex   uint64                 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsSaved       bool                   `protobuf:"varint,5,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`             // the files were saved from the local directory, not fetched into it
+	File          uint64                 `protobuf:"fixed64,6,opt,name=file,proto3" json:"file,omitempty"`                                 // with name_hash, if not zero: the inode that had the name at commit_index
+	LocalMode     *uint32                `protobuf:"varint,7,opt,name=local_mode,json=localMode,proto3,oneof" json:"local_mode,omitempty"` // with name_hash: the permissions that the local copy was given
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,14 +763,37 @@ func (x *FetchBase) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *FetchBase) GetIsSaved() bool {
+	if x != nil {
+		return x.IsSaved
+	}
+	return false
+}
+
+func (x *FetchBase) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *FetchBase) GetLocalMode() uint32 {
+	if x != nil && x.LocalMode != nil {
+		return *x.LocalMode
+	}
+	return 0
+}
+
 // FetchRecord is stored with a local directory; see docs/formats/fetch-record.md.
 type FetchRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Bases         []*FetchBase           `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`                                     // oldest first
-	OwnCommits    []uint64               `protobuf:"varint,3,rep,packed,name=own_commits,json=ownCommits,proto3" json:"own_commits,omitempty"` // the commits that saved files of this directory, oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Bases          []*FetchBase           `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`                                                 // oldest first
+	OwnCommits     []uint64               `protobuf:"varint,3,rep,packed,name=own_commits,json=ownCommits,proto3" json:"own_commits,omitempty"`             // the commits that saved files of this directory, oldest first
+	EarlierExports []uint64               `protobuf:"varint,4,rep,packed,name=earlier_exports,json=earlierExports,proto3" json:"earlier_exports,omitempty"` // the commits of the exports before the last one, oldest first
+	ExportUnixNano int64                  `protobuf:"varint,5,opt,name=export_unix_nano,json=exportUnixNano,proto3" json:"export_unix_nano,omitempty"`      // the local time of the last export
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchRecord) Reset() {
@@ -811,6 +845,20 @@ func (x *FetchRecord) GetOwnCommits() []uint64 {
 		return x.OwnCommits
 	}
 	return nil
+}
+
+func (x *FetchRecord) GetEarlierExports() []uint64 {
+	if x != nil {
+		return x.EarlierExports
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetExportUnixNano() int64 {
+	if x != nil {
+		return x.ExportUnixNano
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -1661,7 +1709,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0fpath_conditions\x18\xe8\a \x03(\v2\x1e.pumalo.localapi.PathConditionR\x0epathConditions\"F\n" +
 	"\rPathCondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\xda\x03\n" +
+	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\x8a\x04\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x18\n" +
@@ -1680,7 +1728,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x12modify_nanoseconds\x18\r \x01(\rR\x11modifyNanoseconds\x12\x16\n" +
 	"\x06author\x18\x0e \x01(\fR\x06author\x12\x12\n" +
 	"\x04host\x18\x0f \x01(\fR\x04host\x12%\n" +
-	"\x0esymlink_target\x18\x10 \x01(\fR\rsymlinkTarget\"g\n" +
+	"\x0esymlink_target\x18\x10 \x01(\fR\rsymlinkTarget\x12.\n" +
+	"\x04base\x18\x11 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"g\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04when\x18\x02 \x01(\fR\x04when\x12\x18\n" +
@@ -1704,17 +1753,24 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\aextents\x18\x05 \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\"2\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\x86\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xe8\x01\n" +
 	"\tFetchBase\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
 	"\tpath_hash\x18\x02 \x01(\x06R\bpathHash\x12\x1b\n" +
 	"\tname_hash\x18\x03 \x01(\x06R\bnameHash\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x87\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x19\n" +
+	"\bis_saved\x18\x05 \x01(\bR\aisSaved\x12\x12\n" +
+	"\x04file\x18\x06 \x01(\x06R\x04file\x12\"\n" +
+	"\n" +
+	"local_mode\x18\a \x01(\rH\x00R\tlocalMode\x88\x01\x01B\r\n" +
+	"\v_local_mode\"\xda\x01\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
 	"\vown_commits\x18\x03 \x03(\x04R\n" +
-	"ownCommits\"o\n" +
+	"ownCommits\x12'\n" +
+	"\x0fearlier_exports\x18\x04 \x03(\x04R\x0eearlierExports\x12(\n" +
+	"\x10export_unix_nano\x18\x05 \x01(\x03R\x0eexportUnixNano\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1816,22 +1872,23 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
-	4,  // 1: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
-	3,  // 2: pumalo.localapi.ListResponse.entries:type_name -> pumalo.localapi.FileInfo
-	5,  // 3: pumalo.localapi.ListResponse.next:type_name -> pumalo.localapi.ListRequest
-	4,  // 4: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
-	3,  // 5: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
-	10, // 6: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
-	9,  // 7: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
-	10, // 8: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
-	15, // 9: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	4,  // 10: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	24, // 11: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: pumalo.localapi.FileInfo.base:type_name -> pumalo.localapi.FetchBase
+	4,  // 2: pumalo.localapi.ListRequest.target:type_name -> pumalo.localapi.Target
+	3,  // 3: pumalo.localapi.ListResponse.entries:type_name -> pumalo.localapi.FileInfo
+	5,  // 4: pumalo.localapi.ListResponse.next:type_name -> pumalo.localapi.ListRequest
+	4,  // 5: pumalo.localapi.OpenRequest.target:type_name -> pumalo.localapi.Target
+	3,  // 6: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
+	10, // 7: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
+	9,  // 8: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
+	10, // 9: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
+	15, // 10: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	4,  // 11: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	24, // 12: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -1839,6 +1896,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 	if File_internal_localapi_localapipb_files_proto != nil {
 		return
 	}
+	file_internal_localapi_localapipb_files_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -731,7 +731,8 @@ type OpenBatchRequest struct {
 	Entries       []*TransferEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	IsAtomic      bool                   `protobuf:"varint,3,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"` // a refused entry fails the batch, and the content of every file is needed
 	Overwrites    bool                   `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
-	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"` // the tree whose files may be replaced; empty: the current one
+	BaseWhen      []byte                 `protobuf:"bytes,5,opt,name=base_when,json=baseWhen,proto3" json:"base_when,omitempty"` // the tree whose files may be replaced; empty: those that the fetch records name
+	Umask         *uint32                `protobuf:"varint,6,opt,name=umask,proto3,oneof" json:"umask,omitempty"`                // for the missing parents of path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +800,13 @@ func (x *OpenBatchRequest) GetBaseWhen() []byte {
 		return x.BaseWhen
 	}
 	return nil
+}
+
+func (x *OpenBatchRequest) GetUmask() uint32 {
+	if x != nil && x.Umask != nil {
+		return *x.Umask
+	}
+	return 0
 }
 
 type OpenBatchResponse struct {
@@ -990,10 +998,11 @@ func (x *FileChunk) GetIsAbandoned() bool {
 }
 
 type CommitBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Handle          uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	OpenDirectories [][]byte               `protobuf:"bytes,2,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"` // from the result of the previous batch
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitBatchRequest) Reset() {
@@ -1033,15 +1042,24 @@ func (x *CommitBatchRequest) GetHandle() uint64 {
 	return 0
 }
 
+func (x *CommitBatchRequest) GetOpenDirectories() [][]byte {
+	if x != nil {
+		return x.OpenDirectories
+	}
+	return nil
+}
+
 type BatchResult struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex    uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	WrittenCount   int64                  `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
-	RemovedCount   int64                  `protobuf:"varint,3,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
-	UnchangedCount int64                  `protobuf:"varint,4,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
-	Refusals       []*Refusal             `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex     uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	WrittenCount    int64                  `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	RemovedCount    int64                  `protobuf:"varint,3,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	UnchangedCount  int64                  `protobuf:"varint,4,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
+	Refusals        []*Refusal             `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	OpenDirectories [][]byte               `protobuf:"bytes,6,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`                                 // the identity of each directory that continues in the next batch, by depth
+	Bases           map[uint32]*FetchBase  `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by entry index: the directories of an atomic batch that have no other names
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BatchResult) Reset() {
@@ -1105,6 +1123,20 @@ func (x *BatchResult) GetUnchangedCount() int64 {
 func (x *BatchResult) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *BatchResult) GetOpenDirectories() [][]byte {
+	if x != nil {
+		return x.OpenDirectories
+	}
+	return nil
+}
+
+func (x *BatchResult) GetBases() map[uint32]*FetchBase {
+	if x != nil {
+		return x.Bases
 	}
 	return nil
 }
@@ -1234,7 +1266,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\ffetch_record\x18\x11 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\vfetchRecord\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x01\n" +
 	"\x10OpenBatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.pumalo.localapi.TransferEntryR\aentries\x12\x1b\n" +
@@ -1242,7 +1274,9 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\n" +
 	"overwrites\x18\x04 \x01(\bR\n" +
 	"overwrites\x12\x1b\n" +
-	"\tbase_when\x18\x05 \x01(\fR\bbaseWhen\"\x88\x01\n" +
+	"\tbase_when\x18\x05 \x01(\fR\bbaseWhen\x12\x19\n" +
+	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01B\b\n" +
+	"\x06_umask\"\x88\x01\n" +
 	"\x11OpenBatchResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12%\n" +
 	"\x0eneeded_indexes\x18\x02 \x03(\rR\rneededIndexes\x124\n" +
@@ -1256,15 +1290,22 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12!\n" +
-	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\",\n" +
+	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\"W\n" +
 	"\x12CommitBatchRequest\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\x04R\x06handle\"\xd9\x01\n" +
+	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12)\n" +
+	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\x99\x03\n" +
 	"\vBatchResult\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rwritten_count\x18\x02 \x01(\x03R\fwrittenCount\x12#\n" +
 	"\rremoved_count\x18\x03 \x01(\x03R\fremovedCount\x12'\n" +
 	"\x0funchanged_count\x18\x04 \x01(\x03R\x0eunchangedCount\x124\n" +
-	"\brefusals\x18\x05 \x03(\v2\x18.pumalo.localapi.RefusalR\brefusals\"c\n" +
+	"\brefusals\x18\x05 \x03(\v2\x18.pumalo.localapi.RefusalR\brefusals\x12)\n" +
+	"\x10open_directories\x18\x06 \x03(\fR\x0fopenDirectories\x12=\n" +
+	"\x05bases\x18\a \x03(\v2'.pumalo.localapi.BatchResult.BasesEntryR\x05bases\x1aT\n" +
+	"\n" +
+	"BasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x05value:\x028\x01\"c\n" +
 	"\aRefusal\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x1d\n" +
@@ -1284,7 +1325,7 @@ func file_internal_localapi_localapipb_history_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_history_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_localapi_localapipb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*SnapshotRequest)(nil),    // 0: pumalo.localapi.SnapshotRequest
 	(*SnapshotInfo)(nil),       // 1: pumalo.localapi.SnapshotInfo
@@ -1302,33 +1343,36 @@ var file_internal_localapi_localapipb_history_proto_goTypes = []any{
 	(*CommitBatchRequest)(nil), // 13: pumalo.localapi.CommitBatchRequest
 	(*BatchResult)(nil),        // 14: pumalo.localapi.BatchResult
 	(*Refusal)(nil),            // 15: pumalo.localapi.Refusal
-	(*Target)(nil),             // 16: pumalo.localapi.Target
-	(*FileInfo)(nil),           // 17: pumalo.localapi.FileInfo
-	(*Extent)(nil),             // 18: pumalo.localapi.Extent
-	(*FetchBase)(nil),          // 19: pumalo.localapi.FetchBase
-	(*FetchRecord)(nil),        // 20: pumalo.localapi.FetchRecord
+	nil,                        // 16: pumalo.localapi.BatchResult.BasesEntry
+	(*Target)(nil),             // 17: pumalo.localapi.Target
+	(*FileInfo)(nil),           // 18: pumalo.localapi.FileInfo
+	(*Extent)(nil),             // 19: pumalo.localapi.Extent
+	(*FetchBase)(nil),          // 20: pumalo.localapi.FetchBase
+	(*FetchRecord)(nil),        // 21: pumalo.localapi.FetchRecord
 }
 var file_internal_localapi_localapipb_history_proto_depIdxs = []int32{
 	1,  // 0: pumalo.localapi.SnapshotList.snapshots:type_name -> pumalo.localapi.SnapshotInfo
-	16, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
+	17, // 1: pumalo.localapi.StreamRequest.target:type_name -> pumalo.localapi.Target
 	6,  // 2: pumalo.localapi.StreamPage.events:type_name -> pumalo.localapi.StreamEvent
-	17, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
-	17, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
+	18, // 3: pumalo.localapi.StreamEvent.info:type_name -> pumalo.localapi.FileInfo
+	18, // 4: pumalo.localapi.StreamEvent.from_info:type_name -> pumalo.localapi.FileInfo
 	14, // 5: pumalo.localapi.StreamEvent.result:type_name -> pumalo.localapi.BatchResult
 	7,  // 6: pumalo.localapi.StreamEvent.entry:type_name -> pumalo.localapi.TransferEntry
-	18, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
-	19, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
+	19, // 7: pumalo.localapi.StreamEvent.extents:type_name -> pumalo.localapi.Extent
+	20, // 8: pumalo.localapi.StreamEvent.base:type_name -> pumalo.localapi.FetchBase
 	8,  // 9: pumalo.localapi.TransferEntry.xattrs:type_name -> pumalo.localapi.Xattr
-	20, // 10: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
+	21, // 10: pumalo.localapi.TransferEntry.fetch_record:type_name -> pumalo.localapi.FetchRecord
 	7,  // 11: pumalo.localapi.OpenBatchRequest.entries:type_name -> pumalo.localapi.TransferEntry
 	14, // 12: pumalo.localapi.OpenBatchResponse.result:type_name -> pumalo.localapi.BatchResult
 	12, // 13: pumalo.localapi.WriteBatchRequest.chunks:type_name -> pumalo.localapi.FileChunk
 	15, // 14: pumalo.localapi.BatchResult.refusals:type_name -> pumalo.localapi.Refusal
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 15: pumalo.localapi.BatchResult.bases:type_name -> pumalo.localapi.BatchResult.BasesEntry
+	20, // 16: pumalo.localapi.BatchResult.BasesEntry.value:type_name -> pumalo.localapi.FetchBase
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_history_proto_init() }
@@ -1337,13 +1381,14 @@ func file_internal_localapi_localapipb_history_proto_init() {
 		return
 	}
 	file_internal_localapi_localapipb_files_proto_init()
+	file_internal_localapi_localapipb_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_history_proto_rawDesc), len(file_internal_localapi_localapipb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,7 +93,7 @@ func (w *worker) publishFiles(key string, value history.Value, files map[string]
 		}
 	}
 	return w.recordChange(history.Write, "client publish", key, 0, value, func(operation *history.Operation) error {
-		result, err := w.client.Publish(w.ctx, localDirectory, "/"+key, client.PublishOptions{})
+		result, err := w.client.Publish(w.ctx, localDirectory, "/"+key, client.PublishOptions{Base: "now"})
 		operation.CommitIndex = uint64(result.CommitIndex)
 		return err
 	})
