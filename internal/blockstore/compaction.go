@@ -52,6 +52,17 @@ func (s *Store) needsCompactionLocked(segment *segment) bool {
 	return garbageBytes*2 >= segment.end
 }
 
+func (s *Store) isCompactionDue() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, segment := range s.mu.segments {
+		if s.needsCompactionLocked(segment) {
+			return true
+		}
+	}
+	return false
+}
+
 // compactSegments compacts each segment that needs it. Those with stray copies go first, because the deletion record
 // of a block is dropped with the segment of its indexed copy. The others go in order of the space that they take to
 // rewrite, which lets a full disk make progress.
@@ -228,6 +239,7 @@ func (s *Store) removeSegment(victim *segment) error {
 	}
 	s.mu.Lock()
 	delete(s.mu.segments, victim.number)
+	s.removedSegmentCount.Add(1)
 	s.mu.diskBytes -= victim.fileSize
 	s.mu.diskReading.expiry = time.Time{}
 	for _, segment := range s.mu.segments {

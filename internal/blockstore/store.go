@@ -104,7 +104,8 @@ type Store struct {
 		lastErasedSegment uint32 // the newest when EraseDeleted last returned
 	}
 
-	diskFailure atomic.Pointer[error]
+	diskFailure         atomic.Pointer[error]
+	removedSegmentCount atomic.Int64
 
 	maintenanceSignal, scrubSignal, probeSignal goroutine.Signal
 

@@ -255,8 +255,7 @@ func TestFullStoreKeepsReserveAndRecovers(t *testing.T) {
 		}
 		_, err := store.Delete(t.Context(), everyThird, nil)
 		require.NoError(t, err)
-		time.Sleep(time.Second)
-		putBlocks(t, store, 1<<32, 10, 100_000)
+		putBlocks(t, store, 1<<32, 10, 100_000) // It waits for the compaction.
 	})
 }
 
@@ -295,15 +294,7 @@ func TestCompletelyFullFileSystem(t *testing.T) {
 		require.ErrorIs(t, err, errkind.NoSpace)
 	}
 	require.Eventually(t, func() bool { return store.GetUsage().FreeBytes > 4<<20 }, time.Minute, 10*time.Millisecond)
-	for seed := range uint64(10) { // The compaction of the next segment takes some of the space again, until it ends.
-		kept = append(kept, newBlock(1000+seed, 100_000))
-		var err error
-		require.Eventually(t, func() bool {
-			err = store.Put(t.Context(), kept[len(kept)-1:])
-			return errkind.Of(err) != errkind.NoSpace
-		}, time.Minute, 10*time.Millisecond)
-		require.NoError(t, err)
-	}
+	kept = append(kept, putBlocks(t, store, 1000, 10, 100_000)...) // The compaction of the next segment takes space until it ends.
 	require.NoError(t, store.Close())
 	requireBlocks(t, openStore(t, Config{Directory: directory + "/blocks"}), kept)
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 )
 
@@ -14,6 +16,9 @@ const (
 	maxBlocksPerChange = 256
 	maxHashesPerChange = 8192
 )
+
+// compactionWaitTimeout is well below the timeouts of an upload, which meanwhile tries other peers.
+const compactionWaitTimeout, compactionPollInterval = 5 * time.Second, 20 * time.Millisecond
 
 // Put stores blocks and returns once they are synced. A block that is intact on the disk only has its stamp raised. After
 // an error, which is errkind.NoSpace if the store or its file system is full, any subset of blocks may be stored.
@@ -33,11 +38,27 @@ func (s *Store) Put(ctx context.Context, blocks []Block) error {
 				return err
 			}
 		}
-		if err := s.change(ctx, hashes, func() ([]plannedRecord, error) { return s.planPut(batch) }); err != nil {
+		if err := s.putBatch(ctx, batch, hashes); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// putBatch waits for a compaction that may release the space for blocks.
+func (s *Store) putBatch(ctx context.Context, blocks []Block, hashes []id.Hash) error {
+	for deadline := time.Now().Add(compactionWaitTimeout); ; {
+		wasCompacting := false
+		err := s.change(ctx, hashes, func() ([]plannedRecord, error) {
+			removedCount := s.removedSegmentCount.Load()
+			planned, err := s.planPut(blocks)
+			wasCompacting = err != nil && (s.isCompactionDue() || s.removedSegmentCount.Load() != removedCount)
+			return planned, err
+		})
+		if !wasCompacting || time.Now().After(deadline) || !goroutine.Sleep(ctx, compactionPollInterval) {
+			return err
+		}
+	}
 }
 
 // mergeDuplicates returns the distinct blocks, each with its newest epoch, and their hashes.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/enrollment/enrollmentpb"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pki"
@@ -31,6 +32,9 @@ type fixture struct {
 }
 
 var serverAddresses = []string{"server1", "server2", "server3"}
+
+// gatedMethod stands for the ring's methods.
+var gatedMethod = &rpc.Method{ID: 699, Name: "test.Gated", Callers: rpc.RolePeer}
 
 // serverBucketBits misconfigures the member that peers ask first.
 var serverBucketBits = map[string]int{"server1": 10, "server2": 12, "server3": 12}
@@ -55,8 +59,12 @@ func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 	}
 	for _, address := range serverAddresses {
 		identity, transport := f.newNode(address, rpc.RoleRing)
+		gate := &LevelGate{Transport: transport}
+		rpc.Handle(gate, gatedMethod, func(_ context.Context, _ *rpc.Caller, request *enrollmentpb.FormatLevel) (*enrollmentpb.FormatLevel, error) {
+			return request, nil
+		})
 		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},
-			ServerConfig{Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
+			ServerConfig{Gate: gate, Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
 	}
 	time.Sleep(maxRevocationAge)
 	return f

@@ -61,6 +61,23 @@ func TestFormatLevelWaitsForEveryEnrolledNode(t *testing.T) {
 	})
 }
 
+func TestDowngradedPeerCannotUseTheRing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		agent := f.newAgent("peer1")
+		callRing := func(address string) error {
+			return agent.transport.Call(t.Context(), address, gatedMethod, &enrollmentpb.FormatLevel{}, &enrollmentpb.FormatLevel{})
+		}
+		require.Error(t, checkInAtLevelOne(agent))
+		require.ErrorContains(t, callRing(serverAddresses[0]), "upgrade pumalo")
+		f.startTask(agent.Run)
+		time.Sleep(time.Second)
+		for _, address := range serverAddresses {
+			require.NoError(t, callRing(address))
+		}
+	})
+}
+
 // interceptingRing calls beforeCommit before each commit.
 type interceptingRing struct {
 	pointer.Ring

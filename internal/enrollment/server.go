@@ -33,6 +33,7 @@ type ServerConfig struct {
 	Ring           pointer.Ring
 	GetRingMembers func(context.Context) ([]RingMember, error)
 	Settings       ClusterSettings
+	Gate           *LevelGate
 }
 
 // Server answers enrollments and check-ins on a ring member.
@@ -182,7 +183,8 @@ func (s *Server) handleEnroll(ctx context.Context, caller *rpc.Caller, request *
 
 func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request *enrollmentpb.CheckInRequest) (*enrollmentpb.CheckInResponse, error) {
 	nodeLevel, clusterLevel := max(request.FormatLevel, 1), s.config.Identity.Credentials.GetFormatLevel()
-	if err := checkNodeLevel(caller.Name, nodeLevel, clusterLevel); err != nil {
+	err := checkNodeLevel(caller.Name, nodeLevel, clusterLevel)
+	if s.config.Gate.recordCheckIn(caller.Name, err); err != nil {
 		return nil, err
 	}
 	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)

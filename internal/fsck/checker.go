@@ -10,7 +10,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockstore"
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/fsck/fsckpb"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
@@ -140,7 +139,7 @@ func (c *Checker) CheckBlocksAreReadable(ctx context.Context) error {
 	report, err := c.Check(ctx, Options{})
 	for _, problem := range report.GetProblems() {
 		if problem.Kind == missingBlock || problem.Kind == unavailableBlock {
-			return errkind.Unavailable.Errorf("%s", problem.Detail)
+			return fmt.Errorf("%w: %s", replication.ErrBlockMissing, problem.Detail)
 		}
 	}
 	return err

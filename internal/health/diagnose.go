@@ -139,6 +139,9 @@ func (s *Storage) findStorageProblems() (problems problemList) {
 		problems.add(Warning, recoverBlocks,
 			"The holders of %d of the %d buckets were away, and a holder that stayed longer may be absent, so their newest blocks may be unavailable.", s.UnverifiedBuckets, s.BucketCount)
 	}
+	if s.HasMissingBlocks {
+		problems.add(Critical, recoverBlocks, "A check found retained blocks that no peer that answers has, and that the archive cannot restore.")
+	}
 	if s.CorruptBlocks > 0 {
 		problems.add(Critical, "`pumalo fsck` lists the affected files. Restore or delete them, and then run `pumalo peer accept-loss`.",
 			"%d blocks had corrupt copies, and no peer that answers has an intact one.", s.CorruptBlocks)

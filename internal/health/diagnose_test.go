@@ -57,6 +57,7 @@ func TestFindProblems(t *testing.T) {
 		{func(r *Report) { r.CorruptBlocks = 2 }, Critical, "2 blocks had corrupt copies"},
 		{func(r *Report) { r.Peers = append(r.Peers, Peer{Name: "d", DiskError: "the disk has failed"}) }, Warning, "Peer d stores no blocks"},
 		{func(r *Report) { r.Peers = append(r.Peers, Peer{Name: "d", IsRevoked: true}) }, Warning, "Peer d is revoked"},
+		{func(r *Report) { r.HasMissingBlocks = true }, Critical, "A check found retained blocks"},
 		{func(r *Report) { r.HasLastGCFailed = true }, Warning, "pumalo gc --last"},
 		{func(r *Report) { r.IsComplete = false }, Warning, "incomplete"},
 		{func(r *Report) { r.CertificateExpiry = time.Now() }, Warning, "not been renewed"},

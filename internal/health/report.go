@@ -58,6 +58,8 @@ type Storage struct {
 	DeferredBuckets        int `json:"deferred_buckets"` // the under-replicated ones that wait for their absent holders
 
 	CorruptBlocks int `json:"corrupt_blocks"` // without a reachable intact copy
+	// HasMissingBlocks is the result of the automatic check that follows the departure of three peers.
+	HasMissingBlocks bool `json:"has_missing_blocks"`
 
 	AlwaysOnPeerCount      int `json:"always_on_peer_count"`
 	BucketsWithoutAlwaysOn int `json:"buckets_without_always_on"`  // no always-on peer has a complete copy

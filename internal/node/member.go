@@ -37,7 +37,8 @@ func (p *process) startMember() error {
 		seeds = append(seeds, enrollment.RingMember{Address: address})
 	}
 	ringConfig := newRingConfig(p.config, p.credentials.Name, seeds)
-	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = p.endpoint, p.logger, p.metrics, p.readWallClock
+	gate := &enrollment.LevelGate{Transport: p.endpoint}
+	ringConfig.Transport, ringConfig.Logger, ringConfig.Metrics, ringConfig.Now = gate, p.logger, p.metrics, p.readWallClock
 	ringConfig.AllowsInSyncSets = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelWitnesses }
 	ringConfig.AllowsSeals = func() bool { return p.credentials.GetFormatLevel() >= enrollment.FormatLevelSeals }
 	if ringConfig.RuntimeDirectory, err = prepareRuntimeDirectory(p.config.Ring.RuntimeDirectory); err != nil {
@@ -50,7 +51,7 @@ func (p *process) startMember() error {
 	}
 	p.addCleanup(server.Shutdown)
 	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring,
-		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster}).Run)
+		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster, Gate: gate}).Run)
 	return nil
 }
 

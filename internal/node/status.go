@@ -65,7 +65,7 @@ func (p *peer) describeStorage(status replication.ClusterStatus, enrolledNodes, 
 		PeerCount: len(status.Peers), IsComplete: status.IsComplete, CopyCount: replication.CopyCount, BucketCount: status.BucketCount,
 		UnderReplicatedBuckets: status.UnderReplicatedBucketCount + status.UnreachableBucketCount, UnreachableBuckets: status.UnreachableBucketCount,
 		RecreatedBuckets: status.RecreatedBucketCount, MovingBuckets: status.MovingBucketCount,
-		UnverifiedBuckets: status.UnverifiedBucketCount, CorruptBlocks: status.CorruptBlockCount,
+		UnverifiedBuckets: status.UnverifiedBucketCount, CorruptBlocks: status.CorruptBlockCount, HasMissingBlocks: status.HasMissingBlocks,
 		DeferredBuckets: status.DeferredBucketCount, BucketsWithoutAlwaysOn: status.WithoutAlwaysOnBucketCount,
 		BucketsWithOneAlwaysOn: status.OneAlwaysOnBucketCount,
 

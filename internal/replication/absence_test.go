@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 )
 
@@ -147,4 +149,38 @@ func TestMissingBlockIsUnavailableWithoutThePeerRegistry(t *testing.T) {
 		requireGetError(t, c, id.HashBlock(nil), errkind.Unavailable)
 		requireReadable(t, c.Peers[1], hashes)
 	})
+}
+
+func TestBlockOnAbsentSubstitutesIsReported(t *testing.T) {
+	for name, endReport := range map[string]func(*testing.T, *cluster, []*testPeer){
+		"one returns": func(_ *testing.T, _ *cluster, stopped []*testPeer) { stopped[0].Start() },
+		"the loss is accepted": func(t *testing.T, c *cluster, _ []*testPeer) {
+			require.NoError(t, c.ListRunning()[0].Service.AcceptLoss(t.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, options{PeerCount: 8, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+				hash, stopped := saveOnAbsentSubstitutes(t, c, "killed")
+				for _, peer := range c.ListRunning() {
+					peer.Service.StartVerification(func(ctx context.Context) error {
+						holders, err := peer.Service.FindHolders(ctx, []id.Hash{hash})
+						if err == nil && len(holders[0]) == 0 {
+							return replication.ErrBlockMissing
+						}
+						return err
+					})
+				}
+				isReported := func() bool {
+					status := getStatus(t, c)
+					return status.HasMissingBlocks || countUnprovenBuckets(t, c) > 0
+				}
+				waitUntil(t, 3*time.Minute, "status reports the block", isReported)
+				time.Sleep(10 * time.Minute)
+				require.True(t, isReported())
+				endReport(t, c, stopped)
+				time.Sleep(10 * time.Minute)
+				require.False(t, isReported())
+			})
+		})
+	}
 }

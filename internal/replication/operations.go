@@ -76,11 +76,18 @@ func (s *Service) AcceptLoss(ctx context.Context) error {
 	return s.fetcher.MarkAbsentPeersLost(ctx)
 }
 
+// ErrBlockMissing is [clusterstatus.ErrBlockMissing].
+var ErrBlockMissing = clusterstatus.ErrBlockMissing
+
 // StartVerification ends the report of buckets that may lack blocks once checkBlocks, which fails unless every
-// retained block is readable, has succeeded. Close stops it.
+// retained block is readable, has succeeded. It begins a report if checkBlocks fails with ErrBlockMissing after several
+// peers have left. Close stops it.
 func (s *Service) StartVerification(checkBlocks func(context.Context) error) {
 	s.loops.Go(func() {
 		s.reporter.RunVerificationLoop(s.lifetime, s.config.RepairGracePeriod/2, checkBlocks, s.config.Logger)
+	})
+	s.loops.Go(func() {
+		s.reporter.RunDepartureLoop(s.lifetime, s.config.RepairGracePeriod/2, checkBlocks, s.config.Logger)
 	})
 }
 

@@ -304,3 +304,23 @@ func TestSubstitutesGiveTheirBlocksToTheMembersThatRunAtNight(t *testing.T) {
 		require.Positive(t, checkedCount, "blocks in the %d shared buckets", len(sharedBuckets))
 	})
 }
+
+func TestPeerWithASaturatedLinkRecruitsNobody(t *testing.T) {
+	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 300, 1000)
+		time.Sleep(time.Hour)
+		waitUntilSettled(t, c, time.Hour, hashes)
+		sumAssignmentBytes := func() (byteCount uint64) {
+			for _, peer := range c.Peers {
+				byteCount += peer.Endpoint.GetTrafficByMethod()["replication.Assign"].SentBytes
+			}
+			return byteCount
+		}
+		initialBytes := sumAssignmentBytes()
+		c.Peers[0].Endpoint.SetDelay(2 * time.Second)
+		time.Sleep(5 * time.Minute)
+		c.Peers[0].Endpoint.SetDelay(0)
+		time.Sleep(time.Minute)
+		require.Equal(t, initialBytes, sumAssignmentBytes())
+	})
+}

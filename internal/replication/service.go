@@ -136,7 +136,8 @@ func New(config Config) (s *Service, err error) {
 		CheckRing: config.CheckRing, GetArchive: func() repair.Archive { return s.getArchive() },
 	})
 	s.reporter = clusterstatus.New(clusterstatus.Config{Layout: s.layout, Overlay: config.Overlay, Peers: s.peers, Holdings: s.holdings, Placer: s.placer,
-		Replicas: s.replicas, Store: config.Store, IsGarbage: s.isGarbage})
+		Replicas: s.replicas, Store: config.Store, IsGarbage: s.isGarbage,
+		ListPeerNames: func(ctx context.Context) ([]string, error) { return config.Registry.ListPeerNames(ctx) }})
 	return s, nil
 }
 

@@ -238,3 +238,26 @@ func TestReconfirmStampsThreeCopies(t *testing.T) {
 		require.False(t, hasUpload)
 	})
 }
+
+func TestCopiesSpreadToAZoneThatWasAbsent(t *testing.T) {
+	configure := func(index int, config *peerConfig) { config.Overlay.Self.Zone = fmt.Sprint(index / 4) }
+	runCluster(t, options{PeerCount: 8, Configure: configure}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[0], 300, 100)
+		for range 3 {
+			c.AddPeer()
+		}
+		waitUntil(t, time.Hour, "each block is in three zones", func() bool {
+			return !slices.ContainsFunc(hashes, func(hash id.Hash) bool {
+				zones := map[string]bool{}
+				for _, holder := range listHolders(c, hash) {
+					zones[holder.Overlay.Self().Zone] = true
+				}
+				return len(zones) < 3
+			})
+		})
+		time.Sleep(time.Hour)
+		movedBytes := sumMetric(t, "rebalanced_bytes_total", c.Peers...)
+		time.Sleep(time.Hour)
+		require.Equal(t, movedBytes, sumMetric(t, "rebalanced_bytes_total", c.Peers...))
+	})
+}

@@ -59,6 +59,7 @@ func (r *Reporter) handleAcceptLoss(_ context.Context, payload []byte) []byte {
 	buckets, _ := r.Layout.DecodeNumbers(request.Buckets) // a malformed request names no bucket
 	r.Store.ForgetQuarantined(func(blockstore.Entry) bool { return true })
 	r.Store.MarkUnreadableLost()
+	r.missingBlocks.reset()
 	for _, b := range buckets {
 		r.Holdings.MarkContinuous(b)
 	}

@@ -34,16 +34,19 @@ type Config struct {
 	Store    *blockstore.Store
 
 	IsGarbage func(blockstore.Entry) bool
+	// ListPeerNames is that of fetch.PeerRegistry.
+	ListPeerNames func(context.Context) ([]string, error)
 }
 
 // Reporter is safe for concurrent use.
 type Reporter struct {
 	Config
+	missingBlocks missingBlockReport
 }
 
 // New returns a Reporter that answers the multicasts of other peers.
 func New(config Config) *Reporter {
-	r := &Reporter{config}
+	r := &Reporter{Config: config}
 	config.Overlay.HandleMulticast(replicationpb.StatusTopic, r.handleStatus)
 	config.Overlay.HandleMulticast(replicationpb.AcceptLossTopic, r.handleAcceptLoss)
 	return r
@@ -90,6 +93,8 @@ type ClusterStatus struct {
 	UnverifiedBucketCount int
 	// CorruptBlockCount blocks had a corrupt copy, and have no reachable intact one.
 	CorruptBlockCount int
+	// HasMissingBlocks is set if the check that followed the departure of several peers did not find every retained block.
+	HasMissingBlocks bool
 	// MovingBucketCount buckets have a holder that is catching up or handing over.
 	MovingBucketCount int
 	// CopysetCount is the number of distinct sets of complete members.
@@ -192,6 +197,7 @@ func (c *replySummary) addReply(reply overlay.Reply) error {
 			counted.isDeferred = true
 		}
 	}
+	c.status.HasMissingBlocks = c.status.HasMissingBlocks || message.HasMissingBlocks
 	load := message.GetLoad()
 	c.isClusterInitialized = c.isClusterInitialized || load.GetIsClusterInitialized()
 	c.status.Peers = append(c.status.Peers, PeerStatus{
@@ -272,6 +278,7 @@ func (r *Reporter) handleStatus(context.Context, []byte) []byte {
 		DeferredBuckets:   bucket.EncodeNumbers(r.Holdings.SelectBuckets(func(held *holdings.Holding) bool { return held.State.IsComplete() && held.IsRepairDeferred })),
 		UnverifiedBuckets: bucket.EncodeNumbers(r.Holdings.SelectBuckets((*holdings.Holding).IsUnverified)),
 		QuarantinedHashes: replicationpb.EncodeHashes(r.listQuarantinedHashes()),
+		HasMissingBlocks:  r.missingBlocks.get(),
 	}
 	payload, _ := reply.MarshalVT() // cannot fail
 	return payload

@@ -38,10 +38,15 @@ func (p *Placer) getLoad() *replicationpb.Load {
 	return load
 }
 
-// hasAlwaysOnSpace reports whether c is always on, and a fifth of its space is still free after addedBytes.
+// hasAlwaysOnSpace reports whether c is always on, and keeps free space after addedBytes.
 func (c *candidate) hasAlwaysOnSpace(addedBytes int64) bool {
 	return c.load != nil && c.load.IsAlwaysOn && !c.load.IsDraining && c.load.BucketCount < c.load.AlwaysOnBucketLimit &&
-		c.load.FreeBytes-addedBytes > (c.load.LiveBytes+addedBytes)/4
+		c.keepsFreeSpace(addedBytes)
+}
+
+// keepsFreeSpace reports whether a fifth of the space of c is still free after addedBytes.
+func (c *candidate) keepsFreeSpace(addedBytes int64) bool {
+	return c.load.FreeBytes-addedBytes > (c.load.LiveBytes+addedBytes)/4
 }
 
 // selectAlwaysOnCandidates returns those of candidates that can add an always-on copy of the buckets of r. A peer with

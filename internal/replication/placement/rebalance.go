@@ -63,7 +63,7 @@ func (p *Placer) RunRebalanceLoop() {
 	for interval := overlayQuietPeriod; goroutine.Sleep(p.Lifetime, goroutine.AddJitter(interval)); {
 		interval = min(2*interval, maximumRebalanceInterval)
 		candidates := p.sampleCandidates(p.Lifetime, rebalanceSampleSize, nil)
-		hasMoved := p.rebalanceWithAny(candidates)
+		hasMoved := p.rebalanceWithAny(candidates) || p.spreadOverZones(candidates)
 		isUnderloaded := !hasMoved && p.isUnderloaded(candidates)
 		if hasMoved {
 			interval = minimumRebalanceInterval

@@ -17,7 +17,8 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-const surveyTimeout = 3 * time.Second
+// surveyTimeout lets a partner answer over a saturated link. The transport fails a call to a silent one after rpc.SilenceTimeout.
+const surveyTimeout = 15 * time.Second
 
 // surveyBuckets asks the partners of buckets for their states, with one request to each peer.
 func (m *Maintainer) surveyBuckets(buckets []bucket.Number) []*bucketView {

@@ -1173,6 +1173,7 @@ type StatusReply struct {
 	UnverifiedBuckets    []uint32               `protobuf:"varint,6,rep,packed,name=unverified_buckets,json=unverifiedBuckets,proto3" json:"unverified_buckets,omitempty"`          // those of discontinuous_buckets that wait for their last members
 	QuarantinedHashes    []byte                 `protobuf:"bytes,7,opt,name=quarantined_hashes,json=quarantinedHashes,proto3" json:"quarantined_hashes,omitempty"`                  // corrupt copies that have not been replaced
 	PartialBuckets       []uint32               `protobuf:"varint,8,rep,packed,name=partial_buckets,json=partialBuckets,proto3" json:"partial_buckets,omitempty"`                   // those of moving_buckets of which it is no member, ascending
+	HasMissingBlocks     bool                   `protobuf:"varint,9,opt,name=has_missing_blocks,json=hasMissingBlocks,proto3" json:"has_missing_blocks,omitempty"`                  // its last check of the retained versions did not find every block
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1261,6 +1262,13 @@ func (x *StatusReply) GetPartialBuckets() []uint32 {
 		return x.PartialBuckets
 	}
 	return nil
+}
+
+func (x *StatusReply) GetHasMissingBlocks() bool {
+	if x != nil {
+		return x.HasMissingBlocks
+	}
+	return false
 }
 
 type AcceptLossRequest struct {
@@ -1747,7 +1755,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eAssignResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12,\n" +
-	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xf4\x02\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.pumalo.replication.LoadR\x04load\"\xa2\x03\n" +
 	"\vStatusReply\x12,\n" +
 	"\x04load\x18\x01 \x01(\v2\x18.pumalo.replication.LoadR\x04load\x12)\n" +
 	"\x10complete_buckets\x18\x02 \x03(\rR\x0fcompleteBuckets\x12%\n" +
@@ -1756,7 +1764,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x10deferred_buckets\x18\x05 \x03(\rR\x0fdeferredBuckets\x12-\n" +
 	"\x12unverified_buckets\x18\x06 \x03(\rR\x11unverifiedBuckets\x12-\n" +
 	"\x12quarantined_hashes\x18\a \x01(\fR\x11quarantinedHashes\x12'\n" +
-	"\x0fpartial_buckets\x18\b \x03(\rR\x0epartialBuckets\"-\n" +
+	"\x0fpartial_buckets\x18\b \x03(\rR\x0epartialBuckets\x12,\n" +
+	"\x12has_missing_blocks\x18\t \x01(\bR\x10hasMissingBlocks\"-\n" +
 	"\x11AcceptLossRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\"\xc4\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +

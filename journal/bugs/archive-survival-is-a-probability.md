@@ -1,0 +1,13 @@
+# The manual promised that the archive survives 30% of the peers at any cluster size
+
+- **Status:** no fix exists
+- **Rank:** 3
+- **Found by:** an independent tester (a model)
+- **Test:** none; calculated
+
+A block has 60 fragments, of which 33 restore it. It therefore survives any 27 peers, which is 30% of up to 93. If 30% fail at random, some group loses more with a probability of 0.01% on 100 peers, 2.6% on 200 and 9.8% on 600, and a block of
+that group is unreadable if its three holders are among them too.
+
+No code of a fixed width gives certainty: 30% of 200 peers can be all 60 holders. A fragment on every peer would make each save's archiving and each restore contact the whole cluster.
+
+docs/administration.md now states the limit of docs/guarantees.md. The 8 s, 10 s and 12.2 s of a failing read are its timeout, what a user sees, and one measurement on shared cores.
