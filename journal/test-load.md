@@ -34,3 +34,9 @@ of the cores. It took 19 minutes, three SQLite cases took 116 to 120 s, and one 
 
 `TestSecondTaskLoadsInAFewRoundTrips` still reached its limit in 1 of 200 runs, from about 1 in 30. Asking a source for offers costs each batch a round trip.
 Sending the request itself to the last useful source would save that, and is not built.
+
+## After the second refusal
+
+CI failed again, in `TestDemo` and in two tests that [gave up after a second](bugs/tests-give-up-after-one-second.md). `go test` now runs four packages at once instead of 32,
+and admits three nodes for each core instead of five. An independent tester (a model) checked the longer timeouts. That of the scripts hid stalls of up to 8 minutes, where the slowest took 13 s,
+so it is 2 minutes again except for SQLite's concurrent inserts. It found the simulator's limit in CPU time and `go test -timeout 60m` as strict as before.

@@ -55,7 +55,6 @@ func TestGit(t *testing.T) {
 			git -c protocol.file.allow=always submodule add ~/local module; git commit -m module; git submodule deinit module; git rm module; git commit -m removal`,
 	} {
 		cases[name] = func(t *testing.T, c testshell.Case) {
-			c.Timeout = scriptTimeout
 			result := c.RunScript(createRepository + script)
 			assert.Zero(t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 			assert.NotContains(t, result.Stderr, "Stale file handle")

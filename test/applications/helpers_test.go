@@ -16,9 +16,6 @@ import (
 	"github.com/pumalo/pumalo/internal/testshell"
 )
 
-// scriptTimeout allows for thousands of sequential commits on a loaded machine.
-const scriptTimeout = 8 * time.Minute
-
 func getScriptPath(t *testing.T, name string) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join("testdata", name))
@@ -56,7 +53,6 @@ func (s scriptCase) run(t *testing.T, c testshell.Case) {
 	if testenv.RequirePrograms(t, s.programs...); s.needsRoot && os.Geteuid() != 0 {
 		testenv.SkipMissing(t, "the test needs root")
 	}
-	c.Timeout = scriptTimeout
 	c.AssertOutput(shellPrelude+s.script, s.expectedOutput)
 	// The kernel releases a killed process's descriptors, which lists their writes, after that process has ended.
 	conflicts := listConflicts(c)

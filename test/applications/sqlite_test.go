@@ -3,6 +3,7 @@ package applications
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
@@ -33,7 +34,7 @@ func TestSQLite(t *testing.T) {
 		"journal_mode=delete", "journal_mode=truncate", "journal_mode=persist", "journal_mode=wal", "synchronous=off", "mmap_size=100000000",
 	} {
 		cases["concurrent inserts with "+setting] = func(_ *testing.T, c testshell.Case) {
-			c.Timeout = scriptTimeout
+			c.Timeout = 8 * time.Minute // Its 2,000 sequential commits have taken two minutes on a loaded host.
 			c.WithVariable("SETTING", setting).AssertOutput(defineRunSQL+`run_sql $A/db "PRAGMA $SETTING; CREATE TABLE t(value)" >/dev/null
 				for path in {$A,$B}/db{,}; do
 					for connection in 1 2 3; do

@@ -100,8 +100,9 @@ func Start(t testing.TB, options Options) *Cluster {
 
 // createBuckets repeats LoadLocations as a node does, because on the real clock a stall of a second fails one attempt.
 func (c *Cluster) createBuckets() {
+	isFakeClock := time.Now().Year() == 2000 // Package synctest starts there. Nothing stalls, so one attempt must succeed.
 	for deadline := time.Now().Add(creationTimeout); ; time.Sleep(creationRetryDelay) {
-		if err := c.Peers[0].Service.LoadLocations(c.t.Context()); err == nil || time.Now().After(deadline) {
+		if err := c.Peers[0].Service.LoadLocations(c.t.Context()); err == nil || isFakeClock || time.Now().After(deadline) {
 			require.NoError(c.t, err)
 			return
 		}
