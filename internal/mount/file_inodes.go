@@ -47,6 +47,9 @@ func (r *request) replyWithFileEntry(entry dentry, node tree.Node, out *fuse.Ent
 
 // attachFile gives the kernel the inode of file, and the caller's reference to that.
 func (r *request) attachFile(entry dentry, file *openfile.File, state openfile.State, out *fuse.EntryOut) *inode {
+	if state.HasProvisionalTimes {
+		file.RecordStat(r.getCaller().ProcessID)
+	}
 	t := &r.fs.inodes
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -91,6 +94,9 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 		return file.Advance(r, current)
 	}
 	hasHandle := input.Flags()&fuse.FUSE_GETATTR_FH != 0
+	if !hasHandle && state.HasProvisionalTimes {
+		file.RecordStat(r.getCaller().ProcessID)
+	}
 	if file.Poll(hasHandle); hasHandle && state.ChecksEachRead {
 		if err := r.fs.files.get(input.Fh()).PrepareRead(r); err != nil {
 			return state, err

@@ -72,7 +72,9 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 		if sourceIndex == 0 {
 			return errkind.Unsupported
 		}
-		copied = uint32(length)
+		if copied = uint32(length); r.inode.kind == currentFile {
+			fs.files.get(input.FhIn).RecordCopy()
+		}
 		return fs.files.get(input.FhOut).CopyRange(r, r.getCaller(), source.Node, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
 	})
 	return copied, status

@@ -109,6 +109,7 @@ func (f *File) deferAttributes(ctx context.Context, caller Caller, attributes na
 	}
 	t.mu.Lock()
 	f.state.AccessTime, f.state.ModifyTime, f.state.ChangeTime = edited.AccessTime, edited.ModifyTime, t.tree.Now()
+	f.state.HasProvisionalTimes = f.state.HasProvisionalTimes && attributes.ModifyTime == nil
 	t.mu.Unlock()
 	if !slices.ContainsFunc(f.changeSets, func(changes *changeSet) bool {
 		return changes.handle.opener.id == caller.ProcessID || slices.Contains(changes.writerIDs, caller.ProcessID)

@@ -1,6 +1,8 @@
 package openfile
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -20,6 +22,8 @@ type base struct {
 	namespace.Base
 	// isUnconfirmed reports that the process has opened this content, but may still hold older content in its place.
 	isUnconfirmed bool
+	// isUnread reports that it has not read one byte of this content, so that the older content is all that it can have.
+	isUnread bool
 	// isInherited reports that the path led to another directory when the process read it.
 	isInherited bool
 	// mayBeOwnDirectory reports that the process's user has since moved a directory through this mount.
@@ -30,6 +34,9 @@ type base struct {
 
 // absentBase matches no existing file.
 var absentBase = namespace.Base{ContentSequence: 1}
+
+// uncertainIdentity is that of no file, so it has no content entry.
+var uncertainIdentity = id.Identity(bytes.Repeat([]byte{0xff}, len(id.Identity{})))
 
 func (b base) isKnown() bool { return b.Base != namespace.Base{} }
 
@@ -46,6 +53,7 @@ const (
 	entryPresent = 1 << iota
 	entryUnconfirmed
 	entryProtected // from eviction by other entries
+	entryUnread
 )
 
 func hashKey(kind byte, identity id.Identity, text string) uint64 {
@@ -108,7 +116,10 @@ func (t *baseTable) get(name Name) base {
 
 func (t *baseTable) getContent(identity id.Identity) base {
 	entry := t.find(getContentKey(identity))
-	return base{Base: namespace.Base{Identity: entry.Identity, ContentSequence: entry.ContentSequence}, isUnconfirmed: entry.Flags&entryUnconfirmed != 0, reloadCount: entry.ReloadCount}
+	return base{
+		Base:          namespace.Base{Identity: entry.Identity, ContentSequence: entry.ContentSequence},
+		isUnconfirmed: entry.Flags&entryUnconfirmed != 0, isUnread: entry.Flags&entryUnread != 0, reloadCount: entry.ReloadCount,
+	}
 }
 
 // set gives name the base known, or none if that is zero.
@@ -127,6 +138,14 @@ func (t *baseTable) set(name Name, known base, isScene bool) {
 	t.owner.flush()
 }
 
+// setUncertain leaves name without a base, and has the process's next overwrite of someone else's content listed.
+func (t *baseTable) setUncertain(name Name) {
+	named := baseEntry{Identity: uncertainIdentity, Flags: entryPresent}
+	t.store(name.getEntryKey(), named)
+	t.store(name.getPathKey(), named)
+	t.owner.flush()
+}
+
 // setContent changes the base of every name of known.Identity.
 func (t *baseTable) setContent(known base) {
 	t.storeContent(known, entryPresent)
@@ -137,6 +156,9 @@ func (t *baseTable) storeContent(known base, flags uint8) {
 	key := getContentKey(known.Identity)
 	if flags |= t.find(key).Flags & entryProtected; known.isUnconfirmed {
 		flags |= entryUnconfirmed
+	}
+	if known.isUnread {
+		flags |= entryUnread
 	}
 	t.store(key, baseEntry{Identity: known.Identity, ContentSequence: known.ContentSequence, Flags: flags, ReloadCount: known.reloadCount})
 }

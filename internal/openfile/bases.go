@@ -52,13 +52,16 @@ func (t *Table) advanceContentBases(a author, rule namespace.SaveRule, previous,
 func (t *Table) advanceNameBasesLocked(a author, name Name, rule namespace.SaveRule, previous, next namespace.Base) {
 	t.visitOwnProcessesLocked(a, rule, func(other *process) {
 		if known := other.bases.get(name); other != a.process && known.Base == previous {
-			other.bases.set(name, base{Base: next, isUnconfirmed: known.isUnconfirmed}, rule == namespace.RuleScene)
+			other.bases.set(name, base{Base: next, isUnconfirmed: known.isUnconfirmed, isUnread: known.isUnread}, rule == namespace.RuleScene)
 		}
 	})
 }
 
 // checkBase fails with errkind.Stale if someone else has saved the name since known. current exists.
 func (t *Table) checkBase(ctx context.Context, credentials *namespace.Credentials, known base, rule namespace.SaveRule, current tree.Node) error {
+	if known.isUnread && current.Root.Content.Size > 0 {
+		return namespace.NewStaleError(current)
+	}
 	err := known.Check(current)
 	if err != nil && rule != namespace.RuleScene && t.isOwnHistory(ctx, credentials, known, current) {
 		return nil
@@ -166,14 +169,17 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 		// Another thread has saved or read since the open began, and the base must not move backward.
 	case reads && o.intent.Writes && node.Root.Content.Size == 0:
 		// Two renderers can claim one frame by touching its empty file in this way. Either may then write it.
-		bases.set(name, base{}, false)
+		bases.setUncertain(name)
 	case reads && known.Base == opened && !known.isUnconfirmed && !known.isInherited:
 		if o.opener.lastReload.base == opened {
 			o.opener.lastReload = completedReload{} // A backup explains only one of two reads.
 		}
 	case reads:
+		if content := bases.getContent(node.Identity); !known.isKnown() && content.isKnown() {
+			known = content // It has read the file under another name.
+		}
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
 	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
-		bases.set(name, base{Base: opened, isUnconfirmed: known.isUnconfirmed}, isScene)
+		bases.set(name, base{Base: opened, isUnconfirmed: known.isUnconfirmed, isUnread: known.isUnread && node.Root.Content.Size > 0}, isScene)
 	}
 }

@@ -45,7 +45,8 @@ func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, e
 	state, _ := f.getView()
 	s.update.Identity, s.update.ChangeTimeVersion = f.GetIdentity(), state.Node.Pointer.Version
 	s.update.Directory, s.update.ModeAfterWrites = s.handle.directory, f.modeAfterWrites
-	s.update.AccessTime, s.update.ModifyTime, s.update.ChangeTime = state.AccessTime, state.ModifyTime, state.ChangeTime
+	s.update.AccessTime = state.AccessTime
+	s.update.ModifyTime, s.update.ChangeTime = state.getSavedTimes()
 	f.group.commitCount.Add(1)
 	defer f.group.commitCount.Add(1)
 	f.group.waitForCluster(func() { saved, previous, err = t.Namespace.UpdateContent(ctx, &credentials, s.update) })
@@ -252,6 +253,7 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, source ver
 		f.discardEditor()
 	}
 	f.updateView(saved, !follows)
+	f.table.Kernel.InvalidateAttributes(f.ID) // The commit may have replaced the times.
 }
 
 // dropChanges forgets changes. The view keeps their bytes, unless they are a killed writer's and others may map the File.

@@ -154,7 +154,9 @@ func (f *File) saveDeferred(ctx context.Context, changes *changeSet, content ver
 	}
 	state, _ := f.getView()
 	file := namespace.DeferredFile{Root: *state.Node.Root, Upload: f.upload, SourceIndex: changes.sourceIndex, SourceIdentities: changes.sourceIdentities}
-	file.Root.Content, file.Root.ModifyTime, file.Root.AccessTime = content, state.ModifyTime, cmp.Or(state.AccessTime, file.Root.AccessTime)
+	modifyTime, _ := state.getSavedTimes()
+	file.Root.Content, file.Root.ModifyTime = content, cmp.Or(modifyTime, f.table.tree.Now())
+	file.Root.AccessTime = cmp.Or(state.AccessTime, file.Root.AccessTime)
 	saved, err := d.commitFile(ctx, changes.author, changes.guards, file)
 	switch {
 	case saved.Exists():

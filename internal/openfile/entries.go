@@ -15,8 +15,6 @@ import (
 
 // Saves by name: a process's bases also apply to the files that it replaces, renames away or unlinks.
 
-const maxDisplacedVersions = 1024
-
 // entryChange is one call that changes names.
 type entryChange struct {
 	author
@@ -80,7 +78,7 @@ func (c entryChange) create(ctx context.Context, name Name, node namespace.NewNo
 func (c entryChange) recordCreate(ctx context.Context, name Name, created tree.Node) error {
 	target := c.useName(name)
 	c.recordPlacement(target, absentBase, created)
-	return c.listDisplaced(ctx, target, func() error { return nil })
+	return c.listDisplaced(ctx, name, func() error { return nil })
 }
 
 // Link gives source an additional name.
@@ -97,7 +95,7 @@ func (t *Table) Link(ctx context.Context, caller Caller, name Name, source *File
 	if err := t.savePlacedFile(ctx, c.process, file, check); err != nil {
 		return tree.Node{}, err
 	}
-	if err := c.listDisplaced(ctx, target, check); err != nil {
+	if err := c.listDisplaced(ctx, name, check); err != nil {
 		return tree.Node{}, err
 	}
 	linked, err := t.Namespace.Link(ctx, c.credentials, name.getEntry(), file)
@@ -206,7 +204,12 @@ func (t *Table) hasFailedSave(ctx context.Context, identity id.Identity) (bool, 
 func (c entryChange) rename(ctx context.Context, source, target *usedName, mode namespace.RenameMode, check func() error) error {
 	t := c.table
 	for isOutdated := false; ; isOutdated = true {
-		if err := c.examineRemoval(ctx, source, isOutdated); err != nil {
+		if mode == namespace.RenameExchange {
+			if err := c.examineReplacement(ctx, source, isOutdated, check); err != nil {
+				return c.keepRefusedFile(ctx, err, target.Name, source.Name)
+			}
+		} else if err := c.examineRemoval(ctx, source, isOutdated); err != nil {
+			c.recordRefusedMove(source, err)
 			return c.keepTemporaryFile(ctx, err, source)
 		}
 		if err := c.examineReplacement(ctx, target, isOutdated, check); err != nil {
@@ -225,12 +228,23 @@ func (c entryChange) rename(ctx context.Context, source, target *usedName, mode 
 			c.recordDirectoryMove()
 		}
 		if mode == namespace.RenameExchange {
+			c.listExchangedDirectory(ctx, source.Name, outcome.Node)
+			c.listExchangedDirectory(ctx, target.Name, outcome.Target)
 			c.recordPlacement(source, getBaseOrAbsent(outcome.Node), outcome.Target)
 		} else {
 			c.recordRemoval(source, getBaseOrAbsent(outcome.Node))
+			c.setDisplacedDirectory(source.Name, outcome.Node)
 		}
 		c.recordPlacement(target, t.getLookedUpBase(outcome.Target.Identity), outcome.Node)
 		return nil
+	}
+}
+
+// listExchangedDirectory follows an exchange that has taken node from name. That has committed, so a failure is only logged.
+func (c entryChange) listExchangedDirectory(ctx context.Context, name Name, node tree.Node) {
+	c.setDisplacedDirectory(name, node)
+	if err := c.listDisplaced(ctx, name, func() error { return nil }); err != nil {
+		c.table.Logger.Warn("listing the unread files of an exchanged directory failed", "path", name.Path, "error", err)
 	}
 }
 
@@ -245,6 +259,14 @@ func (c entryChange) examineName(ctx context.Context, used *usedName) (*displace
 		used.expected = namespace.Base{}
 		return nil, nil
 	}
+	if current.node.Root.Kind != version.KindFile {
+		// No open of the name could renew the base. A symlink that replaces what the caller has read is listed instead.
+		if used.expected = (namespace.Base{}); used.known.Base == absentBase || c.table.isOwnVersion(c.credentials, current.node) {
+			return nil, nil
+		}
+		used.known.isUnconfirmed = true
+		return current, nil
+	}
 	c.table.mu.Lock()
 	used.known = c.bases.get(used.Name) // Another thread may have saved meanwhile.
 	c.table.mu.Unlock()
@@ -252,18 +274,20 @@ func (c entryChange) examineName(ctx context.Context, used *usedName) (*displace
 	return current, c.table.checkBase(ctx, c.credentials, used.known, used.rule, current.node)
 }
 
-// examineRemoval refuses to unlink or move a scene that someone else has saved. For any other file it notes the version
-// that the caller has not read, because editors move a file aside to create it again.
+// examineRemoval refuses to unlink or move a file that someone else has saved since the caller read it, because editors
+// do that to create it again. Where it does not refuse, it notes the version that the caller may not have read.
 func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutdated bool) error {
 	if (!isOutdated && !used.known.isUnconfirmed) || !used.known.isKnown() || used.rule == namespace.RuleDescriptorOnly {
 		return nil
 	}
 	current, err := c.examineName(ctx, used)
 	isStale := errkind.Of(err) == errkind.Stale
-	if isStale && used.rule != namespace.RuleScene {
+	hasContent := current != nil && current.node.Root.Content.Size > 0 && !c.isUsedBySQLite(used.Name)
+	// A log is removed by those who follow it, and a name that the caller has removed before may be a queue.
+	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase) {
 		err = nil
 	}
-	if used.unread = nil; current != nil && (isStale || used.known.isUnconfirmed) && current.node.Root.Content.Size > 0 && !c.isLockedSQLiteJournal(used.Name) {
+	if used.unread = nil; hasContent && (isStale || used.known.isUnconfirmed) {
 		used.unread = current
 	}
 	return err
@@ -283,39 +307,7 @@ func (c entryChange) examineReplacement(ctx context.Context, used *usedName, isO
 			c.setDisplaced(used.Name, current)
 		}
 	}
-	return c.listDisplaced(ctx, used, check)
-}
-
-// listDisplaced lists the version that the caller has removed from used without reading it, if check passes.
-func (c entryChange) listDisplaced(ctx context.Context, used *usedName, check func() error) error {
-	key := used.getEntryKey()
-	c.table.mu.Lock()
-	displaced := c.displaced[key]
-	c.table.mu.Unlock()
-	if displaced == nil {
-		return nil
-	}
-	if err := check(); err != nil {
-		return err
-	}
-	if err := c.table.recordOverwrite(ctx, c.credentials, used.Name, displaced); err != nil {
-		return err
-	}
-	c.setDisplaced(used.Name, nil)
-	return nil
-}
-
-func (c entryChange) setDisplaced(name Name, displaced *displacedVersion) {
-	c.table.mu.Lock()
-	defer c.table.mu.Unlock()
-	if displaced == nil {
-		delete(c.displaced, name.getEntryKey())
-		return
-	}
-	if c.displaced == nil || len(c.displaced) >= maxDisplacedVersions {
-		c.displaced = map[uint64]*displacedVersion{}
-	}
-	c.displaced[name.getEntryKey()] = displaced
+	return c.listDisplaced(ctx, used.Name, check)
 }
 
 // loadName returns the current version of name, which may not exist.
@@ -453,7 +445,11 @@ func (c entryChange) keepTemporaryFile(ctx context.Context, refusal error, scene
 	c.table.mu.Lock()
 	temporary, sceneName := c.lastSavedNames[scene.Directory], scene.Name.Name
 	c.table.mu.Unlock()
-	if temporary == sceneName || !strings.Contains(temporary, strings.TrimSuffix(sceneName, path.Ext(sceneName))) {
+	isNamedAfter := strings.Contains(temporary, strings.TrimSuffix(sceneName, path.Ext(sceneName)))
+	if scene.rule != namespace.RuleScene { // Text editors keep swap files and backups beside it.
+		isNamedAfter = strings.HasPrefix(temporary, sceneName) && !strings.HasSuffix(temporary, "~")
+	}
+	if temporary == sceneName || !isNamedAfter {
 		return refusal
 	}
 	return c.keepRefusedFile(ctx, refusal, Name{Directory: scene.Directory, Name: temporary}, scene.Name)

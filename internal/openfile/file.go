@@ -122,6 +122,8 @@ type State struct {
 	HasUnsavedContent bool
 	// The times override those of Node unless they are zero.
 	AccessTime, ModifyTime, ChangeTime time.Time
+	// HasProvisionalTimes reports that no writer has set or seen ModifyTime, so that the commit will replace it.
+	HasProvisionalTimes bool
 	// IsUnlinked reports that this mount has removed the last name.
 	IsUnlinked bool
 	// RemovalIndex, if not zero, is a commit index at which a lock has found the file without a name.
@@ -253,7 +255,7 @@ func (f *File) updateView(node tree.Node, isDiverged bool) {
 		f.view = viewEdited
 	}
 	if state.Size, state.HasUnsavedContent = editedSize, f.editor != nil || f.appends != nil; !state.HasUnsavedContent {
-		state.AccessTime, state.ModifyTime, state.ChangeTime = time.Time{}, time.Time{}, time.Time{}
+		state.AccessTime, state.ModifyTime, state.ChangeTime, state.HasProvisionalTimes = time.Time{}, time.Time{}, time.Time{}, false
 	}
 }
 
@@ -267,7 +269,7 @@ func (f *File) recordModification(credentials *namespace.Credentials) {
 	now := f.table.tree.Now()
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	f.state.ModifyTime, f.state.ChangeTime = now, now
+	f.state.ModifyTime, f.state.ChangeTime, f.state.HasProvisionalTimes = now, now, true
 	if root := *f.state.Node.Root; !credentials.IsRoot() {
 		if credentials.RevokeSetID(&root); root.Mode != f.state.Node.Root.Mode {
 			f.state.Node.Root = new(root)

@@ -206,3 +206,31 @@ func TestRenameOfADirectoryThatReplacedAReadFile(t *testing.T) {
 		require.NoError(t, tables[0].Rename(ctx, rootCaller, newRootName("output"), newRootName("moved"), directory.Identity, id.Identity{}, namespace.RenameReplace))
 	})
 }
+
+func TestRenameThatRacesWithARefusedClose(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		ctx := t.Context()
+		for round := range 40 {
+			name, newName := fmt.Sprint("file", round), fmt.Sprint("moved", round)
+			node := createNode(t, tables[0].Namespace, name, newFile)
+			loser := openFile(t, tables[0], rootCaller, name, Intent{Writes: true})
+			require.NoError(t, loser.Write(ctx, rootCaller, []byte("refused"), 0, WriteAtOffset))
+			require.NoError(t, saveFile(t, tables[1], rootCaller, name, "winner"))
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				time.Sleep(time.Duration(round) * 100 * time.Microsecond)
+				assert.ErrorIs(t, loser.Close(ctx, rootCaller, 0), errkind.Stale)
+			})
+			// The rename is refused too if it is the first to save the writes.
+			if err := tables[0].Rename(ctx, rootCaller, newRootName(name), newRootName(newName), node.Identity, id.Identity{}, namespace.RenameReplace); err != nil {
+				require.ErrorIs(t, err, errkind.Stale)
+				newName = name
+			}
+			calls.Wait()
+			require.Equal(t, "winner", readCurrentContent(t, tables[2], newName))
+			refused, err := tables[2].Namespace.ListConflicts(ctx, superuser)
+			require.NoError(t, err)
+			require.Len(t, refused, round+1)
+		}
+	})
+}

@@ -24,6 +24,8 @@ type LockRequest struct {
 	lock   filelock.Lock
 	// isFirst reports that the owner held no lock on the file, and must hold none after an error.
 	isFirst bool
+	// mustDropPages reports that the reads which follow the lock have to reach the peer.
+	mustDropPages bool
 }
 
 // BeginLock prepares a request for lock. It saves the owner's writes if the request may weaken a lock.
@@ -146,6 +148,9 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 func (r *LockRequest) Finish(ctx context.Context) error {
 	f := r.handle.file
 	err := r.refresh(ctx)
+	if r.mustDropPages {
+		f.table.Kernel.InvalidatePages(f.ID, 0)
+	}
 	if err == nil && r.isFirst && r.lock.Start == sqlitePendingByte && !r.lock.ExcludesOtherCaches {
 		// The journal mode of the current version may differ.
 		if r.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx); r.lock.ExcludesOtherCaches {

@@ -114,8 +114,8 @@ type descriptionRecord struct {
 	opener   *fakeProcess
 	openStep int
 	// unreadWrites were protected from the opener at the open.
-	unreadWrites []writeID
-	hasReadName  bool
+	unreadWrites           []writeID
+	hasReadName, hasLocked bool
 
 	// These describe the changes that are not published yet.
 	writers                        []*fakeProcess
@@ -144,7 +144,10 @@ type descriptionRecord struct {
 type knowledge struct {
 	writes map[writeID]bool
 	names  map[string]bool
-	// removedNames were emptied by the process or on its behalf, so that its next open is its first of the new file.
+	// lockedWrites were in a file that the process has locked. It may overwrite them in place.
+	lockedWrites map[writeID]bool
+	// removedNames were emptied by the process or on its behalf, so that its next open is its first of a new file
+	// that its own user has saved last.
 	removedNames map[string]bool
 	// displacedWrites were protected from the process when it removed them from a name.
 	displacedWrites map[string][]writeID
@@ -267,7 +270,7 @@ func (f *fileRecord) getPages() []writeID {
 
 func (o *oracle) getKnowledge(p *fakeProcess) *knowledge {
 	if o.knowledge[p] == nil {
-		o.knowledge[p] = &knowledge{writes: map[writeID]bool{0: true}, names: map[string]bool{}, removedNames: map[string]bool{}, displacedWrites: map[string][]writeID{}}
+		o.knowledge[p] = &knowledge{writes: map[writeID]bool{0: true}, names: map[string]bool{}, lockedWrites: map[writeID]bool{}, removedNames: map[string]bool{}, displacedWrites: map[string][]writeID{}}
 	}
 	return o.knowledge[p]
 }
@@ -320,6 +323,10 @@ func (d *descriptionRecord) resetReads() {
 	d.readPages, d.firstVersion, d.maxSize = map[int]writeID{}, len(d.file.versions)-1, endOfFile
 }
 
+func (o *oracle) isOwnVersion(p *fakeProcess, file *fileRecord) bool {
+	return !file.node.Exists() || p.kernel.namespace.GetAuthor(p.credentials) == tree.Author{User: file.node.Root.Author, Host: file.node.Root.Host}
+}
+
 func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name string) {
 	d, known := o.addDescription(opener, opened, name), o.getKnowledge(opener)
 	o.extendTrace(" = #%d on inode %d", d.id, d.inode.file.ID&^fileIDBit)
@@ -331,7 +338,7 @@ func (o *oracle) recordOpen(opener *fakeProcess, opened *description, name strin
 		o.recordTruncation(opener, d, 0, false)
 	case d.intent.Reads && d.intent.Writes && len(d.file.getPages()) == 0 && !isSceneName(name):
 		delete(known.names, name) // This is how a renderer claims a frame.
-	case d.intent.Reads && !d.intent.IsNew && (!known.names[name] || known.removedNames[name]):
+	case d.intent.Reads && !d.intent.IsNew && (!known.names[name] || (known.removedNames[name] && o.isOwnVersion(opener, d.file))):
 		known.names[name], known.removedNames[name] = true, false
 		known.addWrites(d.file.getPages())
 	}
@@ -445,11 +452,6 @@ func (o *oracle) recordStop(k *fakeKernel) {
 	for _, d := range o.descriptions {
 		d.hasFailed = d.hasFailed || d.kernel == k
 	}
-	for p, known := range o.knowledge {
-		if p.kernel == k {
-			clear(known.displacedWrites) // The stop has interrupted that save.
-		}
-	}
 }
 
 func (o *oracle) recordSessionLoss(k *fakeKernel) {
@@ -493,7 +495,10 @@ func (o *oracle) updateLocks(s *step, d *descriptionRecord) {
 		return
 	}
 	o.locks = append(o.locks, &lockRecord{holder: s.process, description: d, lock: s.lock})
-	o.getKnowledge(s.process).addWrites(d.file.getPages())
+	for _, write := range d.file.getPages() {
+		o.getKnowledge(s.process).lockedWrites[write] = true
+	}
+	d.hasLocked = true
 	for _, other := range o.descriptions {
 		// A process that takes locks expects its pages to move.
 		if other.inode == d.inode && (s.process.isOrDescendsFrom(other.opener) || slices.ContainsFunc(o.locks, func(held *lockRecord) bool { return held.description == other })) {
@@ -513,6 +518,11 @@ func (o *oracle) recordRead(p *fakeProcess, through *description, index int, wri
 		return
 	}
 	o.getKnowledge(p).writes[write] = true
+	for _, other := range o.descriptions {
+		if other.inode == d.inode && other.hasLocked { // The reader may be a child of the locker.
+			o.getKnowledge(other.opener).writes[write] = true
+		}
+	}
 	if record := o.writes[write]; write != 0 && record.description.inode == d.inode && (d.sharesWrites || d.intent.Writes) {
 		return
 	}
@@ -815,7 +825,9 @@ func (o *oracle) checkPublishedWrite(write writeID, index int, savers []*descrip
 // mayOverwrite reports whether a save through d may remove write without listing it.
 func (o *oracle) mayOverwrite(d *descriptionRecord, write writeID) bool {
 	record := o.writes[write]
-	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool { return o.getKnowledge(p).writes[write] }) || record.description == d || record.isClaimedFor(d.opener, d.name) {
+	if slices.ContainsFunc(append(d.writers, d.opener), func(p *fakeProcess) bool {
+		return o.getKnowledge(p).writes[write] || (o.getKnowledge(p).lockedWrites[write] && (!d.isReplacing || d.intent.IsNew))
+	}) || record.description == d || record.isClaimedFor(d.opener, d.name) {
 		return true
 	}
 	if record.publicationStep > d.openStep && (d.hasReadName || !d.intent.Truncates) {

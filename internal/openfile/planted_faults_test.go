@@ -53,7 +53,7 @@ var plantedFaults = []plantedFault{
 	{"a save by backup rename is not checked", "silent overwrite", 0, []patch{
 		{"entries.go", "c.setDisplaced(used.Name, used.unread)", "if !$planted { $0 }"},
 	}},
-	{"a denied rename publishes", "publication by a non-writer", 185, []patch{
+	{"a denied rename publishes", "publication by a non-writer", 272, []patch{
 		{"acknowledge.go", "if err := check(); err != nil", "$0 && !$planted"},
 	}},
 	{"a rename publishes the writes of other processes", "publication by a non-writer", 43, []patch{
@@ -70,10 +70,10 @@ var plantedFaults = []plantedFault{
 		{"write.go", "return changes.isSharedThrough(sharedLocks)", "$0 || $planted && changes.isWhole() && changes.handle.isReplacing() && h.isReplacing()"},
 		{"commit.go", "own.Exists() && c.base == namespace.GetBase(current)", "$0 && !$planted"},
 	}},
-	{"a stop drops unsaved writes", "unlisted write", 17, []patch{
+	{"a stop drops unsaved writes", "unlisted write", 37, []patch{
 		{"table.go", "f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)", "if $planted { f.dropChanges(f.changeSets[0]) } else { $0 }"},
 	}},
-	{"an open log is not committed", "delayed append", 18, []patch{
+	{"an open log is not committed", "delayed append", 30, []patch{
 		{"append.go", "if opened.appends != pending ||", "$0 $planted ||"},
 	}},
 	{"disjoint locked ranges conflict", "refusal", 4, []patch{

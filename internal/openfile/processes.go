@@ -38,9 +38,9 @@ type process struct {
 	orphanedLocks []id.Identity
 
 	// lastSavedNames has, for each recently used directory, the name that the process saved last.
-	lastSavedNames map[id.Identity]string
-	displaced      map[uint64]*displacedVersion // by the key of the name
-	lastReload     completedReload
+	lastSavedNames  map[id.Identity]string
+	lastRefusedMove refusedMove
+	lastReload      completedReload
 }
 
 type processTable struct {
@@ -170,7 +170,7 @@ func (t *Table) sweepProcesses() {
 			if t.processes.byID[gone.id] == gone {
 				delete(t.processes.byID, gone.id)
 			}
-			gone.bases, gone.lastSavedNames, gone.displaced = baseTable{owner: logOwner{uid: gone.bases.owner.uid}}, nil, nil
+			gone.bases, gone.lastSavedNames = baseTable{owner: logOwner{uid: gone.bases.owner.uid}}, nil
 		}
 		t.processes.log.compact(t.processes.listTables())
 		t.mu.Unlock()

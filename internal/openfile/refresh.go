@@ -178,7 +178,7 @@ func (r *LockRequest) advanceBases(ctx context.Context) error {
 	current := namespace.GetBase(node)
 	for _, other := range f.handles {
 		if other == h || other.opener == r.locker {
-			other.base, other.hasLostVersion, other.reload = current, false, nil
+			other.base, other.hasLostVersion = current, false
 			if other.ownVersion.Exists() {
 				other.ownVersion = node
 			}
@@ -187,11 +187,7 @@ func (r *LockRequest) advanceBases(ctx context.Context) error {
 	if held := f.group.locks[getOwner(r.lock)]; held != nil {
 		held.content, held.refreshed = node.Root.Content, slices.Clone(held.exclusive)
 	}
-	for _, reader := range []*process{r.locker, h.opener} {
-		if reader.bases.getContent(current.Identity).isKnown() {
-			reader.bases.setContent(base{Base: current})
-		}
-	}
+	r.recordLockedReadLocked(node)
 	return nil
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 // A process that opens a colleague's newer version may be reloading it, or only be making a thumbnail or a backup. Its
-// base is unconfirmed until it has read every byte. A save over an unconfirmed base succeeds, and the replaced version
-// is listed as a conflict for both authors.
+// base is unread until it has read one byte, and unconfirmed until it has read all. A save that replaces an unread base is
+// stale. One over an unconfirmed base succeeds, and the replaced version is listed as a conflict for both authors.
 
 const (
 	// maxReloadCount bounds the opens that bypass the page cache to confirm one version.
@@ -28,6 +28,8 @@ const (
 type reload struct {
 	node tree.Node
 	read rangeSet
+	// isLocked reports that the handle has taken a lock, under which the reads of other processes count too.
+	isLocked bool
 }
 
 type completedReload struct {
@@ -36,30 +38,77 @@ type completedReload struct {
 	time    time.Time
 }
 
-// displacedVersion is a version that a process removed from its name without having read it.
-type displacedVersion struct {
-	node tree.Node
-	// index is a commit index at which node was current.
-	index id.CommitIndex
+// refusedMove is a version that a process was not allowed to rename away.
+type refusedMove struct {
+	base namespace.Base
+	time time.Time
+}
+
+// recordRefusedMove expects a copy of the file, with which an editor makes its backup instead, perhaps on another disk.
+func (c entryChange) recordRefusedMove(used *usedName, refusal error) {
+	if errkind.Of(refusal) == errkind.Stale && used.rule != namespace.RuleScene {
+		c.table.mu.Lock()
+		defer c.table.mu.Unlock()
+		c.lastRefusedMove = refusedMove{used.expected, time.Now()}
+	}
 }
 
 // beginReloadLocked returns the base of a process that opens node for reading, and had the base known.
 func (o *opening) beginReloadLocked(known base, node tree.Node) base {
-	next, size := base{Base: namespace.GetBase(node)}, node.Root.Content.Size
+	t, next, size := o.file.table, base{Base: namespace.GetBase(node)}, node.Root.Content.Size
 	if known.Base == next.Base {
 		next = known
 	} else {
-		next.isUnconfirmed = known.isUnconfirmed || (known.isKnown() && known.Base != absentBase)
+		isForeign := !t.isOwnVersion(o.credentials, node)
+		hasOlder := known.isKnown() && known.Base != absentBase
+		next.isUnconfirmed = hasOlder || (isForeign && (known.isKnown() || known.isUnconfirmed))
+		next.isUnread = known.isUnread || (hasOlder && isForeign)
 	}
-	if next.isUnconfirmed = next.isUnconfirmed && size > 0; !next.isUnconfirmed || next.reloadCount >= maxReloadCount {
+	refused := o.opener.lastRefusedMove
+	isBackup := refused.base == next.Base && time.Since(refused.time) < backupWindow
+	if isBackup {
+		o.opener.lastRefusedMove = refusedMove{}
+	}
+	if next.isUnconfirmed = next.isUnconfirmed && size > 0; !next.isUnconfirmed || next.reloadCount >= maxReloadCount || isBackup {
+		next.isUnread = false // Its reads are not observed.
 		return next
 	}
-	next.reloadCount++
+	if !next.isUnread {
+		next.reloadCount++
+	}
 	o.reload = &reload{node: node}
-	if o.Caching = DropPages; size <= maxDirectReloadSize && !o.intent.Writes && o.file.table.Kernel.CanMapDirectHandles() {
+	if o.Caching != BypassPages {
+		o.Caching = DropPages
+	}
+	if size <= maxDirectReloadSize && !o.intent.Writes && t.Kernel.CanMapDirectHandles() {
 		o.Caching = BypassPages
 	}
 	return next
+}
+
+// recordLockedReadLocked advances the bases of the locker and of the handle's opener to node. A lock lets them change parts
+// of that version, and the opener must still read it to replace it unlisted.
+func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
+	h, next := r.handle, base{Base: namespace.GetBase(node)}
+	if r.locker != h.opener && r.locker.bases.getContent(node.Identity).isKnown() {
+		r.locker.bases.setContent(next)
+	}
+	known := h.opener.bases.getContent(node.Identity)
+	if !known.isKnown() {
+		return
+	}
+	isNewer := known.Base != next.Base && !h.file.table.isOwnVersion(h.credentials, node)
+	next.isUnconfirmed = (isNewer || known.isUnconfirmed) && node.Root.Content.Size > 0 && r.lock.Start < sqlitePendingByte
+	if !next.isUnconfirmed {
+		h.reload = nil
+	} else if known.Base != next.Base || h.reload == nil || !h.reload.isLocked {
+		locked := &reload{node: node, isLocked: true}
+		if h.reload != nil && namespace.GetBase(h.reload.node) == next.Base {
+			locked.read = h.reload.read
+		}
+		h.reload, r.mustDropPages = locked, true
+	}
+	h.opener.bases.setContent(next)
 }
 
 // IsReloadEnd reports whether a read up to end would reach the last byte of a version that the handle is reloading.
@@ -72,19 +121,35 @@ func (h *Handle) IsReloadEnd(end int64) bool {
 	return h.reload != nil && end >= h.reload.node.Root.Content.Size
 }
 
+// RecordCopy notes that the kernel has copied a range from the handle without reading it.
+func (h *Handle) RecordCopy() { h.recordRead(0, 0) }
+
+// recordRead follows a read through the handle. The other handles of the File may get those pages without a request.
 func (h *Handle) recordRead(offset, length int64) {
-	if h.Caching == KeepPages {
-		return
+	f := h.file
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	for _, other := range f.handles {
+		if other.reload == nil {
+			continue
+		}
+		if known := other.opener.bases.getContent(other.reload.node.Identity); known.isUnread && (other == h || other.Caching != BypassPages) {
+			known.isUnread, known.reloadCount = false, known.reloadCount+1
+			other.opener.bases.setContent(known)
+		}
+		if other == h || other.reload.isLocked {
+			other.advanceReloadLocked(offset, offset+length)
+		}
 	}
-	t := h.file.table
-	t.mu.Lock()
-	defer t.mu.Unlock()
+}
+
+func (h *Handle) advanceReloadLocked(start, end int64) {
 	pending := h.reload
-	if pending == nil || h.file.contentSequence != pending.node.Root.ContentSequence || h.file.view != viewClean || len(pending.read) >= maxRangeCount {
+	if h.file.contentSequence != pending.node.Root.ContentSequence || h.file.view != viewClean || len(pending.read) >= maxRangeCount {
 		return
 	}
 	content, reloaded := pending.node.Root.Content, namespace.GetBase(pending.node)
-	if pending.read.add(offset, offset+length); !pending.read.contains(0, content.Size) {
+	if pending.read.add(start, end); !pending.read.contains(0, content.Size) {
 		return
 	}
 	h.reload = nil
@@ -109,22 +174,28 @@ func (t *Table) mayOverwriteUnread(credentials *namespace.Credentials, known bas
 		(known.isKnown() || !t.isOwnVersion(credentials, current))
 }
 
-// listOverwrite lists the version that a save through the handle may overwrite unread, if any. The caller holds editMu.
+// listOverwrite lists the version that a save through the handle may overwrite unread, if any. It fails if the save is known
+// to replace that version unread. The caller holds editMu.
 func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	t := h.file.table
 	known := h.getOpenerBase()
-	if !known.isUnconfirmed || h.isLockedSQLiteJournal(changes) {
+	if !known.isUnconfirmed || (isSQLiteSideFile(h.getName()) && hasRecordLock(changes.guards)) {
 		return nil
 	}
 	t.mu.Lock()
 	isRead := h.reload != nil && h.reload.read.containsAll(changes.getChangedRanges(), h.reload.node.Root.Content.Size)
 	t.mu.Unlock()
-	if isRead {
+	size := h.file.getNode().Root.Content.Size
+	isRewrite := changes.truncatedSize < size || changes.written.contains(0, size)
+	if isRead || (!isRewrite && len(h.file.findWriterLocks(changes)) > 0) {
 		return nil
 	}
 	current, err := t.loadDisplaced(ctx, h.file.GetIdentity())
 	if err != nil || changes.base.Check(current.node) != nil || !t.mayOverwriteUnread(h.credentials, known, h.rule, current.node) {
 		return err
+	}
+	if known.isUnread && changes.truncatedSize < size {
+		return namespace.NewStaleError(current.node)
 	}
 	if err := t.recordOverwrite(ctx, h.credentials, h.getName(), current); err != nil {
 		return err

@@ -159,20 +159,20 @@ func (h *Handle) saveUnlessReleased(ctx context.Context, writer *process) error 
 	return cmp.Or(h.file.saveOwnWrites(ctx, writer.id), h.failure)
 }
 
-// isLockedSQLiteJournal reports that changes are those of a transaction to its rollback journal. With
-// journal_mode=persist it overwrites that of the previous transaction, of which it has read only the header.
-func (h *Handle) isLockedSQLiteJournal(changes *changeSet) bool {
-	return isJournalUnderLock(h.getName(), changes.guards)
+// isSQLiteSideFile reports the journal, log or index of a database. The locks of that database order the connections, which
+// overwrite and remove each other's without reading every byte.
+func isSQLiteSideFile(name Name) bool {
+	return strings.HasSuffix(name.Name, "-journal") || strings.HasSuffix(name.Name, "-wal") || strings.HasSuffix(name.Name, "-shm")
 }
 
-// isLockedSQLiteJournal reports that the caller removes a journal during a transaction. It has rolled that journal back or
-// found it void, and neither reads every byte.
-func (c entryChange) isLockedSQLiteJournal(name Name) bool {
+// hasRecordLock reports whether locks has one of fcntl, as an SQLite connection does during a transaction.
+func hasRecordLock(locks []*heldLock) bool {
+	return slices.ContainsFunc(locks, func(lock *heldLock) bool { return !lock.owner.isFlock })
+}
+
+// isUsedBySQLite reports that the caller removes a side file during a transaction or as it closes its connection.
+func (c entryChange) isUsedBySQLite(name Name) bool {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
-	return isJournalUnderLock(name, c.locks)
-}
-
-func isJournalUnderLock(name Name, locks []*heldLock) bool {
-	return strings.HasSuffix(name.Name, "-journal") && slices.ContainsFunc(locks, func(lock *heldLock) bool { return !lock.owner.isFlock })
+	return isSQLiteSideFile(name) && hasRecordLock(c.locks)
 }

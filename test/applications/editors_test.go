@@ -45,7 +45,7 @@ var textEditors = []textEditor{{
 	script: `emacs -Q --batch --eval "(progn (setq backup-enable-predicate #'identity $STYLE) (find-file \"$A/f\") (insert ?x) (delete-char -1)
 		(shell-command \"$CHANGE\") $RELOAD (end-of-line) (insert \"+mine\") (save-buffer))"`,
 	backupStyles: map[string]bool{
-		"make-backup-files t": false, "backup-by-copying t": false, "file-precious-flag t": false, "version-control t": false, "make-backup-files nil": true,
+		"make-backup-files t": true, "backup-by-copying t": false, "file-precious-flag t": false, "version-control t": true, "make-backup-files nil": true,
 	},
 }}
 
@@ -64,10 +64,7 @@ func TestEditorsSaveAfterAnotherChange(t *testing.T) {
 				cases[prefix+"overwrites a formatter"] = editor.newCase(style, fmt.Sprintf(change, "$A"), "", "old+mine")
 				cases[prefix+"reloads a colleague's save"] = editor.newCase(style, fmt.Sprintf(change, "$B"), editor.reloadCommand, "changed+mine")
 				stale := editor.newCase(style, fmt.Sprintf(change, "$B"), "", "old+mine")
-				switch stale.expectedConflicts = []string{"overwritten f"}; {
-				case reportsError && editor.program == "vim": // It removes the file, creates it, and gives up at its new inode number.
-					stale.expectedOutput = "error"
-				case reportsError:
+				if stale.expectedConflicts = []string{"overwritten f"}; reportsError {
 					stale.expectedOutput, stale.expectedConflicts = "error\nchanged", nil
 				}
 				cases[prefix+"overwrites a colleague"] = stale

@@ -41,6 +41,11 @@ save_file(B + "/f", b"base"); save_file(B + "/new", COLLEAGUE)
 found = os.open(A + "/f", os.O_PATH); os.rename(B + "/new", B + "/f")
 assert read_file(f"/proc/self/fd/{found}") == b"base"
 assert_errno(errno.ESTALE, write_file, A + "/f", b"stale")`,
+		"open without a read": `
+for save in "write_file(path, b'stale')", "write_file(path + '@', b'stale'); os.rename(path + '@', path)", "os.unlink(path)":
+    reader = start_outdated_reader("/f").run("for _ in range(9): os.close(os.open(path, os.O_RDONLY))").run(save, "ESTALE")
+    assert_content(B + "/f", COLLEAGUE)
+    reader.run("read_file(path)").run(save)`,
 		"own save after a colleague's": `
 reader = start_outdated_reader("/f")
 save_file(A + "/f", b"own")
@@ -78,11 +83,42 @@ assert list_conflicts() == [("overwritten", b"c" * 12000)]`,
 		"long header read": `start_outdated_reader("/s.blend", b"c" * 102400).run("os.read(os.open(path, os.O_RDONLY), 65536); write_file(path, b'stale')")
 assert list_conflicts() == [("overwritten", b"c" * 102400)]`,
 		"header read and rename": `start_outdated_reader("/f").run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path + '@', b'stale'); os.rename(path + '@', path)")` + isListed,
-		"read-write open":        `start_outdated_reader("/f").run("d = os.open(path, os.O_RDWR); os.write(d, b'stale'); os.ftruncate(d, 5); os.close(d)")` + isListed,
-		"backup by rename":       `start_outdated_reader("/f").run("os.rename(path, path + '~'); write_file(path, b'stale')")` + isListed,
+		"read-write open":        `start_outdated_reader("/f").run("d = os.open(path, os.O_RDWR); os.write(d, b'stale'); os.close(d)")` + isListed,
+		"backup by rename":       `start_outdated_reader("/f").run("os.read(os.open(path, os.O_RDONLY), 64); os.rename(path, path + '~'); write_file(path, b'stale')")` + isListed,
 		"backup by copy":         `start_outdated_reader("/f").run("write_file(path + '~', read_file(path)); write_file(path, b'stale')")` + isListed,
-		"unlink and rename":      `start_outdated_reader("/f").run("write_file(path + '@', b'stale'); os.unlink(path); os.rename(path + '@', path)")` + isListed,
+		"unlink and rename":      `start_outdated_reader("/f").run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path + '@', b'stale'); os.unlink(path); os.rename(path + '@', path)")` + isListed,
 		"whole reload":           `start_outdated_reader("/s.blend").run("os.read(os.open(path, os.O_RDONLY), 64); read_file(path); write_file(path, b'merged')"); assert list_conflicts() == []`,
+		"backup on another disk after a refused rename": `
+start_outdated_reader("/f").run("os.rename(path, path + '~')", "ESTALE").run("write_file('backup', read_file(path)); write_file(path, b'stale')")` + isListed,
+		"backup that is read": `
+start_outdated_reader("/job.log").run("os.rename(path, path + '~'); write_file(path, read_file(path + '~').upper())")
+assert list_conflicts() == []`,
+		"header read after an own removal": `
+editor = start_outdated_reader("/f").run("read_file(path); os.unlink(path)")
+save_file(B + "/f", COLLEAGUE)
+editor.run("os.read(os.open(path, os.O_RDONLY), 64); write_file(path, b'stale')")` + isListed,
+		"lock that moves the descriptor": `
+save_file(B + "/f", b"base")
+editor = Process().run("d = os.open(A + '/f', os.O_RDWR); os.read(d, 99)")
+save_file(B + "/f", COLLEAGUE)
+editor.run("fcntl.lockf(d, fcntl.LOCK_EX); os.ftruncate(d, 0); os.pwrite(d, b'stale', 0); os.close(d)")` + isListed,
+		"reads under locks": `
+save_file(B + "/f", b"0")
+editors = [Process().run(f"path = {mount} + '/f'; d = os.open(path, os.O_RDWR); os.read(d, 9)") for mount in "AAB"]
+for read in ["os.pread(d, 9, 0)", "subprocess.check_output(['cat', path])"] * 2:
+    for editor in editors:
+        editor.run(f"fcntl.flock(d, fcntl.LOCK_EX); n = int({read}); os.ftruncate(d, 0); os.pwrite(d, b'%d' % (n + 1), 0); fcntl.flock(d, fcntl.LOCK_UN)")
+assert_content(B + "/f", b"12")
+assert list_conflicts() == []`,
+		"directory that is moved aside": `
+os.makedirs(A + "/d/e")
+start_outdated_reader("/d/e/s.blend").run("os.rename(A + '/d', A + '/old'); os.makedirs(A + '/d/e'); write_file(path, b'stale')")` + isListed,
+		"directory that is exchanged": `
+os.mkdir(A + "/d"); os.mkdir(A + "/new")
+start_outdated_reader("/d/f").run("""
+import ctypes
+write_file(A + "/new/f", b"stale")
+assert ctypes.CDLL(None).renameat2(-100, (A + "/new").encode(), -100, (A + "/d").encode(), 2) == 0""")` + isListed,
 		"reload through a mapping": `
 large = os.urandom(3 << 20)
 start_outdated_reader("/s.usdc", large).run("mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ)[:]; write_file(path, b'merged')")
@@ -91,7 +127,7 @@ assert list_conflicts() == []`,
 write_file(A + "/f", b"base"); os.chmod(A + "/f", 0o666)
 editor = Process(user_id=61001).run("read_file(A + '/f')")
 Process(user_id=61002).run("write_file(B + '/f', COLLEAGUE)")
-editor.run("os.close(os.open(A + '/f', os.O_RDONLY)); write_file(A + '/f', b'stale')")
+editor.run("os.read(os.open(A + '/f', os.O_RDONLY), 64); write_file(A + '/f', b'stale')")
 for user in 61001, 61002, 61003:
     assert list_conflicts(user=user) == [("overwritten", COLLEAGUE)][:user != 61003]`,
 	}

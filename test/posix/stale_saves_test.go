@@ -181,7 +181,11 @@ func TestCurrentSavesAreAccepted(t *testing.T) {
 			require.NoError(t, file.Close())
 			assert.Equal(t, "winner and more", readFile(t, c.A+"/f"))
 			assert.ErrorIs(t, os.Truncate(c.B+"/f", 0), unix.ESTALE, "an append is not a read")
+			assert.ErrorIs(t, unix.Unlink(c.B+"/f"), unix.ESTALE)
+			readFile(t, c.B+"/f")
 			assert.NoError(t, os.Remove(c.B+"/f"))
+			outdateBase(t, c, "/job.log")
+			assert.NoError(t, os.Remove(c.B+"/job.log"))
 		},
 	})
 }

@@ -198,6 +198,22 @@ assert os.pread(descriptor, 8192, 0) == b"2" * 8192`,
 	})
 }
 
+func TestTimesOfASave(t *testing.T) {
+	runProcessScripts(t, map[string]string{
+		"commit time": `
+for last_call in "pass", "os.ftruncate(d, 9)", "os.fchmod(d, 0o644)", "subprocess.run(['test', '-s', A + '/f'], check=True)":
+    d = os.open(A + "/f", TRUNCATE); os.write(d, b"new"); exec(last_call)
+    write_file(B + "/target", b"built"); os.close(d)
+    assert os.stat(A + "/f").st_mtime_ns == os.stat(B + "/f").st_mtime_ns > os.stat(B + "/target").st_mtime_ns, last_call`,
+		"time that the writer has seen": `
+for last_call in "pass", "os.ftruncate(d, 9)":
+    for target in "d", "A + '/f'":
+        d = os.open(A + "/f", TRUNCATE); os.write(d, b"new"); exec(last_call)
+        seen = os.stat(eval(target)); os.close(d)
+        assert os.stat(B + "/f").st_mtime_ns == seen.st_mtime_ns, (last_call, target)`,
+	})
+}
+
 func TestFailedSaveIsNotRenamedOverAGoodFile(t *testing.T) {
 	options := configurePeers(func(config *node.PeerConfig) { config.Capacity = 40 << 20 })
 	options.Peers = 3
@@ -225,7 +241,12 @@ reader = Process().run("read_file(A + '/s.blend'); read_file(A + '/notes')")
 holder = Process().run("lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)")
 exporter = Process().run("for name, flags in ('/t.tmp', os.O_WRONLY | os.O_CREAT), ('/u.tmp', TRUNCATE): os.write(os.open(A + name, flags), b'half')")
 save_file(B + "/s.blend", b"colleague")
+save_file(B + "/moved", b"base")
+mover = Process().run("read_file(A + '/moved')")
+save_file(B + "/moved", b"colleague")
+mover.run("os.read(os.open(A + '/moved', os.O_RDONLY), 1); os.rename(A + '/moved', A + '/moved~')")
 run_step("kill")
+mover.run("write_file(A + '/moved', b'stale')")
 reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE").run("write_file(A + '/notes', b'current')")
 exporter.run("os.rename(A + '/t.tmp', A + '/notes')", "EIO").run("os.rename(A + '/u.tmp', A + '/notes')", "ENOENT")
 holder.run("write_file(A + '/guarded', b'')", "EIO").run("os.close(lock)", "ENOTCONN").run("write_file(A + '/guarded', b'')")
@@ -234,7 +255,7 @@ writer = Process().run("d = os.open(A + '/cache.bin', TRUNCATE); os.write(d, b'u
 run_step("stop")
 assert_content(B + "/cache.bin", b"base")
 assert_content(B + "/job.log", b"line")
-assert list_conflicts() == [("stopped", b"unsaved")]
+assert sorted(list_conflicts()) == [("overwritten", b"colleague"), ("stopped", b"unsaved")]
 reader.run("write_file(A + '/s.blend', b'stale')", "ESTALE")`, map[string]func(*testcluster.Cluster){
 		"kill": func(cluster *testcluster.Cluster) { cluster.Kill("peer1"); cluster.Restart("peer1") },
 		"stop": func(cluster *testcluster.Cluster) { cluster.Stop("peer1"); cluster.Restart("peer1") },
