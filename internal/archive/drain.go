@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
@@ -23,6 +24,9 @@ const (
 func (s *Service) Drain(ctx context.Context) error {
 	s.holder.isDraining.Store(true)
 	for startTime, nextCensusTime := time.Now(), time.Now(); ; {
+		if err := s.peer.Store.GetDiskFailure(); err != nil {
+			return fmt.Errorf("cannot drain peer %s; stop it, and the others replace its data: %w", s.peer.self.Name, err)
+		}
 		current := s.peer.views.get()
 		// The plan must learn of the drain, or this peer would later count as switched off.
 		isRecorded := current.plan.Code.Width == 0 || current.plan.IsDraining(s.peer.self.ID) || time.Since(startTime) > drainRecordTimeout

@@ -136,7 +136,7 @@ func (s *Store) syncOpenCommit() {
 	if commit.err == nil {
 		start := time.Now()
 		if err := segment.file.SyncData(); err != nil {
-			commit.err = s.reportDiskError(fmt.Errorf("sync segment %s: %w", segment.getName(), err))
+			commit.err = s.reportWriteError(fmt.Errorf("sync segment %s: %w", segment.getName(), err))
 		}
 		s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 	}

@@ -105,6 +105,7 @@ type Store struct {
 	}
 
 	diskFailure         atomic.Pointer[error]
+	writeError          atomic.Pointer[error] // the last one since the last probe
 	removedSegmentCount atomic.Int64
 
 	maintenanceSignal, scrubSignal, probeSignal goroutine.Signal

@@ -37,7 +37,7 @@ type writerState struct {
 func (s *Store) writeRecords(planned []plannedRecord) (*segment, error) {
 	segment, err := s.prepareActiveSegment()
 	if err != nil {
-		return nil, s.reportDiskError(fmt.Errorf("create a segment in %s: %w", s.config.Directory, err))
+		return nil, s.reportWriteError(fmt.Errorf("create a segment in %s: %w", s.config.Directory, err))
 	}
 	end := segment.end
 	for i := range planned {
@@ -47,7 +47,7 @@ func (s *Store) writeRecords(planned []plannedRecord) (*segment, error) {
 	if err := s.writeEncodedRecords(segment, planned); err != nil {
 		// Part of the records may be in the file, so nothing may be written over or after them.
 		s.sealActiveSegment()
-		return nil, s.reportDiskError(fmt.Errorf("write segment %s: %w", segment.getName(), err))
+		return nil, s.reportWriteError(fmt.Errorf("write segment %s: %w", segment.getName(), err))
 	}
 	s.metrics.writtenBytes.Add(float64(end - segment.end))
 	fileSize := s.writePadding(segment, end)

@@ -65,6 +65,8 @@ type Config struct {
 
 	// PinnedIndex, if not zero, makes this a read-only mount of the tree at that index.
 	PinnedIndex id.CommitIndex
+	// IsRestored marks a pinned mount of an earlier process. It is served even if its tree has expired, so that it can be unmounted.
+	IsRestored bool
 	// Timeout is how long a call waits through a failover. The default is namespace.DefaultTimeout.
 	Timeout time.Duration
 
@@ -106,7 +108,9 @@ func Mount(config Config) (*Server, error) {
 	channel := fusechannel.New(handler, newMountOptions(config))
 	fs.kernel = channel
 	unpin := func() {}
-	if fs.isPinned() {
+	if config.IsRestored {
+		unpin = config.Namespace.PinIndex(config.PinnedIndex)
+	} else if fs.isPinned() {
 		var err error
 		if unpin, err = config.Namespace.PinPastIndex(config.PinnedIndex); err != nil {
 			return nil, err

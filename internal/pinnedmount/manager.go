@@ -50,7 +50,7 @@ func Start(template mount.Config) (*Manager, error) {
 // restoreLocked replaces the dead mounts at one directory without uncovering it.
 func (m *Manager) restoreLocked(dead mountStack) error {
 	config := m.template
-	config.Directory, config.PinnedIndex = dead[0].Mountpoint, dead[0].index
+	config.Directory, config.PinnedIndex, config.IsRestored = dead[0].Mountpoint, dead[0].index, true
 	if os.Geteuid() != 0 {
 		return m.serveLocked(config, uint32(os.Geteuid()))
 	}

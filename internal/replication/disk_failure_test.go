@@ -76,6 +76,34 @@ func TestIdlePeerWithAFailedDiskIsReportedAndReplaced(t *testing.T) {
 	})
 }
 
+func TestBucketsOutlastAFailureOfEveryDisk(t *testing.T) {
+	var disks [3]faultyDisk
+	runCluster(t, options{PeerCount: 3, Configure: func(index int, config *peerConfig) { disks[index].configure(0, config) }}, func(t *testing.T, c *cluster) {
+		hashes := uploadBlocks(t, c.Peers[1], 20, 1000)
+		for index := range disks {
+			disks[index].failOperations(func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSyncData })
+		}
+		time.Sleep(5 * time.Minute)
+		for index := range disks {
+			disks[index].isFailing.Store(nil)
+		}
+		waitUntilSettled(t, c, 5*time.Minute, hashes)
+		require.Zero(t, countUnprovenBuckets(t, c))
+	})
+}
+
+func TestPeerWhoseSegmentWritesFailIsReplaced(t *testing.T) {
+	var disk faultyDisk
+	runCluster(t, options{PeerCount: 5, Configure: disk.configure}, func(t *testing.T, c *cluster) {
+		disk.failOperations(func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".segment")
+		})
+		hashes := uploadBlocks(t, c.Peers[1], 200, 1000)
+		waitUntil(t, time.Minute, "status names the disk", func() bool { return getStatus(t, c).Peers[0].DiskError != "" })
+		waitUntilSettled(t, c, 4*time.Minute, hashes)
+	})
+}
+
 func TestUnreadableCopiesAreReplaced(t *testing.T) {
 	var disk faultyDisk
 	runCluster(t, options{PeerCount: 3, Configure: disk.configure}, func(t *testing.T, c *cluster) {

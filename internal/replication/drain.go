@@ -26,6 +26,10 @@ func (s *Service) Drain(ctx context.Context) error {
 		if heldCount == 0 {
 			return s.holdings.SyncPublications(ctx, s.layout.ListBuckets())
 		}
+		if err := s.config.Store.GetDiskFailure(); err != nil {
+			s.holdings.SetDraining(false)
+			return fmt.Errorf("drain peer %s, which still holds %d buckets: %w", s.peers.Self.Name, heldCount, err)
+		}
 		if !goroutine.Sleep(ctx, drainPollInterval) {
 			s.holdings.SetDraining(false)
 			return errkind.NewContextError(ctx, fmt.Sprintf("drain peer %s, which still holds %d buckets", s.peers.Self.Name, heldCount))

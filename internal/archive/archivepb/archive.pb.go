@@ -127,6 +127,7 @@ type Plan struct {
 	TransitionTimeUnix int64                  `protobuf:"varint,8,opt,name=transition_time_unix,json=transitionTimeUnix,proto3" json:"transition_time_unix,omitempty"` // when that change was, or zero if it is old or left almost all of the usual peers present
 	Mirrors            []uint32               `protobuf:"varint,9,rep,packed,name=mirrors,proto3" json:"mirrors,omitempty"`                                            // empty, or like slots: the always-on peer that stores the slot's fragments too
 	DrainingPeers      [][]byte               `protobuf:"bytes,10,rep,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`                  // those of the last census, which usual_peer_count no longer includes
+	RevokedCount       *uint32                `protobuf:"varint,11,opt,name=revoked_count,json=revokedCount,proto3,oneof" json:"revoked_count,omitempty"`              // the revoked keys that usual_peer_count accounts for
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -229,6 +230,13 @@ func (x *Plan) GetDrainingPeers() [][]byte {
 		return x.DrainingPeers
 	}
 	return nil
+}
+
+func (x *Plan) GetRevokedCount() uint32 {
+	if x != nil && x.RevokedCount != nil {
+		return *x.RevokedCount
+	}
+	return 0
 }
 
 type PlanID struct {
@@ -1457,7 +1465,7 @@ var File_internal_archive_archivepb_archive_proto protoreflect.FileDescriptor
 const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
 	"(internal/archive/archivepb/archive.proto\x12\x0epumalo.archive\"\a\n" +
-	"\x05Empty\"\x85\x03\n" +
+	"\x05Empty\"\xc1\x03\n" +
 	"\x04Plan\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.pumalo.archive.PlanIDR\x02id\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x120\n" +
@@ -1469,7 +1477,9 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x14transition_time_unix\x18\b \x01(\x03R\x12transitionTimeUnix\x12\x18\n" +
 	"\amirrors\x18\t \x03(\rR\amirrors\x12%\n" +
 	"\x0edraining_peers\x18\n" +
-	" \x03(\fR\rdrainingPeers\"8\n" +
+	" \x03(\fR\rdrainingPeers\x12(\n" +
+	"\rrevoked_count\x18\v \x01(\rH\x00R\frevokedCount\x88\x01\x01B\x10\n" +
+	"\x0e_revoked_count\"8\n" +
 	"\x06PlanID\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +
@@ -1641,6 +1651,7 @@ func file_internal_archive_archivepb_archive_proto_init() {
 	if File_internal_archive_archivepb_archive_proto != nil {
 		return
 	}
+	file_internal_archive_archivepb_archive_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_archive_archivepb_archive_proto_msgTypes[19].OneofWrappers = []any{}

@@ -83,6 +83,11 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevokedCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RevokedCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.DrainingPeers) > 0 {
 		for iNdEx := len(m.DrainingPeers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DrainingPeers[iNdEx])
@@ -1383,6 +1388,9 @@ func (m *Plan) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RevokedCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RevokedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2262,6 +2270,26 @@ func (m *Plan) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.DrainingPeers = append(m.DrainingPeers, make([]byte, postIndex-iNdEx))
 			copy(m.DrainingPeers[len(m.DrainingPeers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevokedCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5513,6 +5541,26 @@ func (m *Plan) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DrainingPeers = append(m.DrainingPeers, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevokedCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

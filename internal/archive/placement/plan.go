@@ -98,6 +98,9 @@ func (p *Plan) Encode() *archivepb.Plan {
 		Id: p.ID.Encode(), Width: uint32(p.Code.Width), UsualPeerCount: uint32(p.usualPeerCount), RecentPeerCount: uint32(p.recentPeerCount),
 		ShortageStartUnix: p.shortageStartUnix, TransitionTimeUnix: p.transitionTimeUnix,
 	}
+	if p.hasRevokedCount {
+		message.RevokedCount = new(uint32(p.revokedCount))
+	}
 	for _, peer := range p.drainingPeers {
 		message.DrainingPeers = append(message.DrainingPeers, peer[:])
 	}
@@ -120,6 +123,7 @@ func DecodePlan(message *archivepb.Plan, groupCount int) (*Plan, error) {
 	plan := &Plan{ID: DecodePlanID(message.Id), Code: fragment.ChooseCode(int(message.Width)), Presence: Presence{
 		usualPeerCount: int(message.UsualPeerCount), recentPeerCount: int(message.RecentPeerCount),
 		shortageStartUnix: message.ShortageStartUnix, transitionTimeUnix: message.TransitionTimeUnix,
+		revokedCount: int(message.GetRevokedCount()), hasRevokedCount: message.RevokedCount != nil,
 	}}
 	if plan.Code.Width == 0 || plan.Code.Width != int(message.Width) || len(message.Slots) != groupCount*plan.Code.Width {
 		return nil, errkind.Invalid.Errorf("archive plan has %d slots of width %d, expected %d groups of a known width", len(message.Slots), message.Width, groupCount)

@@ -42,7 +42,7 @@ type Census struct {
 	AcceptsLoss bool
 	// HasDivergentPlan is set if a peer has the current plan's ID with other mirrors, so that the plan needs a new ID.
 	HasDivergentPlan bool
-	// Revoked are peers that will never answer again.
+	// Revoked has every node that was ever revoked.
 	Revoked []overlay.ID
 }
 
@@ -86,7 +86,8 @@ type revision struct {
 	Policy
 	Census
 	plan       *Plan
-	present    map[overlay.ID]*candidate
+	present    map[overlay.ID]*candidate // without the revoked peers that still answer
+	isRevoked  map[overlay.ID]bool
 	candidates []*candidate // the peers that are not draining, in random order
 	slotBytes  int64        // the mean size of a slot
 }
@@ -95,7 +96,8 @@ type revision struct {
 // present or expected back.
 func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCount int) {
 	r := newRevision(p, current, census)
-	r.plan.applyCensus(census, len(r.candidates), r.recordDrainingPeers()+r.removeRevokedPeers(), p.RepairGracePeriod)
+	r.plan.applyCensus(census, len(r.candidates), r.recordDrainingPeers(), p.RepairGracePeriod)
+	r.vacateRevokedSlots()
 	machineCount = r.countMachines(func(Member) bool { return true })
 	r.assignNightSlots() // first, so that the lost slots move only once
 	code := fragment.ChooseCode(machineCount)
@@ -118,10 +120,16 @@ func (p Policy) Revise(current *Plan, census Census) (revised *Plan, machineCoun
 }
 
 func newRevision(policy Policy, current *Plan, census Census) *revision {
-	r := &revision{Policy: policy, Census: census, plan: new(*current), present: map[overlay.ID]*candidate{}}
+	r := &revision{Policy: policy, Census: census, plan: new(*current), present: map[overlay.ID]*candidate{}, isRevoked: map[overlay.ID]bool{}}
+	for _, peer := range census.Revoked {
+		r.isRevoked[peer] = true
+	}
 	var fragmentBytes, slotCount int64
 	for _, position := range rand.Perm(len(census.Peers)) {
 		c := &candidate{Peer: census.Peers[position]}
+		if r.isRevoked[c.ID] {
+			continue
+		}
 		c.fragmentLimitBytes = c.FragmentBytes + c.SpareBytes
 		if r.present[c.ID] = c; !c.IsDraining {
 			r.candidates = append(r.candidates, c)
@@ -164,21 +172,14 @@ func (r *revision) recordDrainingPeers() (newCount int) {
 	return newCount
 }
 
-// removeRevokedPeers vacates the slots of the revoked peers that are absent, and returns the number of those that had one.
-func (r *revision) removeRevokedPeers() int {
-	removed := map[overlay.ID]bool{}
+func (r *revision) vacateRevokedSlots() {
 	for _, slots := range r.plan.Groups {
 		for index, member := range slots {
-			if r.isRevoked(member) {
-				removed[member.ID], slots[index] = true, Member{}
+			if r.isRevoked[member.ID] {
+				slots[index] = Member{}
 			}
 		}
 	}
-	return len(removed)
-}
-
-func (r *revision) isRevoked(member Member) bool {
-	return r.present[member.ID] == nil && slices.Contains(r.Revoked, member.ID)
 }
 
 // isLost reports whether member is a vacancy, or a peer that is no longer expected back.
@@ -186,7 +187,7 @@ func (r *revision) isLost(member Member) bool {
 	switch {
 	case r.present[member.ID] != nil:
 		return false
-	case member.IsVacant() || r.AcceptsLoss || r.isRevoked(member):
+	case member.IsVacant() || r.AcceptsLoss || r.isRevoked[member.ID]:
 		return true
 	}
 	return r.Absences[member.ID] >= AbsenceGraceFactor*r.RepairGracePeriod && (member.IsAlwaysOn || !r.plan.IsShortage())

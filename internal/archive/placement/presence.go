@@ -20,6 +20,8 @@ const (
 type Presence struct {
 	usualPeerCount    int // the peak, less the peers that were drained or revoked since
 	shortageStartUnix int64
+	revokedCount      int  // of the revocations that usualPeerCount accounts for
+	hasRevokedCount   bool // false in a plan of an earlier release
 
 	recentPeerCount    int // after the last change by more than the tolerance
 	transitionTimeUnix int64
@@ -31,9 +33,14 @@ func (p Presence) IsShortage() bool { return p.shortageStartUnix != 0 }
 // ExpectsAbsentPeers reports a shortage or a transition.
 func (p Presence) ExpectsAbsentPeers() bool { return p.IsShortage() || p.transitionTimeUnix != 0 }
 
-// applyCensus takes the number of present peers that are not draining, and that of the peers retired since the last call.
-func (p *Presence) applyCensus(census Census, count, retiredCount int, repairGracePeriod time.Duration) {
-	p.usualPeerCount -= retiredCount
+// applyCensus takes the number of present peers that are not draining, and that of the peers that have begun to drain.
+// Every revocation counts as a departure. If the node was drained or never counted, the next peak corrects that.
+func (p *Presence) applyCensus(census Census, count, drainedCount int, repairGracePeriod time.Duration) {
+	revokedCount := max(p.revokedCount, len(census.Revoked)) // another coordinator may have known of more
+	if p.usualPeerCount -= drainedCount; p.hasRevokedCount {
+		p.usualPeerCount -= revokedCount - p.revokedCount
+	}
+	p.revokedCount, p.hasRevokedCount = revokedCount, true
 	// A clock that has stepped back must not extend either period.
 	hasExpired := func(startUnix int64, graceFactor time.Duration) bool {
 		return startUnix != 0 && census.Time.Sub(time.Unix(startUnix, 0)).Abs() > graceFactor*repairGracePeriod

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func TestRetiredPeersCauseNoShortage(t *testing.T) {
-	for name, isDrained := range map[string]bool{"drained and revoked": true, "only revoked": false} {
+	for _, name := range []string{"drained", "revoked", "revoked while it answers", "revoked after it lost its slots"} {
 		t.Run(name, func(t *testing.T) {
 			census := Census{Time: time.Unix(1e9, 0), MayGrow: true}
 			for index := range byte(12) {
@@ -27,9 +28,19 @@ func TestRetiredPeersCauseNoShortage(t *testing.T) {
 			}
 			revise()
 			for last := 11; last >= 6; last-- {
-				census.Peers[last].IsDraining = isDrained
+				retired := census.Peers[last].ID
+				switch name {
+				case "drained":
+					census.Peers[last].IsDraining = true
+				case "revoked while it answers":
+					census.Revoked = append(census.Revoked, retired)
+				case "revoked after it lost its slots":
+					census.Peers, census.Absences = census.Peers[:last], map[overlay.ID]time.Duration{retired: 2 * time.Hour}
+				}
 				revise()
-				census.Peers, census.Revoked = census.Peers[:last], append(census.Revoked, census.Peers[last].ID)
+				if census.Peers = census.Peers[:last]; name != "drained" && !slices.Contains(census.Revoked, retired) {
+					census.Revoked = append(census.Revoked, retired)
+				}
 				revise()
 				require.Equal(t, last, plan.usualPeerCount)
 				require.False(t, plan.ExpectsAbsentPeers())

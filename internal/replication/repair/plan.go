@@ -67,8 +67,8 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	case state == bucket.Partial:
 		p.planPartial(view, history, age)
 		return
-	case p.hasDiskFailed: // the others then replace this peer as they would an absent one
-		p.Holdings.ChangeState(view.bucket, state, bucket.Partial)
+	case p.hasDiskFailed:
+		p.planFailedMember(view)
 		return
 	case state == bucket.Leaving:
 		p.planLeaving(view, hasDeficit && age >= 2*p.RepairGracePeriod)
@@ -87,6 +87,16 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 	}
 	if hasDeficit && (!expectsAbsentMembers || p.Peers.LacksAlwaysOnCopy(staying)) && p.shouldRecruit(view, age) {
 		p.addRecruitment(view, placement.Recruitment{Members: staying, ExpectsAbsentMembers: expectsAbsentMembers})
+	}
+}
+
+// planFailedMember resigns, so that the others replace this peer as they would an absent one. It first stops being
+// complete, and resigns only if a later survey finds a complete member. So if all disks fail for a while, one member stays.
+func (p *roundPlan) planFailedMember(view *bucketView) {
+	if state := view.self.state; state != bucket.Joining {
+		p.Holdings.ChangeState(view.bucket, state, bucket.Joining)
+	} else if len(view.listSuccessors()) > 0 {
+		p.Holdings.ChangeState(view.bucket, state, bucket.Partial)
 	}
 }
 
