@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
@@ -23,7 +26,10 @@ func (c *Client) MountPinned(ctx context.Context, localDirectory, when string) (
 // UnmountPinned removes the caller's pinned mount at localDirectory. Files that are open stay readable.
 func (c *Client) UnmountPinned(ctx context.Context, localDirectory string) error {
 	directory, err := resolveLocalPath(localDirectory)
-	if err != nil {
+	if pathErr, isPathError := errors.AsType[*fs.PathError](err); isPathError && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOTCONN)) &&
+		filepath.Base(pathErr.Path) == filepath.Base(localDirectory) {
+		directory = []byte(pathErr.Path) // The root of an expired mount has no attributes. Its ancestors are resolved.
+	} else if err != nil {
 		return err
 	}
 	return c.callWrite(ctx, localapipb.UnmountPinnedMethod, &localapipb.UnmountPinnedRequest{Directory: directory}, &localapipb.Empty{})

@@ -10,6 +10,6 @@ A snapshot past retention was mounted while another workstation deleted it. 15 o
 The pin was written in the background, and the ring's refusal was only logged.
 
 `mount`, `export`, `restore` and `run --at` now wait for the pin while the ring has a leader, and fail if it is refused. Without a leader they continue as before, since nothing expires then either.
-A mount that a restarted peer restores does not wait: refusing it left a dead mount that could not be unmounted (`TestScenarios/s1_storagefixes/expired_pinned_mount_can_be_unmounted`).
+A mount that a restarted peer restores does not wait, since refusing it left a dead mount. `unmount` no longer needs the attributes of an expired one (`TestScenarios/s1_storagefixes/expired_pinned_mount_can_be_unmounted`).
 
 Cost: each waits for one commit, or up to 5 s for a leader that has just failed.
