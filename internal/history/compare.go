@@ -45,7 +45,8 @@ func (p *Pair) IsDirectory() bool { return p.From.IsDirectory() || p.To.IsDirect
 
 // Visitor receives every directory, and every other name whose version differs, depth first and in name order.
 type Visitor struct {
-	// Enter may return fs.SkipDir to leave out a directory's entries and the call of Leave.
+	// Enter may return fs.SkipDir to leave out a directory's entries and the call of Leave. It may replace From by a later
+	// version of that directory.
 	Enter func(*Pair) error
 	// Leave, which may be nil, follows a directory's entries.
 	Leave func(*Pair) error
@@ -179,8 +180,12 @@ func (c *comparison) visitPairs(ctx context.Context, pairs []Pair) error {
 			}
 		}
 		pair := &pairs[index]
+		listedVersion := pair.From.Pointer.Version
 		err := c.Enter(pair)
 		if pair.IsDirectory() {
+			if err == nil && pair.From.Pointer.Version != listedVersion {
+				pages[0] = c.startListing(ctx, *pair, "")
+			}
 			if err == nil {
 				err = c.visitEntries(ctx, pair, pages[0])
 			}

@@ -33,12 +33,15 @@ type RestoreOptions struct {
 func (h *History) Restore(ctx context.Context, request Request, options RestoreOptions) error {
 	r := &restoration{History: h, Request: request, RestoreOptions: options, linkPaths: map[id.Identity]string{},
 		batch: bulk.Batch{Namespace: h.namespace, Credentials: request.Credentials, Path: request.Path, SourceIndex: options.Source}}
-	err := request.runStep(ctx, func(ctx context.Context) error { return h.checkSource(ctx, request, options) })
+	err := request.runStep(ctx, r.clearLostRoot)
+	if err == nil {
+		err = request.runStep(ctx, func(ctx context.Context) error { return h.checkSource(ctx, request, r.RestoreOptions) })
+	}
 	if err == nil {
 		err = r.findParents(ctx)
 	}
 	if err == nil {
-		err = h.Diff(ctx, request, options.Current, options.Source, Visitor{
+		err = h.Diff(ctx, request, r.Current, options.Source, Visitor{
 			Enter: func(pair *Pair) error { return r.enterPair(ctx, pair) },
 			Leave: r.leaveDirectory,
 		})
@@ -136,6 +139,9 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	source := pair.To.Root
 	if pair.IsUnreadable || (source != nil && !r.canCopyVersion(pair)) {
 		return errkind.AccessDenied.Errorf("%q: permission denied: a restore must be able to read it", path.Join(r.Path, pair.Path))
+	}
+	if err := r.clearLostDirectory(ctx, pair); err != nil {
+		return err
 	}
 	if len(r.batch.Entries) >= restoreBatchSize {
 		if err := r.commitBatch(ctx); err != nil {

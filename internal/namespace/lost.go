@@ -37,12 +37,12 @@ func (n *Namespace) ReplaceLost(
 	return change.GetResult(identity), nil
 }
 
-// isUnlistable reports whether a block of the first entries of directory is lost.
-func (c *Change) isUnlistable(ctx context.Context, directory tree.Node) bool {
+// IsUnlistable reports whether a block of the first entries of directory is lost.
+func (n *Namespace) IsUnlistable(ctx context.Context, directory tree.Node) bool {
 	if directory.IsLost() || !directory.IsDirectory() {
 		return directory.IsDirectory()
 	}
-	_, err := c.namespace.Tree.Versions.ListEntries(ctx, directory.Root.Content, "", firstPageSize)
+	_, err := n.Tree.Versions.ListEntries(ctx, directory.Root.Content, "", firstPageSize)
 	return errors.Is(err, version.ErrLost)
 }
 
@@ -65,4 +65,34 @@ func (c *Change) RemoveUnlistable(ctx context.Context, target Location) error {
 	record := pointer.RecordWrite{Key: orphansKeyPrefix + root.Identity.String()}
 	c.drafts.Transaction.RecordWrites = append(c.drafts.Transaction.RecordWrites, record)
 	return nil
+}
+
+// ClearUnlistable returns directory, a version that may be outdated, unless a block of its first entries is lost. It then commits
+// an empty version in parent, with the attributes of template. RemoveOrphans later deletes what the directory contained.
+// The caller is root.
+func (n *Namespace) ClearUnlistable(ctx context.Context, credentials *Credentials, directory tree.Node, parent id.Identity, template *version.Root) (tree.Node, error) {
+	if !n.IsUnlistable(ctx, directory) {
+		return directory, nil
+	}
+	change, _, err := n.Update(ctx, credentials, func(change *Change) error {
+		next := change.drafts.PreviewNext(directory)
+		next.Sequence = max(next.Sequence, uint64(directory.Pointer.Index)+1) // above that of a lost root
+		next.IsLost, next.Content, next.LinkCount, next.ParentDirectory, next.Delegation = false, version.Content{}, 2, parent, nil
+		next.Mode, next.UID, next.GID, next.Xattrs = template.Mode, template.UID, template.GID, template.Xattrs
+		if directory.Identity != id.RootIdentity { // The policy's checks read the root directory.
+			if err := change.admit(ctx, effect{before: directory, after: &next}); err != nil {
+				return err
+			}
+		}
+		*change.drafts.Modify(directory) = next
+		transaction := &change.drafts.Transaction
+		transaction.UnlinkedDirectories = append(transaction.UnlinkedDirectories, directory.Identity) // Its owner may change.
+		transaction.RecordWrites = append(transaction.RecordWrites,
+			pointer.RecordWrite{Key: orphansKeyPrefix + directory.Identity.String(), ExpectedRevision: pointer.AnyRevision})
+		return nil
+	})
+	if err != nil {
+		return tree.Node{}, err
+	}
+	return change.GetResult(directory.Identity), nil
 }

@@ -73,7 +73,7 @@ func (c *Change) Remove(ctx context.Context, target Location, isDirectory bool, 
 	if !target.Node.Exists() {
 		return errkind.NotFound
 	}
-	if err := c.checkReplacement(ctx, target, isDirectory); errors.Is(err, errkind.NotEmpty) && c.isUnlistable(ctx, target.Node) {
+	if err := c.checkReplacement(ctx, target, isDirectory); errors.Is(err, errkind.NotEmpty) && c.namespace.IsUnlistable(ctx, target.Node) {
 		return c.RemoveUnlistable(ctx, target)
 	} else if err != nil {
 		return err
