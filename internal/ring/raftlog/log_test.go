@@ -197,3 +197,17 @@ func TestDamagedSegmentAfterAGapDeletesNothing(t *testing.T) {
 	require.NoError(t, fs.Remove(log.getSegmentPath(9)))
 	require.EqualValues(t, 30, mustOpen(t, fs).GetLast().Index)
 }
+
+func TestDamageBeforeTheLastWriteMarksTheLog(t *testing.T) {
+	for writeCount, isDamaged := range map[uint64]bool{1: false, 2: true, 9: true} {
+		fs := vfs.NewMem()
+		log := mustOpen(t, fs)
+		for i := range writeCount {
+			require.NoError(t, log.Append(newEntries(1, 10*i+1, 10), State{Term: 1}))
+		}
+		data, err := fs.UnsafeGetFileDataBuffer(log.getSegmentPath(1))
+		require.NoError(t, err)
+		data[250] ^= 1
+		require.Equal(t, isDamaged, mustOpen(t, fs).GetState().IsDamaged, "writeCount %d", writeCount)
+	}
+}

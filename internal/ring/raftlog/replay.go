@@ -1,8 +1,10 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 
@@ -17,7 +19,7 @@ import (
 const segmentNameFormat = "%016x.log"
 
 // Open reads the log in directory, which it creates if necessary. A damaged record in the last segment ends the log,
-// because it cannot be told from a torn write; the caller must not assume that the log is complete. Damage elsewhere,
+// and sets State.IsDamaged unless it may be a torn write; the caller must not assume that the log is complete. Damage elsewhere,
 // or in the header of the only segment after a truncation, is errkind.Corrupt.
 func Open(fs vfs.FS, directory string) (*Log, error) {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
@@ -103,13 +105,32 @@ func (l *Log) replaySegment(number uint64, isLast bool) error {
 	l.state = header.State
 	l.segments = append(l.segments, segment{number: number, previous: header.Previous, size: int64(len(data))})
 	for {
+		remainder := rest
 		if recordType, payload, rest = splitRecord(rest); recordType == 0 {
+			l.state.IsDamaged = l.state.IsDamaged || isLast && hasLaterWrite(remainder)
 			return nil
 		}
 		if err := l.replayRecord(recordType, payload); err != nil {
 			return err
 		}
 	}
+}
+
+// hasLaterWrite reports whether the invalid record at the start of data was synced, and so is no torn write. A write has at
+// most one state record after its first record.
+func hasLaterWrite(data []byte) bool {
+	sizeAndType := append(binary.BigEndian.AppendUint32(nil, uint32(binary.Size(State{}))), recordState)
+	for stateCount := 0; stateCount < 2; data = data[1:] {
+		offset := bytes.Index(data[min(crc32.Size, len(data)):], sizeAndType)
+		if offset < 0 {
+			return false
+		}
+		data = data[offset:]
+		if recordType, _, _ := splitRecord(data); recordType == recordState {
+			stateCount++
+		}
+	}
+	return true
 }
 
 func (l *Log) replayRecord(recordType byte, payload []byte) error {
