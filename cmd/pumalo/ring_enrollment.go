@@ -63,7 +63,11 @@ func newRingNodesCommand(env *environment) *cobra.Command {
 				return err
 			}
 			for _, listed := range nodes {
-				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: listed.Role.String(), State: state, Time: listed.Time, FormatLevel: listed.FormatLevel})
+				role := listed.Role.String()
+				if listed.Role == 0 { // A restore has lost its enrollment.
+					role = "unknown"
+				}
+				rows = append(rows, enrolledNodeJSON{Name: listed.Name, Role: role, State: state, Time: listed.Time, FormatLevel: listed.FormatLevel})
 			}
 		}
 		return env.printResult(rows, func(output io.Writer) {

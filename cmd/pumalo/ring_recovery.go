@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -101,19 +102,22 @@ func newRingRecoverCommand(env *environment) *cobra.Command {
 	command := requireDataLossConsent(&cobra.Command{
 		Use:   "recover",
 		Short: "Form a new ring from this member's disk, after a majority of the disks is lost",
-		Long: `Choose the surviving member with the highest commit index in "pumalo ring status", stop every member, and run this
-command on the chosen one. Commits that never reached it are lost. A ring whose members are only stopped needs no
-recovery: start them.`,
+		Long: `Start the surviving members, and let "pumalo ring status" name the one with the newest log. Then stop every member,
+and run this command on that one. Commits that never reached it are lost. A ring whose members are only stopped needs
+no recovery: start them.`,
 		Example: "  runuser -u pumalo -- pumalo ring recover --accept-data-loss",
 		Args:    requireArguments(0, 0),
 	})
 	loadConfig := addConfigFlag(command, rpc.RoleRing)
+	acceptsIncompleteLog := command.Flags().Bool("accept-incomplete-log", false, "recover although this member has lost its log, because no other has one")
 	command.RunE = func(*cobra.Command, []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		if err := node.RecoverMember(config); err != nil {
+		if err := node.RecoverMember(config, *acceptsIncompleteLog); errors.Is(err, ring.ErrIncompleteLog) {
+			return addHint(err, "Recover on the member that `pumalo ring status` names. If no member has kept its log, add --accept-incomplete-log.")
+		} else if err != nil {
 			return err
 		}
 		printLine(env.stdout, newRingSteps)

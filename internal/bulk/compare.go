@@ -39,6 +39,8 @@ type comparer struct {
 	parentIndexes []int
 	// baseDirectories has, with BaseIndex, the directory that the name of each entry had in that tree.
 	baseDirectories []tree.Node
+	// isForeign caches the results of dropForeignFetchIndex.
+	isForeign map[id.CommitIndex]bool
 }
 
 // Compare validates entries that come from outside the peer, before their content is sent. It sets each Base from
@@ -53,7 +55,7 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Pol
 		return Comparison{}, err
 	}
 	count := len(b.Entries)
-	c := &comparer{Batch: b, Policy: policy, parentIndexes: parentIndexes, baseDirectories: make([]tree.Node, count),
+	c := &comparer{Batch: b, Policy: policy, parentIndexes: parentIndexes, isForeign: map[id.CommitIndex]bool{}, baseDirectories: make([]tree.Node, count),
 		Comparison: Comparison{Result{Refusals: map[int]error{}}, make([]tree.Node, count), make([]id.Identity, count)}}
 	c.Existing[0], c.Directories[0] = target.node, target.directory.Identity
 	if err := cmp.Or(b.compareEntry(&b.Entries[0], target.directory, target.node), c.resolveBaseDirectory(ctx)); err != nil {
@@ -95,7 +97,11 @@ func (c *comparer) compareChild(ctx context.Context, index int) error {
 	if c.BaseIndex != 0 {
 		return c.checkBaseTree(ctx, index)
 	}
-	return c.checkOrigin(ctx, entry, c.FindOrigin(parentIndex, parent.Identity, entry.Name), parent, existing)
+	origin := c.FindOrigin(parentIndex, parent.Identity, entry.Name)
+	if err := c.dropForeignFetchIndex(ctx, &origin); err != nil {
+		return err
+	}
+	return c.checkOrigin(ctx, entry, origin, parent, existing)
 }
 
 var errDestinationDiffers = errkind.Exists.Errorf("the destination exists, and differs in type, content or modification time")

@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -45,6 +46,25 @@ func (o Origin) hasSeen(node tree.Node) bool {
 // listSeenIndexes returns the trees in which the author may have seen a file, with the last ownCommitCount own commits.
 func (o Origin) listSeenIndexes(ownCommitCount int) []uint64 {
 	return append([]uint64{uint64(o.FetchIndex)}, o.OwnCommits[max(len(o.OwnCommits)-ownCommitCount, 0):]...)
+}
+
+// dropForeignFetchIndex clears a FetchIndex of a restored ring that another restore has replaced. That tree may lack commits
+// of this one that have lower indexes. A lost index of the first ring continues this one's history, and so stays.
+func (c *comparer) dropForeignFetchIndex(ctx context.Context, origin *Origin) error {
+	ring, index := c.Namespace.Tree.Ring, origin.FetchIndex
+	if ring.GetRestoredIndex() == 0 || index < pointer.RestoreIndexGap {
+		return nil
+	}
+	if _, isKnown := c.isForeign[index]; !isKnown {
+		_, err := ring.ReadAt(ctx, index, nil)
+		if c.isForeign[index] = errors.Is(err, errkind.NotFound); err != nil && !c.isForeign[index] && !errors.Is(err, errkind.Expired) {
+			return err
+		}
+	}
+	if c.isForeign[index] {
+		origin.FetchIndex = 0
+	}
+	return nil
 }
 
 var errDeleted = errkind.Stale.Errorf("stale update refused: it was deleted or renamed in the tree after the local copy was fetched")

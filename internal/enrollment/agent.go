@@ -55,7 +55,8 @@ func NewAgent(identity *Identity, transport rpc.Transport, ring pointer.Ring, ge
 }
 
 // RequireBucketBits makes each check-in call onMismatch if a majority of the members has other bucket bits. One
-// misconfigured member therefore stops no peer. Call it before the first check-in.
+// misconfigured member therefore stops no peer. It also calls it if another running peer has the same key. Call it before
+// the first check-in.
 func (a *Agent) RequireBucketBits(bucketBits int, onMismatch func(error)) {
 	a.bucketBits, a.onMismatch = uint32(bucketBits), onMismatch
 }
@@ -128,7 +129,10 @@ func (a *Agent) checkIn(ctx context.Context, request *enrollmentpb.CheckInReques
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		err := a.transport.Call(callContext, address, checkInMethod, request, &response)
 		cancel()
-		if err != nil {
+		if errkind.Of(err) == errkind.Exists && a.onMismatch != nil {
+			a.onMismatch(err)
+			return
+		} else if err != nil {
 			failures = append(failures, err)
 			continue
 		}

@@ -64,7 +64,7 @@ func newFixture(t *testing.T, enrolledNodes ...Node) *fixture {
 			return request, nil
 		})
 		f.startTask(NewServer(certifyingRegistry{transport, &f.certificates},
-			ServerConfig{Gate: gate, Identity: identity, Authority: f.authority, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
+			ServerConfig{Gate: gate, Identity: identity, Authority: f.authority, Transport: transport, Ring: f.ring.NewClient(transport), Settings: ClusterSettings{BucketBits: serverBucketBits[address]}}).Run)
 	}
 	time.Sleep(maxRevocationAge)
 	return f

@@ -31,6 +31,7 @@ type ServerConfig struct {
 	Identity       *Identity
 	Authority      *pki.Authority
 	Ring           pointer.Ring
+	Transport      rpc.Transport
 	GetRingMembers func(context.Context) ([]RingMember, error)
 	Settings       ClusterSettings
 	Gate           *LevelGate
@@ -41,6 +42,8 @@ type Server struct {
 	config ServerConfig
 	// registeredKeys maps public keys, as strings, to the format level that the ring has recorded or is about to.
 	registeredKeys sync.Map
+	// peerAddresses maps public keys to the address of their last check-in.
+	peerAddresses sync.Map
 	// outdatedNodeCount is the number of nodes that held the format level back at the last check of Run.
 	outdatedNodeCount int
 
@@ -185,6 +188,9 @@ func (s *Server) handleCheckIn(ctx context.Context, caller *rpc.Caller, request 
 	nodeLevel, clusterLevel := max(request.FormatLevel, 1), s.config.Identity.Credentials.GetFormatLevel()
 	err := checkNodeLevel(caller.Name, nodeLevel, clusterLevel)
 	if s.config.Gate.recordCheckIn(caller.Name, err); err != nil {
+		return nil, err
+	}
+	if err := s.checkNotCloned(ctx, caller, request); err != nil {
 		return nil, err
 	}
 	s.ensureRegistered(ctx, caller.Certificate, rpc.RolePeer, nodeLevel)

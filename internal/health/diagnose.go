@@ -58,6 +58,10 @@ func (r *Ring) FindProblems() []Problem {
 		}
 	}
 	outageEffect := r.describeOutageEffect()
+	var recoveryAdvice string
+	if r.NewestLogMember != "" {
+		recoveryAdvice = fmt.Sprintf(" A recovery loses least on %s, which has the newest log of those that answer.", r.NewestLogMember)
+	}
 	reachableCount, majority := voterCount-len(unreachableVoters), voterCount/2+1
 	switch {
 	case !r.HasReachableMember():
@@ -66,10 +70,10 @@ func (r *Ring) FindProblems() []Problem {
 			"No ring member answers. Only reads by version ID and of open files continue.")
 	case reachableCount < majority:
 		problems.add(Critical, fmt.Sprintf("Start or reconnect %d of %s. If their disks are lost, see `pumalo ring recover --help`.",
-			majority-reachableCount, formatNames(unreachableVoters)),
+			majority-reachableCount, formatNames(unreachableVoters))+recoveryAdvice,
 			"Only %d of %d ring members answer, and a majority is %d. %s", reachableCount, voterCount, majority, outageEffect)
 	case r.Leader == "":
-		problems.add(Critical, "An election takes a few seconds. If this persists, see the members' problems below.", "The ring has no leader. %s", outageEffect)
+		problems.add(Critical, "An election takes a few seconds. If this persists, see the members' problems below."+recoveryAdvice, "The ring has no leader. %s", outageEffect)
 	case voterCount < minFaultTolerantRingSize:
 		problems.add(Warning, "Add members up to five: `pumalo ring token --role ring`, then `pumalo join` on each new machine.",
 			"The ring tolerates no failure, because its member count is %d.", voterCount)

@@ -17,7 +17,8 @@ type Report struct {
 
 // Ring is the consensus ring as its reachable members describe it.
 type Ring struct {
-	Leader           string        `json:"leader"` // empty if there is none
+	Leader           string        `json:"leader"`                      // empty if there is none
+	NewestLogMember  string        `json:"newest_log_member,omitempty"` // from which a recovery loses least
 	CommitIndex      uint64        `json:"commit_index"`
 	RetentionSeconds float64       `json:"retention_seconds"`
 	PointerCount     uint64        `json:"pointer_count"`

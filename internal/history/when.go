@@ -116,11 +116,18 @@ func (h *History) getClusterTime(ctx context.Context) (time.Time, error) {
 	if err != nil || now.Sub(ringTime).Abs() <= maxClockLag {
 		return now, err
 	}
-	hasMajority, err := tryWithMajority(ctx, h.tree.Ring.CheckMajority)
+	// Either clock may be wrong: the ring's last entry is as old as a stall that has just ended.
+	hasMajority, err := tryWithMajority(ctx, func(ctx context.Context) error {
+		tickTime, err := h.tree.Ring.AdvanceClock(ctx)
+		if err == nil {
+			ringTime = tickTime
+		}
+		return err
+	})
 	if err != nil || (!hasMajority && now.After(ringTime)) {
 		return now, err
 	}
-	return h.tree.Ring.GetClock(ctx)
+	return ringTime, nil
 }
 
 func formatTime(timestamp time.Time) string { return timestamp.Local().Format(time.RFC3339) }

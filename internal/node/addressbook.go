@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
 const (
@@ -31,6 +32,9 @@ type savedAddresses struct {
 	FormatVersion int      `json:"format_version"`
 	Ring          []string `json:"ring"`
 	Peers         []string `json:"peers"`
+	// Of the newest restored ring that this peer has met.
+	RingID            uint64 `json:"ring_id,omitempty,string"`
+	MembershipVersion uint64 `json:"membership_version,omitempty"`
 }
 
 func loadAddressBook(config *Config, logger *slog.Logger) *addressBook {
@@ -64,6 +68,25 @@ func (b *addressBook) setRingAddresses(addresses []string) {
 	defer b.mutex.Unlock()
 	if addresses = mergeAddresses(addresses); !slices.Equal(addresses, b.saved.Ring) {
 		b.saved.Ring = addresses
+		b.saveLocked()
+	}
+}
+
+func (b *addressBook) getKnownRing() *ringpb.Membership {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.getKnownRingLocked()
+}
+
+func (b *addressBook) getKnownRingLocked() *ringpb.Membership {
+	return &ringpb.Membership{ClusterId: b.saved.RingID, Version: b.saved.MembershipVersion}
+}
+
+func (b *addressBook) setKnownRing(membership *ringpb.Membership) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if membership.Supersedes(b.getKnownRingLocked()) {
+		b.saved.RingID, b.saved.MembershipVersion = membership.ClusterId, membership.Version
 		b.saveLocked()
 	}
 }

@@ -161,7 +161,12 @@ func RestoreMember(config *Config, backup io.Reader) error {
 }
 
 // RecoverMember makes a stopped member the only member of a ring with the state on its own disk.
-func RecoverMember(config *Config) error { return bootstrapSingleMemberRing(config, ring.Recover) }
+func RecoverMember(config *Config, acceptsIncompleteLog bool) error {
+	return bootstrapSingleMemberRing(config, func(ringConfig ring.Config) error {
+		ringConfig.AcceptsIncompleteLog = acceptsIncompleteLog
+		return ring.Recover(ringConfig)
+	})
+}
 
 func bootstrapSingleMemberRing(config *Config, bootstrapRing func(ring.Config) error) error {
 	credentials, err := loadCredentials(config)

@@ -164,7 +164,7 @@ func (c *Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := makePublicDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return atomicfile.Write(path, text, 0o644)

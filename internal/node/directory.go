@@ -10,14 +10,32 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
 const lockFileName = "lock"
 
+// makePublicDirectory creates directory and its missing parents with mode 0755, whatever the umask, because the node may
+// run as another user. Existing ones keep their modes.
+func makePublicDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makePublicDirectory(filepath.Dir(directory)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(os.Chmod(directory, 0o755), atomicfile.SyncDirectory(vfs.Default, filepath.Dir(directory)))
+}
+
 // makePrivateDirectory creates directory if necessary and restricts it to this process's user.
 func makePrivateDirectory(directory string) error {
-	if err := os.MkdirAll(filepath.Dir(directory), 0o755); err != nil {
+	if err := makePublicDirectory(filepath.Dir(directory)); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -50,7 +50,7 @@ func (p *process) startMember() error {
 		return err
 	}
 	p.addCleanup(server.Shutdown)
-	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring,
+	p.startTask(enrollment.NewServer(p.endpoint, enrollment.ServerConfig{Identity: p.identity, Authority: authority, Ring: p.ring, Transport: p.endpoint,
 		GetRingMembers: p.getRingMembers, Settings: p.config.Cluster, Gate: gate}).Run)
 	return nil
 }

@@ -128,18 +128,17 @@ func (p *process) start(ctx context.Context) (err error) {
 	p.identity = &enrollment.Identity{Credentials: p.credentials, Directory: p.config.CredentialsDirectory,
 		CloseConnections: p.endpoint.CloseConnections, Logger: p.logger}
 	p.addresses = loadAddressBook(p.config, p.logger)
-	var leaseClock lease.Clock
-	if p.config.Peer != nil && !p.config.Peer.DisableReadLeases {
-		leaseClock = lease.ReadBootTime
+	ringConfig := ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(), OnMembersChanged: p.addresses.setRingAddresses,
+		Logger: p.logger, Metrics: p.metrics}
+	if settings := p.config.Peer; settings != nil {
+		if !settings.DisableReadLeases {
+			ringConfig.LeaseClock = lease.ReadBootTime
+		}
+		ringConfig.OutageTimeout = cmp.Or(time.Duration(settings.Timeout), namespace.DefaultTimeout)
+		ringConfig.KnownRing, ringConfig.OnRingFound = p.addresses.getKnownRing(), p.addresses.setKnownRing
+		ringConfig.OnRingReplaced = func() { p.abort(ErrRingReplaced) }
 	}
-	var outageTimeout time.Duration
-	var onRingReplaced func()
-	if p.config.Peer != nil {
-		outageTimeout = cmp.Or(time.Duration(p.config.Peer.Timeout), namespace.DefaultTimeout)
-		onRingReplaced = func() { p.abort(ErrRingReplaced) }
-	}
-	p.ring = ringclient.New(ringclient.Config{Transport: p.endpoint, Addresses: p.addresses.getRingAddresses(), OnRingReplaced: onRingReplaced,
-		OnMembersChanged: p.addresses.setRingAddresses, LeaseClock: leaseClock, OutageTimeout: outageTimeout, Logger: p.logger, Metrics: p.metrics})
+	p.ring = ringclient.New(ringConfig)
 	p.addCleanup(func() error { p.ring.Close(); return nil })
 
 	if p.config.Ring != nil {

@@ -111,6 +111,7 @@ func describeArchive(storage *health.Storage, status archive.Status) {
 func describeRing(ctx context.Context, client *ringclient.Client) health.Ring {
 	status, _ := client.GetStatus(ctx) // the error only says that every member is unreachable, as their states do
 	described := health.Ring{Leader: status.Leader, CommitIndex: uint64(status.CommitIndex), RetentionSeconds: status.Retention.Seconds(), PointerCount: status.PointerCount}
+	described.NewestLogMember = status.NewestLogMember
 	for _, member := range status.Members {
 		described.Members = append(described.Members, health.RingMember{Name: member.Name, Address: member.Address, State: member.State,
 			IsVoter: member.IsVoter, IsReachable: member.State != ringpb.StateUnreachable, CommitIndex: uint64(member.CommitIndex),

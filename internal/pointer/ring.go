@@ -10,6 +10,9 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 )
 
+// RestoreIndexGap is the least number of commit indexes that the first restore or recovery of a ring skips.
+const RestoreIndexGap = 10_000_000_000
+
 // Pointer is the version of an identity, with the commit that installed it. Version is zero if the identity was
 // deleted or never existed; Index is then the deleting commit, or zero once that is past retention.
 type Pointer struct {
@@ -70,6 +73,8 @@ type Ring interface {
 	// GetClock returns the commit clock of the newest reachable member. It advances by periodic ticks, also
 	// while nothing is committed, and stops without a majority.
 	GetClock(ctx context.Context) (time.Time, error)
+	// AdvanceClock returns the time of a tick that follows the call. It needs a majority.
+	AdvanceClock(ctx context.Context) (time.Time, error)
 
 	// Commit applies transaction at most once, whatever retries it takes. Every error except
 	// errkind.OutcomeUnknown means that the transaction is not applied and never will be.

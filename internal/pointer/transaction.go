@@ -101,8 +101,12 @@ func (r Record) CheckFormatVersion(actual, supported int) error {
 // held.
 const RetentionHoldKey = "gc/lease"
 
-// BackupSnapshotKey is the key of the snapshot that retains the tree of the newest ring backup.
-const BackupSnapshotKey = "snapshot/ring-backup"
+// The record of the snapshot that retains the tree of the newest ring backup. One with another value is a user's, from a
+// release that did not reserve the name.
+const (
+	BackupSnapshotKey   = "snapshot/ring-backup"
+	BackupSnapshotValue = `{"format_version":1,"uid":0,"author":"pumalo ring backup"}`
+)
 
 // PinKeyPrefix starts the keys of the records that pin open files and mounted trees.
 const PinKeyPrefix = "pin/"

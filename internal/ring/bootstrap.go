@@ -22,6 +22,9 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/state"
 )
 
+// ErrIncompleteLog refuses a Recover whose result other members' disks may improve on.
+var ErrIncompleteLog = errkind.NotPermitted.Errorf("this member has lost its log or a part of it, so it may lack commits that a surviving member has")
+
 // Initialize prepares the empty directory of one of config.InitialMembers, once, when the cluster is created. Every
 // initial member must be given the same members and retention. It does not use config.Transport.
 func Initialize(config Config) error {
@@ -77,6 +80,11 @@ func Recover(config Config) error {
 			log, err := openLog(config, directory)
 			if err != nil {
 				return err
+			}
+			membership := store.GetMembership()
+			hasLostData := log.GetState().IsDamaged || log.GetState().ClusterID != membership.ClusterId
+			if hasLostData && len(membership.Members) > 1 && !config.AcceptsIncompleteLog {
+				return ErrIncompleteLog
 			}
 			return applyWholeLog(log, store)
 		})
@@ -151,7 +159,7 @@ func bootstrapRing(config Config, directory *dataDirectory, produceState func(*d
 	if err := directory.receiveState(func() error { return produceState(directory) }); err != nil {
 		return err
 	}
-	opened, err := openStorage(config, directory, nil)
+	opened, err := openStorage(config, directory, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -19,15 +19,15 @@ const (
 	checkpointChunkSize = 4 << 20
 	maxOpenCheckpoints  = 16
 
-	// checkpointIdleTimeout ends an abandoned download. It is also how long the log is kept after a complete one, while
-	// the receiver loads it.
+	// checkpointIdleTimeout ends an abandoned download. It is also how long the log is kept after the receiver's last
+	// request.
 	checkpointIdleTimeout = time.Minute
 )
 
 // checkpoint is a copy of the state that another member or a backup downloads.
 type checkpoint struct {
 	files       []*ringpb.CheckpointFile // nil once the download is complete
-	logIndex    uint64                   // it has at least the entries up to here
+	logIndex    uint64                   // its receiver gets at least the entries up to here
 	lastUseTime time.Time
 }
 
@@ -64,6 +64,18 @@ func (t *checkpointTable) findFile(request *ringpb.ChunkRequest) (*ringpb.Checkp
 	}
 	source.lastUseTime = time.Now()
 	return source.files[request.FileIndex], nil
+}
+
+// advanceLogIndex records the entries that the receiver of a checkpoint has, and returns the index of the last.
+func (t *checkpointTable) advanceLogIndex(request *ringpb.LogRequest) (uint64, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	source := t.byID[request.CheckpointId]
+	if source == nil {
+		return 0, errkind.Unavailable.Errorf("checkpoint %x has expired", request.CheckpointId)
+	}
+	source.logIndex, source.lastUseTime = max(source.logIndex, request.LastIndex), time.Now()
+	return source.logIndex, nil
 }
 
 func (r *replica) getCheckpointPath(checkpointID uint64) string {

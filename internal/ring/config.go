@@ -39,6 +39,8 @@ type Config struct {
 	// PreviousAddresses are where Restore and Recover look for running members, besides the addresses in the state. They do
 	// so only with a Transport.
 	PreviousAddresses []string
+	// AcceptsIncompleteLog keeps Recover from failing with ErrIncompleteLog.
+	AcceptsIncompleteLog bool
 
 	// AllowsInSyncSets reports whether no release that ignores in-sync sets can run on this member again. Nil means true.
 	AllowsInSyncSets func() bool

@@ -19,6 +19,7 @@ const (
 	incomingDirectory    = "incoming"    // a state that is being written
 	receivedDirectory    = "received"    // a complete state that replaces stateDirectory
 	checkpointsDirectory = "checkpoints" // states that are being sent
+	spoolDirectory       = "spool"       // the entries that follow a state which is being received
 	registersDirectory   = "registers"   // see package seal
 	supersededFileName   = "superseded"  // exists once a restore or recovery has replaced this ring
 	sealFileName         = "seal"

@@ -41,6 +41,7 @@ func (s *Server) registerHandlers() {
 	registerHandler(s, ringpb.MethodWithdrawWitness, (*replica).withdrawWitness)
 	registerHandler(s, ringpb.MethodOpenCheckpoint, (*replica).openCheckpoint)
 	registerHandler(s, ringpb.MethodReadCheckpoint, (*replica).readCheckpoint)
+	registerHandler(s, ringpb.MethodReadLog, (*replica).readLog)
 	registerHandler(s, ringpb.MethodCloseCheckpoint, (*replica).closeCheckpoint)
 
 	// These two are answered without a replica too.

@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
+	"github.com/pumalo/pumalo/internal/ring/state"
 )
 
 const (
@@ -128,15 +129,15 @@ func (r *replica) promoteLearnerLocked() {
 	}
 }
 
-func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
+func applyMembershipEntry(store *state.Store, entry *raftpb.Entry) (*raftpb.ConfChange, error) {
 	change, added := &raftpb.ConfChange{}, &ringpb.Member{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		return fmt.Errorf("decode the membership change in entry %d: %w", entry.GetIndex(), err)
+		return nil, fmt.Errorf("decode the membership change in entry %d: %w", entry.GetIndex(), err)
 	}
 	if err := added.UnmarshalVT(change.Context); err != nil {
-		return fmt.Errorf("decode the member in entry %d: %w", entry.GetIndex(), err)
+		return nil, fmt.Errorf("decode the member in entry %d: %w", entry.GetIndex(), err)
 	}
-	membership := proto.CloneOf(r.store.GetMembership())
+	membership := proto.CloneOf(store.GetMembership())
 	membership.Version++
 	switch memberID := change.GetNodeId(); change.GetType() {
 	case raftpb.ConfChangeAddLearnerNode:
@@ -147,8 +148,16 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	case raftpb.ConfChangeRemoveNode:
 		membership.Members = slices.DeleteFunc(membership.Members, func(member *ringpb.Member) bool { return member.Id == memberID })
 	}
-	r.store.ApplyMembership(getPosition(entry), membership)
-	r.config.Logger.Info("ring membership changed", "change", change.GetType().String(), "member_id", change.GetNodeId(), "voter_count", len(membership.ListVoters()))
+	store.ApplyMembership(getPosition(entry), membership)
+	return change, nil
+}
+
+func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
+	change, err := applyMembershipEntry(r.store, entry)
+	if err != nil {
+		return err
+	}
+	r.config.Logger.Info("ring membership changed", "change", change.GetType().String(), "member_id", change.GetNodeId(), "voter_count", len(r.store.GetMembership().ListVoters()))
 
 	r.mutex.Lock()
 	defer r.unlockAndSend()
@@ -168,6 +177,9 @@ func (r *replica) checkOwnAddress() error {
 	if header := probeAddress(r.server.lifetime, r.config.Transport, self.Address).GetHeader(); header.GetClusterId() == r.clusterID && header.MemberId == r.memberID {
 		return nil
 	}
-	return errkind.Invalid.Errorf("the ring lists member %s at %s, but its address is %s: set that back, or move the data directory away so that "+
-		"it joins at the new address", self.Name, self.Address, address)
+	remedy := "move the data directory away so that it joins the other members at the new address"
+	if len(r.store.GetMembership().Members) == 1 {
+		remedy = "run `pumalo ring recover`, which loses nothing on the only member"
+	}
+	return errkind.Invalid.Errorf("the ring lists member %s at %s, but its address is %s: set that back, or %s", self.Name, self.Address, address, remedy)
 }

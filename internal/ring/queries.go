@@ -151,6 +151,7 @@ func (r *replica) getPresentTime() (now time.Time, isKnown bool) {
 	if r.leadership == nil {
 		return time.Time{}, false
 	}
-	medianUnixNano := r.getMedianTimeLocked()
-	return time.Unix(0, max(medianUnixNano, r.leadership.clock.unixNano)), medianUnixNano != 0
+	clock, medianUnixNano := r.leadership.clock, r.getMedianTimeLocked()
+	unixNano, _ := clock.advance(medianUnixNano, r.config.Now().UnixNano())
+	return time.Unix(0, unixNano), medianUnixNano != 0
 }

@@ -84,12 +84,17 @@ type raftStatus struct {
 func openReplica(server *Server) (*replica, error) {
 	r := &replica{server: server, config: server.config, metrics: server.metrics, incarnation: witness.NewIncarnation()}
 	r.lifetime, r.stop = context.WithCancelCause(server.lifetime)
+	spool := server.spool.Swap(nil)
+	defer spool.close()
 	var err error
-	if r.storage, err = openStorage(r.config, server.directory, r.stop); err != nil {
+	if r.storage, err = openStorage(r.config, server.directory, spool, r.stop); err != nil {
 		r.stop(err)
 		return nil, err
 	}
-	if err := r.initialize(); err != nil {
+	if err = r.checkPredecessorStopped(); err == nil {
+		err = r.initialize()
+	}
+	if err != nil {
 		r.stop(err)
 		return nil, errors.Join(err, r.storage.close())
 	}

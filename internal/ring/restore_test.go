@@ -3,6 +3,7 @@ package ring_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
@@ -49,11 +51,14 @@ func (f *fixture) commitInCurrentEpoch(expected, next uint64) pointer.Commit {
 func TestRestoredRingRefusesTheIndexesAndTimesOfLostCommits(t *testing.T) {
 	runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
 		kept, keptTime := f.incrementCounter(), time.Now()
-		backup := f.takeBackup()
+		var backups [][]byte
 		var lostCommits []pointer.Commit
-		for restoreCount := range uint64(3) {
+		// Backup 1 is of the first restored ring.
+		for restoreCount, backupIndex := range []int{0, 1, 1, 0, 1} {
+			backups = append(backups, f.takeBackup())
+			backup := backups[backupIndex]
 			time.Sleep(time.Second)
-			lost := f.commitInCurrentEpoch(1, 10+restoreCount)
+			lost := f.commitInCurrentEpoch(1, 10+uint64(restoreCount))
 			for _, earlier := range lostCommits {
 				require.Greater(f.t, lost.Index, earlier.Index)
 			}
@@ -96,7 +101,7 @@ func TestOldMembersStopBesideARestoredRing(t *testing.T) {
 		for range 2 {
 			require.ErrorIs(f.t, f.tryCommit(newSwap(id.NewIdentity(), 0, 1)), errkind.Unavailable)
 			status, _ := f.NewClient(nil).GetStatus(f.t.Context())
-			require.Contains(f.t, status.Members[1].Problem, "has replaced")
+			require.Contains(f.t, status.Members[1].Problem, "met another ring")
 			for _, member := range others {
 				member.Kill()
 				member.Start()
@@ -216,4 +221,64 @@ func TestBootstrapFailsOnAFullDisk(t *testing.T) {
 		}))
 		require.ErrorIs(t, bootstrap(config), syscall.ENOSPC)
 	}
+}
+
+func TestRecoveryRefusesAMemberThatHasLostItsLog(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		f.incrementCounter()
+		time.Sleep(time.Second)
+		leader, followers := f.waitForLeader(), f.listFollowers()
+		behind, ahead := followers[0], followers[1]
+		behind.CutPower(vfs.CrashCloneCfg{})
+		f.incrementCounter() // ahead does not learn that this is committed
+		for _, member := range f.Members {
+			member.CutPower(vfs.CrashCloneCfg{})
+		}
+		leader.Disk, followers[2].Disk, followers[3].Disk = vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		for _, member := range f.Members {
+			member.Start()
+		}
+		status := f.waitForStatus("every member has a state", func(status ringclient.Status) bool {
+			return !slices.ContainsFunc(status.Members, func(member ringclient.MemberStatus) bool { return member.State != ringpb.StateVerifying })
+		})
+		require.Equal(f.t, ahead.Name, status.NewestLogMember)
+		for _, member := range f.Members {
+			member.Kill()
+		}
+		require.ErrorIs(f.t, ring.Recover(leader.NewConfig()), ring.ErrIncompleteLog)
+		config := leader.NewConfig()
+		config.AcceptsIncompleteLog = true
+		require.NoError(f.t, ring.Recover(config))
+		require.NoError(f.t, ring.Recover(ahead.NewConfig()))
+		ahead.Start()
+		require.Equal(f.t, newVersion(2), f.readPointer(f.identity).Version)
+	})
+}
+
+func TestRestoredMemberDoesNotServeBesideARunningRing(t *testing.T) {
+	runWithRing(t, ringtest.Options{}, func(f *fixture) {
+		f.incrementCounter()
+		backup, restored := f.takeBackup(), f.listFollowers()[0]
+		restored.Kill()
+		f.separate([]string{"restore"}, f.GetAddresses())
+		require.NoError(f.t, f.restoreAlone(restored, backup))
+		restored.Start()
+		require.Contains(f.t, f.waitForMemberState(restored, ringpb.StateStarting).Problem, "met another ring")
+		time.Sleep(5 * time.Second)
+		f.incrementCounter()
+	})
+}
+
+func TestRestoreLeavesAUsersSnapshotWithTheBackupsName(t *testing.T) {
+	runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
+		pinned := f.incrementCounter().Index
+		f.mustCommit(&pointer.Transaction{RecordWrites: []pointer.RecordWrite{{Key: pointer.BackupSnapshotKey, Value: []byte("{}"), PinnedIndex: pinned}}})
+		backup := f.takeBackup()
+		f.Members[0].Kill()
+		require.NoError(f.t, f.restoreAlone(f.Members[0], backup))
+		f.Members[0].Start()
+		records, err := f.client.ReadRecords(f.newContext(), []string{pointer.BackupSnapshotKey})
+		require.NoError(f.t, err)
+		require.Equal(f.t, pinned, records[0].PinnedIndex)
+	})
 }

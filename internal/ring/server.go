@@ -48,6 +48,8 @@ type Server struct {
 	replica atomic.Pointer[replica] // nil while none is open
 	problem atomic.Pointer[string]  // why none is open
 
+	spool atomic.Pointer[logSpool] // from a complete download until the next replica opens
+
 	// Owned by the supervisor.
 	lastMark      mark     // of the previous replica, if that was verified
 	seedAddresses []string // of the members that a join asks
@@ -62,6 +64,9 @@ func Start(config Config) (*Server, error) {
 	directory, err := lockDataDirectory(config)
 	if err != nil {
 		return nil, err
+	}
+	if err := config.FS.RemoveAll(directory.getPath(spoolDirectory)); err != nil {
+		return nil, errors.Join(err, directory.lock.Close())
 	}
 	s := &Server{config: config, directory: directory}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
@@ -205,8 +210,16 @@ func (s *Server) findSourceWithoutLeader(status ringclient.Status) string {
 func (s *Server) downloadState(ctx context.Context, address string) error {
 	s.config.Logger.Info("ring member downloads the state", "source", address)
 	s.metrics.stateDownloads.Inc()
-	return s.directory.receiveState(func() error {
-		_, err := ringclient.CopyCheckpoint(ctx, s.config.Transport, address, s.directory.writeIncomingFile)
+	var spool *logSpool
+	err := s.directory.receiveState(func() error {
+		onOpen := func(checkpointID uint64) { spool = startLogSpool(s, address, checkpointID) }
+		_, err := ringclient.CopyCheckpoint(ctx, s.config.Transport, address, onOpen, s.directory.writeIncomingFile)
 		return err
 	})
+	if err != nil {
+		spool.close()
+		return err
+	}
+	s.spool.Store(spool)
+	return nil
 }

@@ -32,6 +32,9 @@ func (r *replica) getStatus() *ringpb.MemberStatus {
 	default:
 		status.State = ringpb.StateFollower
 	}
+	if !r.isDamaged {
+		status.LogTerm, status.LogIndex = r.status.last.Term, r.status.last.Index
+	}
 	r.describeStandbyLocked(status)
 	switch status.Problem = cmp.Or(status.Problem, r.describeBlockedGateLocked()); {
 	case status.Problem != "":
@@ -50,7 +53,7 @@ func (r *replica) getStatus() *ringpb.MemberStatus {
 // measureDiskSize returns the size of the data directory, without the checkpoints, which are hard links to the state.
 func (r *replica) measureDiskSize() uint64 {
 	size := r.store.GetDiskSize() // saves listing thousands of files
-	for _, name := range []string{logDirectory, incomingDirectory, logDirectory + damagedSuffix, stateDirectory + damagedSuffix} {
+	for _, name := range []string{logDirectory, incomingDirectory, spoolDirectory, logDirectory + damagedSuffix, stateDirectory + damagedSuffix} {
 		size += r.server.directory.sumFileSizes(name)
 	}
 	return size

@@ -27,8 +27,8 @@ func newStateConfig(config Config, directory *dataDirectory, name string) state.
 }
 
 // openStorage sets a damaged log or state aside. Without a log it continues with an empty one that is marked as
-// damaged; without a state it fails with errNoState.
-func openStorage(config Config, directory *dataDirectory, onFailure func(error)) (*storage, error) {
+// damaged; without a state it fails with errNoState. spool, which may be nil, continues a state that was just received.
+func openStorage(config Config, directory *dataDirectory, spool *logSpool, onFailure func(error)) (*storage, error) {
 	if err := directory.installReceivedState(); err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func openStorage(config Config, directory *dataDirectory, onFailure func(error))
 	if err != nil {
 		return nil, err
 	}
-	store, err := openState(config, directory, log, onFailure)
+	store, err := openState(config, directory, log, spool, onFailure)
 	if isDamage(err) {
 		if err = quarantine(config, directory, stateDirectory, err); err == nil {
 			err = errNoState
@@ -69,12 +69,15 @@ func openLog(config Config, directory *dataDirectory) (*raftlog.Log, error) {
 	return log, err
 }
 
-func openState(config Config, directory *dataDirectory, log *raftlog.Log, onFailure func(error)) (*state.Store, error) {
+func openState(config Config, directory *dataDirectory, log *raftlog.Log, spool *logSpool, onFailure func(error)) (*state.Store, error) {
 	stateConfig := newStateConfig(config, directory, stateDirectory)
 	stateConfig.OnFailure = onFailure
 	store, err := state.Open(stateConfig)
 	if err != nil {
 		return nil, err
+	}
+	if err := spool.applyTo(store); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	firstIndex, _ := log.Entries.FirstIndex()
 	appliedIndex, membership := store.GetSummary().Applied.Index, store.GetMembership()

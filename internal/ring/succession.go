@@ -18,17 +18,18 @@ import (
 )
 
 // A restore or recovery forms a new ring, which peers prefer. The old one must not serve beside it. So the command
-// refuses while an old member runs, and an old member that starts later stops for good once it meets the new ring.
+// refuses while an old member runs, the new ring yields if the old one has a leader at its start, and otherwise an old
+// member yields once it meets the new ring.
 
 const (
 	probeTimeout           = 2 * time.Second
 	successorProbeInterval = 500 * time.Millisecond
 
-	supersededProblem = "belongs to a ring that a restore or recovery has replaced. Move its data directory away to add it to the new ring, " +
-		"or run `pumalo ring recover` on it to return to its state"
+	supersededProblem = "has stopped serving, because it met another ring of this cluster after a restore or recovery. Move its data directory away " +
+		"to add it to that ring. To use its own state instead, stop that ring and run `pumalo ring recover` on it"
 )
 
-var errSuperseded = errors.New("a restore or recovery has replaced the ring")
+var errSuperseded = errors.New("another ring of the cluster takes precedence")
 
 // probeAddress returns nil if no member answers. The response has a membership if the member has a state.
 func probeAddress(ctx context.Context, transport rpc.Transport, address string) *ringpb.ProbeResponse {
@@ -41,18 +42,18 @@ func probeAddress(ctx context.Context, transport rpc.Transport, address string) 
 	return response
 }
 
-// collectMemberships returns the membership of each of addresses at which a member with a state answers.
-func collectMemberships(ctx context.Context, transport rpc.Transport, addresses []string) map[string]*ringpb.Membership {
+// probeAddresses returns the response of each of addresses at which a member with a state answers.
+func probeAddresses(ctx context.Context, transport rpc.Transport, addresses []string) map[string]*ringpb.ProbeResponse {
 	var mutex sync.Mutex
-	memberships := map[string]*ringpb.Membership{}
+	responses := map[string]*ringpb.ProbeResponse{}
 	goroutine.RunInParallel(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) {
-		if membership := probeAddress(ctx, transport, address).GetMembership(); membership != nil {
+		if response := probeAddress(ctx, transport, address); response.GetMembership() != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			memberships[address] = membership
+			responses[address] = response
 		}
 	})
-	return memberships
+	return responses
 }
 
 // checkMembersStopped fails if a member with a state answers at config.PreviousAddresses or at an address of previous.
@@ -60,9 +61,25 @@ func checkMembersStopped(config Config, previous *ringpb.Membership) error {
 	if config.Transport == nil {
 		return nil
 	}
-	if running := collectMemberships(context.Background(), config.Transport, slices.Concat(config.PreviousAddresses, previous.ListAddresses())); len(running) > 0 {
+	if running := probeAddresses(context.Background(), config.Transport, slices.Concat(config.PreviousAddresses, previous.ListAddresses())); len(running) > 0 {
 		return errkind.NotPermitted.Errorf("ring members are running at %v, and a new ring would lose their commits: stop them first. "+
 			"To replace only this member's disk, start it with an empty data directory instead", slices.Sorted(maps.Keys(running)))
+	}
+	return nil
+}
+
+// checkPredecessorStopped fails if this member is a restored ring by itself, and the ring that it would replace is serving.
+// The verdict lasts, or the member would take over at that ring's next election.
+func (r *replica) checkPredecessorStopped() error {
+	membership := r.store.GetMembership()
+	if membership.RestoredIndex == 0 || len(membership.Members) > 1 {
+		return nil
+	}
+	for address, found := range probeAddresses(r.lifetime, r.config.Transport, r.config.listInitialAddresses()) {
+		if found.Header.GetIsLeader() && membership.Supersedes(found.Membership) {
+			r.config.Logger.Error("the ring that this member's restored data would replace has a leader", "address", address)
+			return errors.Join(errSuperseded, r.server.directory.markSuperseded())
+		}
 	}
 	return nil
 }
@@ -73,13 +90,13 @@ func (r *replica) watchForSuccessor() {
 		membership := r.store.GetMembership()
 		r.mutex.Lock()
 		isFollower := r.status.leaderID != r.memberID && r.status.leaderID != raft.None
-		addresses := slices.DeleteFunc(slices.Concat(r.config.listInitialAddresses(), membership.ListAddresses()), func(address string) bool {
+		addresses := slices.DeleteFunc(membership.ListAddresses(), func(address string) bool {
 			return isFollower ||
 				slices.ContainsFunc(membership.Members, func(member *ringpb.Member) bool { return member.Address == address && r.isActiveLocked(member.Id) })
 		})
 		r.mutex.Unlock()
-		for _, found := range collectMemberships(r.lifetime, r.config.Transport, addresses) {
-			if found.Supersedes(membership) {
+		for _, found := range probeAddresses(r.lifetime, r.config.Transport, addresses) {
+			if found.Membership.Supersedes(membership) {
 				r.stop(errSuperseded)
 			}
 		}

@@ -101,9 +101,9 @@ func (r *replica) findNewerMembership(known *ringpb.Membership) *ringpb.Membersh
 	}
 	r.mutex.Unlock()
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(known.ListAddresses(), address) })
-	for _, found := range collectMemberships(r.lifetime, r.config.Transport, addresses) {
-		if found.ClusterId == r.clusterID && found.Version > known.Version {
-			known = found
+	for _, found := range probeAddresses(r.lifetime, r.config.Transport, addresses) {
+		if found.Membership.ClusterId == r.clusterID && found.Membership.Version > known.Version {
+			known = found.Membership
 		}
 	}
 	return known
@@ -177,7 +177,7 @@ func (r *replica) explainIncompletePoll(membership *ringpb.Membership, round rec
 	}
 	remedy := r.describeTrustRemedy()
 	if round.Own.IsDamaged {
-		remedy = "Its own log is lost; if a majority of the disks is lost, run `pumalo ring recover` on the member with the highest commit index"
+		remedy = "Its own log is lost; if a majority of the disks is lost, run `pumalo ring recover` on a member that has kept its log"
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/operations/restore_on_one_member_does_not_replace_a_running_majority`, `TestScenarios/operations/member_with_the_data_directory_of_another_cluster_cuts_off_no_peer`, `TestOldMembersStopBesideARestoredRing` in internal/ring
+- **Test:** `TestScenarios/operations/restore_on_one_member_does_not_replace_a_running_majority`, `TestScenarios/operations/member_with_the_data_directory_of_another_cluster_cuts_off_no_peer`, `TestOldMembersStopBesideARestoredRing` and `TestRestoredMemberDoesNotServeBesideARunningRing` in internal/ring
 
 After `ring restore` on one follower, two rings served at once, and mounts read "new", "old", "old". A member with another cluster's data directory cut peers off for good.
 
@@ -14,5 +14,10 @@ Clients adopted any membership with a higher version, the commands asked no memb
   belongs to a later restore, it records that and serves nothing more. Its data stays, and `ring recover` returns to it.
 - The data directory has the authority's public key, and a member refuses another's. A client follows another ring only if a restore formed it.
 
-Cost: one probe of each silent member every 500 ms. A backup can no longer be tried on a machine that reaches the running ring. Old members that cannot reach the
-new ring's address are not stopped.
+A tester broke the first fix twice. A backup that was tried without a network on a removed member, which later started with one, stopped the whole healthy ring. Members now
+probe only their current membership, and a restored ring of one stops for good if its predecessor has a leader when it starts. And old members that do not know the new ring's address
+kept serving, so a restarted peer could commit to them. A peer now saves the newest restored ring in `addresses.json`, and ignores older ones. Having the new ring tell the old
+addresses was rejected, because any trial of a backup could then stop the real ring.
+
+Cost: one probe of each silent member every 500 ms. A backup can no longer be tried on a machine that reaches the running ring. Old members that do not know the new address
+keep running until they are revoked, and a peer that has never met the new ring can still use them.

@@ -1,8 +1,12 @@
 package operations
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -132,4 +136,32 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 		})
 	}
 	waitUntilHealthy(t, cluster.Connect("peer2"), 3)
+}
+
+func TestCloneOfARunningPeerIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1})
+	cluster.Stop("peer4")
+	original, _ := loadCredentials(t, cluster, "peer3")
+	_, cloneDirectory := loadCredentials(t, cluster, "peer4")
+	require.NoError(t, original.Save(cloneDirectory))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, string(cluster.Program), "peer", "run", "--config", cluster.GetNode("peer4").ConfigPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "with the same credentials")
+	saveFile(t, cluster.Connect("peer3"), "/scene")
+}
+
+func TestInitIgnoresTheUmaskForTheConfigurationDirectory(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	output, err := exec.Command("sh", "-c", `umask 077 && exec "$0" init --name ring1 --address 127.0.0.1:1 --config "$1/etc/pumalo/ring.toml" --dir "$1/state"`,
+		string(testcluster.InstallProgram(t)), directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for path, expectedMode := range map[string]os.FileMode{"etc": 0o755, "etc/pumalo": 0o755, "etc/pumalo/ring.toml": 0o644, "state/credentials": 0o700} {
+		info, err := os.Stat(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.Equal(t, expectedMode, info.Mode().Perm(), path)
+	}
 }

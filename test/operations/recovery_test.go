@@ -109,6 +109,30 @@ func TestBackupFollowsSymbolicLinksAndKeepsOtherFiles(t *testing.T) {
 	requireFailure(t, other.Program.Run(t, "ring", "backup", linkPath, "--config", other.GetNode("ring1").ConfigPath), 1, "another cluster")
 }
 
+// collectAllBut shortens the retention period, and collects until the peers store no other file's content than kept's.
+func collectAllBut(t *testing.T, cluster *testcluster.Cluster, kept savedFile) {
+	peer := cluster.Connect("peer1")
+	cluster.Program.MustRun(t, "ring", "retention", "2s", "--config", cluster.GetNode("ring1").ConfigPath)
+	testcluster.WaitUntil(t, func() error {
+		cluster.Run("peer1", "gc")
+		if usedBytes := getStatus(t, peer).UsedBytes; usedBytes > int64(7*len(kept.content)/2) {
+			return fmt.Errorf("the peers store %d bytes, expected three copies of one file", usedBytes)
+		}
+		return nil
+	})
+}
+
+// restoreSingleMember restores a ring of one member, and restarts the peers without their caches.
+func restoreSingleMember(t *testing.T, cluster *testcluster.Cluster, backupPath string) {
+	require.NoError(t, cluster.Down(t.Context()))
+	cluster.Wipe("ring1")
+	for _, peer := range cluster.GetPeers() {
+		require.NoError(t, os.RemoveAll(filepath.Join(peer.DataDirectory, "cache")))
+	}
+	cluster.Program.MustRun(t, "ring", "restore", backupPath, "--config", cluster.GetNode("ring1").ConfigPath)
+	require.NoError(t, cluster.Up(t.Context()))
+}
+
 func TestBackupOlderThanTheRetentionPeriodRestoresItsTree(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3})
@@ -117,19 +141,8 @@ func TestBackupOlderThanTheRetentionPeriodRestoresItsTree(t *testing.T) {
 	cluster.Program.MustRun(t, "ring", "backup", backupPath, "--config", configPath)
 	expired := saveFile(t, peer, "/expired")
 	require.Zero(t, cluster.Run("peer1", "rm", kept.path, expired.path).ExitCode)
-	cluster.Program.MustRun(t, "ring", "retention", "2s", "--config", configPath)
-	testcluster.WaitUntil(t, func() error {
-		cluster.Run("peer1", "gc")
-		if usedBytes := getStatus(t, peer).UsedBytes; usedBytes > int64(4*len(kept.content)) {
-			return fmt.Errorf("the peers store %d bytes, expected three copies of one file", usedBytes)
-		}
-		return nil
-	})
-	require.NoError(t, cluster.Down(t.Context()))
-	cluster.Wipe("ring1")
-	require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetNode("peer2").DataDirectory, "cache")))
-	cluster.Program.MustRun(t, "ring", "restore", backupPath, "--config", configPath)
-	require.NoError(t, cluster.Up(t.Context()))
+	collectAllBut(t, cluster, kept)
+	restoreSingleMember(t, cluster, backupPath)
 	kept.requireReadable(t, cluster.Connect("peer2"))
 }
 
@@ -163,4 +176,54 @@ func TestRevocationSurvivesJoinAndRestore(t *testing.T) {
 	cluster.Restart("ring1", "peer1")
 	waitForRevokedKey("ring1")
 	require.Regexp(t, `peer4 +peer +revoked`, program.MustRun(t, "ring", "nodes", "--config", configPath))
+}
+
+func TestSnapshotRestoresDirectoriesThatAnEarlierBackupHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3})
+	peer, configPath, directory := cluster.Connect("peer1"), cluster.GetNode("ring1").ConfigPath, t.TempDir()
+	runCommand := func(arguments ...string) {
+		result := cluster.Run("peer1", arguments...)
+		require.Zero(t, result.ExitCode, "%v: %s", arguments, result.Stderr)
+	}
+	runCommand("mkdir", "-p", "/show/shot")
+	kept := saveFile(t, peer, "/show/shot/kept")
+	runCommand("snapshot", "create", "nightly")
+	// The root of the first backup is lost. That of the second survives, and its subdirectories are lost.
+	for index, paths := range [][]string{{"/first", "/show/shot/first"}, {"/second", "/show/added/second", "/show/shot/second"}} {
+		runCommand(append([]string{"mkdir", "-p"}, paths...)...)
+		cluster.Program.MustRun(t, "ring", "backup", filepath.Join(directory, fmt.Sprint(index)), "--config", configPath)
+	}
+	runCommand("mkdir", "/show/added/third", "/show/shot/third")
+	runCommand("snapshot", "delete", "ring-backup")
+	expired := saveFile(t, peer, "/show/shot/expired")
+	runCommand("rm", expired.path)
+	collectAllBut(t, cluster, kept)
+
+	for index := range 2 {
+		restoreSingleMember(t, cluster, filepath.Join(directory, fmt.Sprint(index)))
+		require.Equal(t, 4, cluster.Run("peer1", "ls", "/show/shot").ExitCode)
+		runCommand("restore", "/", "--at", "nightly")
+		kept.requireReadable(t, cluster.Connect("peer2"))
+		require.Equal(t, "shot", strings.Trim(cluster.Run("peer2", "ls", "/show").Stdout, "/\n"))
+		runCommand("mkdir", "/show/shot/later")
+	}
+}
+
+func TestExportOfAnOlderBackupDoesNotReplaceSavesOfANewerOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1, Peers: 3})
+	configPath, directory := cluster.GetNode("ring1").ConfigPath, t.TempDir()
+	source, exported := filepath.Join(directory, "source"), filepath.Join(directory, "exported")
+	require.NoError(t, os.Mkdir(source, 0o755))
+	for _, name := range []string{"older", "newer"} {
+		require.NoError(t, os.WriteFile(filepath.Join(source, "scene"), []byte(name), 0o644))
+		require.Zero(t, cluster.Run("peer1", "publish", source, "/shot").ExitCode)
+		cluster.Program.MustRun(t, "ring", "backup", filepath.Join(directory, name), "--config", configPath)
+	}
+	restoreSingleMember(t, cluster, filepath.Join(directory, "older"))
+	require.Zero(t, cluster.Run("peer1", "export", "/shot", exported).ExitCode)
+	restoreSingleMember(t, cluster, filepath.Join(directory, "newer"))
+	require.NoError(t, os.WriteFile(filepath.Join(exported, "scene"), []byte("edit of older"), 0o644))
+	requireFailure(t, cluster.Run("peer1", "publish", exported, "/shot"), 3, "stale")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/ring/recovery"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
@@ -16,6 +17,7 @@ const statusTimeout = 2 * time.Second
 // Status is the ring as its reachable members describe it.
 type Status struct {
 	Leader              string // a member's name; empty if there is none
+	NewestLogMember     string // the name of the member from which a recovery loses least; empty if none reports an intact log
 	CommitIndex         id.CommitIndex
 	OldestRetainedIndex id.CommitIndex
 	Retention           time.Duration
@@ -74,6 +76,9 @@ func (c *Client) collectStatuses(ctx context.Context, members []*ringpb.Member) 
 			answers[i] = &ringpb.MemberStatus{}
 			if err := c.config.Transport.Call(ctx, member.Address, ringpb.MethodGetStatus, &ringpb.Empty{}, answers[i]); err != nil {
 				answers[i] = &ringpb.MemberStatus{State: ringpb.StateUnreachable, Problem: "does not answer: " + err.Error()}
+			} else if membership := answers[i].Membership; membership != nil && c.config.KnownRing.Supersedes(membership) {
+				answers[i] = &ringpb.MemberStatus{State: ringpb.StateUnreachable, Problem: "belongs to a ring that is older than the restored one which this peer has " +
+					"used. To use it anyway, stop the peer and delete addresses.json from its credentials"}
 			}
 			c.observeMembership(answers[i].Membership)
 		})
@@ -85,6 +90,7 @@ func (c *Client) collectStatuses(ctx context.Context, members []*ringpb.Member) 
 func summarizeStatuses(members []*ringpb.Member, answers []*ringpb.MemberStatus) (Status, error) {
 	var status Status
 	var leaderTerm uint64
+	var newestLogEnd recovery.Position
 	err := errkind.Unavailable.Errorf("none of the %d known ring members answers", len(members))
 	for i, answer := range answers {
 		header := answer.Header
@@ -95,6 +101,9 @@ func summarizeStatuses(members []*ringpb.Member, answers []*ringpb.MemberStatus)
 		})
 		if answer.State != ringpb.StateUnreachable {
 			err = nil
+		}
+		if logEnd := (recovery.Position{Term: answer.LogTerm, Index: answer.LogIndex}); newestLogEnd.IsBefore(logEnd) {
+			status.NewestLogMember, newestLogEnd = members[i].Name, logEnd
 		}
 		if header.GetIsLeader() && header.Term > leaderTerm {
 			status.Leader, leaderTerm = members[i].Name, header.Term

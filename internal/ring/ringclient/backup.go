@@ -28,7 +28,7 @@ type FileSink func(name string, size int64, content io.Reader) error
 
 // CopyCheckpoint passes a consistent copy of the state of the member at address to sink. Commits continue meanwhile.
 // It returns the commit index of the copy, which is zero from a member of an earlier release.
-func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string, sink FileSink) (id.CommitIndex, error) {
+func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string, onOpen func(checkpointID uint64), sink FileSink) (id.CommitIndex, error) {
 	var checkpoint ringpb.Checkpoint
 	if err := transport.Call(ctx, address, ringpb.MethodOpenCheckpoint, &ringpb.Empty{}, &checkpoint); err != nil {
 		return 0, err
@@ -36,6 +36,7 @@ func CopyCheckpoint(ctx context.Context, transport rpc.Transport, address string
 	defer func() {
 		_ = transport.Send(address, ringpb.MethodCloseCheckpoint, &ringpb.Checkpoint{Id: checkpoint.Id}) // it also expires
 	}()
+	onOpen(checkpoint.Id)
 	for i, file := range checkpoint.Files {
 		reader := &chunkReader{size: file.Size, fetchChunk: func(offset int64) ([]byte, error) {
 			return fetchChunk(ctx, transport, address, &ringpb.ChunkRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(i), Offset: offset})
@@ -96,7 +97,7 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) (id.CommitIndex, 
 		_, err := io.Copy(io.MultiWriter(archive, hash), content)
 		return err
 	}
-	index, err := CopyCheckpoint(ctx, c.config.Transport, address, writeFile)
+	index, err := CopyCheckpoint(ctx, c.config.Transport, address, func(uint64) {}, writeFile)
 	if err != nil {
 		return 0, err
 	}

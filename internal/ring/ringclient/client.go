@@ -29,6 +29,11 @@ type Config struct {
 	Addresses []string
 	// OnMembersChanged, if not nil, is told the addresses of all members when they differ from the last known ones.
 	OnMembersChanged func(addresses []string)
+	// KnownRing, if not nil, has the ID and a membership version of the ring that an earlier process has used. The client
+	// ignores the rings which that one has replaced.
+	KnownRing *ringpb.Membership
+	// OnRingFound, if not nil, is told the first membership of each ring that the client meets and does not ignore.
+	OnRingFound func(*ringpb.Membership)
 	// OnRingReplaced, if not nil, is called at least once when the client meets a ring that a restore or recovery has formed
 	// since it observed a commit. The client is then closed, instead of following that ring.
 	OnRingReplaced func()

@@ -221,6 +221,9 @@ func (c *Client) probeMember(ctx context.Context, address string) (*ringpb.Heade
 		return nil, err
 	}
 	c.observeMembership(response.Membership)
+	if response.Header.GetClusterId() != c.GetRingID() {
+		return response.Header, nil
+	}
 	if response.Header.GetIsLeader() {
 		c.observeHeader(response.Header)
 		c.observeLeader(address, response.Header)
@@ -260,8 +263,11 @@ func (d *discovery) preferAddressLocked(address string) {
 
 func (c *Client) observeMembership(membership *ringpb.Membership) {
 	d := &c.discovery
-	if membership == nil {
+	if membership == nil || c.config.KnownRing.Supersedes(membership) {
 		return
+	}
+	if previous := d.membership.Load(); c.config.OnRingFound != nil && (previous == nil || membership.Supersedes(previous)) {
+		c.config.OnRingFound(membership)
 	}
 	d.mutex.Lock()
 	previous := d.membership.Load()

@@ -1,6 +1,7 @@
 package ringclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ func (c *Client) queryEachMember(ctx context.Context, method *rpc.Method, query 
 		answer := &ringpb.Answer{}
 		err := c.config.Transport.Call(attemptContext, address, method, query, answer)
 		cancel()
-		if ringID := c.GetRingID(); err == nil && ringID != 0 && answer.Header.GetClusterId() != ringID {
+		if ringID := cmp.Or(c.GetRingID(), c.config.KnownRing.GetClusterId()); err == nil && ringID != 0 && answer.Header.GetClusterId() != ringID {
 			_, _ = c.probeMember(ctx, address) // learns whether that ring has replaced the known one
 			err = errkind.Unavailable.Errorf("the member at %s belongs to ring %x, expected %x", address, answer.Header.GetClusterId(), ringID)
 		}
@@ -191,6 +192,16 @@ func (c *Client) GetClock(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	return time.Unix(0, header.UnixNano), nil
+}
+
+// AdvanceClock implements pointer.Ring.
+func (c *Client) AdvanceClock(ctx context.Context) (time.Time, error) {
+	sender := &batchSender{client: c} // An empty batch takes no commit index.
+	err := c.callLeader(ctx, sender.sendAttempt)
+	if sender.request != nil {
+		sender.withdrawRequest()
+	}
+	return time.Unix(0, sender.result.GetUnixNano()), err
 }
 
 // getLastKnownHeader also returns a header with a pointer.LaggingError.

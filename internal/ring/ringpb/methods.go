@@ -53,6 +53,7 @@ var (
 	MethodReadCheckpoint  = &rpc.Method{ID: 145, Name: "ring.ReadCheckpoint", Callers: rpc.RoleRing, Bulk: true}
 	MethodCloseCheckpoint = &rpc.Method{ID: 146, Name: "ring.CloseCheckpoint", Callers: rpc.RoleRing}
 	MethodConfirmStopped  = &rpc.Method{ID: 147, Name: "ring.ConfirmStopped", Callers: rpc.RoleRing}
+	MethodReadLog         = &rpc.Method{ID: 148, Name: "ring.ReadLog", Callers: rpc.RoleRing, Bulk: true}
 
 	MethodAnnounceWitness = &rpc.Method{ID: 150, Name: "ring.AnnounceWitness", Callers: rpc.RolePeer}
 	MethodWithdrawWitness = &rpc.Method{ID: 154, Name: "ring.WithdrawWitness", Callers: rpc.RolePeer}

@@ -2216,6 +2216,8 @@ type MemberStatus struct {
 	IsInSync            bool                   `protobuf:"varint,8,opt,name=is_in_sync,json=isInSync,proto3" json:"is_in_sync,omitempty"`                 // its in-sync sets list this run of it
 	Witnesses           []*WitnessStatus       `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`                                  // of its newest set
 	StandbyProblem      string                 `protobuf:"bytes,10,opt,name=standby_problem,json=standbyProblem,proto3" json:"standby_problem,omitempty"` // why it is no standby although it has no leader
+	LogTerm             uint64                 `protobuf:"varint,11,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`                     // with log_index, the end of its log; zero if it has lost data
+	LogIndex            uint64                 `protobuf:"varint,12,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2318,6 +2320,20 @@ func (x *MemberStatus) GetStandbyProblem() string {
 		return x.StandbyProblem
 	}
 	return ""
+}
+
+func (x *MemberStatus) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 type WitnessStatus struct {
@@ -2921,6 +2937,59 @@ func (x *Chunk) GetData() []byte {
 	return nil
 }
 
+// LogRequest asks for the applied entries that follow a checkpoint. The answer is a Chunk with a Raft message that has them.
+type LogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointId  uint64                 `protobuf:"fixed64,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"` // that the caller has; zero at first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRequest) Reset() {
+	*x = LogRequest{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRequest) ProtoMessage() {}
+
+func (x *LogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
+func (*LogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *LogRequest) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
+func (x *LogRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_internal_ring_ringpb_ring_proto protoreflect.FileDescriptor
 
 const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
@@ -3134,7 +3203,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x0fpreceding_count\x18\x04 \x01(\x04R\x0eprecedingCount\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x05 \x01(\fR\n" +
-	"identities\"\x9d\x03\n" +
+	"identities\"\xd5\x03\n" +
 	"\fMemberStatus\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x127\n" +
 	"\n" +
@@ -3150,7 +3219,9 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"is_in_sync\x18\b \x01(\bR\bisInSync\x128\n" +
 	"\twitnesses\x18\t \x03(\v2\x1a.pumalo.ring.WitnessStatusR\twitnesses\x12'\n" +
 	"\x0fstandby_problem\x18\n" +
-	" \x01(\tR\x0estandbyProblem\"`\n" +
+	" \x01(\tR\x0estandbyProblem\x12\x19\n" +
+	"\blog_term\x18\v \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\f \x01(\x04R\blogIndex\"`\n" +
 	"\rWitnessStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -3210,7 +3281,12 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04dataB/Z-github.com/pumalo/pumalo/internal/ring/ringpbb\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04data\"P\n" +
+	"\n" +
+	"LogRequest\x12#\n" +
+	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndexB/Z-github.com/pumalo/pumalo/internal/ring/ringpbb\x06proto3"
 
 var (
 	file_internal_ring_ringpb_ring_proto_rawDescOnce sync.Once
@@ -3224,7 +3300,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -3262,6 +3338,7 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Checkpoint)(nil),     // 33: pumalo.ring.Checkpoint
 	(*ChunkRequest)(nil),   // 34: pumalo.ring.ChunkRequest
 	(*Chunk)(nil),          // 35: pumalo.ring.Chunk
+	(*LogRequest)(nil),     // 36: pumalo.ring.LogRequest
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -3308,7 +3385,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,13 +18,17 @@ import (
 // The store knows nothing of other rings that were restored since the backup. So commit indexes and the membership's
 // version also skip to the clock, now, which no ring overtakes. now is zero if several members must reach the same state.
 func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership, now time.Time) error {
-	const indexGap, epochGap = 10_000_000_000, 1 << 16
+	const indexGap, epochGap = pointer.RestoreIndexGap, 1 << 16
 	s.mutex.Lock()
 	before := &ringpb.TimeSample{CommitIndex: s.metadata.CommitIndex, UnixNano: s.metadata.UnixNano}
 	after := &ringpb.TimeSample{CommitIndex: before.CommitIndex + indexGap}
 	if now.After(time.Unix(0, 0)) {
-		after.CommitIndex, after.UnixNano = max(after.CommitIndex, uint64(now.UnixMicro())), now.UnixNano()
-		membership.Version = max(membership.Version, uint64(now.UnixMicro()))
+		clockIndex := uint64(now.UnixMicro())
+		// If the store's indexes already follow the clock, indexGap would overtake it, and a later restore reuse them.
+		if clockIndex > after.CommitIndex || s.metadata.Membership.RestoredIndex != 0 && clockIndex > before.CommitIndex {
+			after.CommitIndex = clockIndex
+		}
+		after.UnixNano, membership.Version = now.UnixNano(), max(membership.Version, clockIndex)
 	}
 	s.metadata.Gaps = append(s.metadata.Gaps, &ringpb.Gap{Before: before, After: after})
 	s.metadata.CommitIndex, membership.RestoredIndex = after.CommitIndex, after.CommitIndex
@@ -63,7 +67,7 @@ func (s *Store) checkTimeNotSkippedLocked(unixNano int64, index uint64) error {
 func (s *Store) PinBackupTree() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if record := proto.CloneOf(s.records.get([]byte(pointer.BackupSnapshotKey))); record != nil {
+	if record := proto.CloneOf(s.records.get([]byte(pointer.BackupSnapshotKey))); string(record.GetValue()) == pointer.BackupSnapshotValue {
 		record.PinnedIndex = s.metadata.CommitIndex
 		s.records.put(record)
 		s.pending.recordKeys[pointer.BackupSnapshotKey] = struct{}{}
