@@ -4,20 +4,25 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
@@ -195,4 +200,27 @@ func TestRandomFaultsKeepPointersLinearizable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberOutlastsAFullDiskDuringAManifestWrite(t *testing.T) {
+	var isFull atomic.Bool
+	fillDisk := func(_ *ringtest.Member, disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}
+	runWithRing(t, ringtest.Options{MemberCount: 1, WrapFS: fillDisk}, func(f *fixture) {
+		f.incrementCounter()
+		isFull.Store(true)
+		_, err := f.client.Backup(f.newContext(), io.Discard) // flushes the state
+		require.Error(f.t, err)
+		time.Sleep(10 * time.Second)
+		require.Contains(f.t, f.waitForMemberState(f.Members[0], ringpb.StateStarting).Problem, "no space")
+		isFull.Store(false)
+		f.waitUntilHealthy(1)
+		f.incrementCounter()
+	})
 }

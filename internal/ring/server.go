@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -152,6 +153,9 @@ func (s *Server) waitForReplica(current *replica) error {
 	<-current.lifetime.Done()
 	s.replica.Store(nil)
 	cause := context.Cause(current.lifetime)
+	if errors.Is(cause, syscall.ENOSPC) {
+		s.setProblem("cannot use its disk: %v", cause) // The state may not close until there is space.
+	}
 	if err := current.close(); err != nil {
 		s.config.Logger.Warn("ring member did not close cleanly", "error", err)
 	}

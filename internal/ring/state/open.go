@@ -39,11 +39,12 @@ func (l databaseLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("ring database error", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return. Pebble also calls it when it cannot write its manifest, which on a full disk is not a bug.
+// Fatalf must not return. Pebble also calls it when it cannot write its manifest, which after an error of the disk is not a bug.
 func (l databaseLogger) Fatalf(format string, arguments ...any) {
 	for _, argument := range arguments {
-		if err, isError := argument.(error); isError && errors.Is(err, syscall.ENOSPC) {
-			l.logger.Error("ring member exits because its disk is full: free space and start it again", "detail", fmt.Sprintf(format, arguments...))
+		err, _ := argument.(error)
+		if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+			l.logger.Error("ring member exits because it cannot write its state: free space or repair its disk, and start it again", "error", errno, "detail", fmt.Sprintf(format, arguments...))
 			os.Exit(1)
 		}
 	}
@@ -125,8 +126,8 @@ func Create(config Config, membership *ringpb.Membership, retention time.Duratio
 // Open loads the store that Create or Store.WriteCheckpoint wrote.
 func Open(config Config) (*Store, error) {
 	pacingContext, stopPacing := context.WithCancel(context.Background())
-	pacedConfig := config
-	pacedConfig.FS = pacedfs.New(pacingContext, config.FS, writtenBytesPerSecond)
+	pacedConfig, manifests := config, &manifestFS{FS: config.FS, config: config}
+	pacedConfig.FS = pacedfs.New(pacingContext, manifests, writtenBytesPerSecond)
 	database, health, err := openDatabase(pacedConfig, true)
 	if err != nil {
 		stopPacing()
@@ -140,6 +141,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, markDamage(err)), s.Close())
 	}
+	manifests.isActive.Store(config.OnFailure != nil)
 	s.writtenIndex.Store(s.metadata.CommitIndex)
 	s.durableIndex.Store(s.metadata.LogIndex)
 	s.membership.Store(s.metadata.Membership)

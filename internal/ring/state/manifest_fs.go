@@ -1,0 +1,62 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const fullDiskRetryInterval = 500 * time.Millisecond
+
+// manifestFS repeats the writes of Pebble's manifest while the disk is full, because Pebble ends the process if one fails.
+// Store.Close waits for space meanwhile.
+type manifestFS struct {
+	vfs.FS
+	config Config
+	// isActive is set once the database is open, if Config.OnFailure can report the wait.
+	isActive atomic.Bool
+}
+
+func (m *manifestFS) Unwrap() vfs.FS { return m.FS }
+
+func (m *manifestFS) retryWhileFull(operation func() error) error {
+	for {
+		err := operation()
+		if !errors.Is(err, syscall.ENOSPC) || !m.isActive.Load() {
+			return err
+		}
+		m.config.OnFailure(fmt.Errorf("write the manifest of the state: %w", err))
+		time.Sleep(fullDiskRetryInterval)
+	}
+}
+
+func (m *manifestFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	name := m.PathBase(path)
+	if path != m.PathJoin(m.config.Directory, name) || !strings.HasPrefix(name, "MANIFEST") && !strings.HasPrefix(name, "marker.manifest") {
+		return m.FS.Create(path, category)
+	}
+	if err := m.retryWhileFull(func() error { file, err = m.FS.Create(path, category); return err }); err != nil {
+		return nil, err
+	}
+	return manifestFile{file, m}, nil
+}
+
+// manifestFile repeats no sync, because the pages of a failed one may never be written.
+type manifestFile struct {
+	vfs.File
+	fileSystem *manifestFS
+}
+
+func (f manifestFile) Write(data []byte) (writtenSize int, err error) {
+	err = f.fileSystem.retryWhileFull(func() error {
+		size, err := f.File.Write(data[writtenSize:])
+		writtenSize += size
+		return err
+	})
+	return writtenSize, err
+}
