@@ -82,27 +82,28 @@ func (s *batchSender) reportProblem(relativePath string, err error) error {
 	return nil
 }
 
-// sendBatch sends entries, and then the content of those that the peer needs.
+// sendBatch sends entries, and then the content of those that the peer needs. It starts again if the peer restarts.
 func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (*openBatch, error) {
 	request := &localapipb.OpenBatchRequest{Path: []byte(s.path), IsAtomic: s.isAtomic, Overwrites: s.recorder.options.Overwrite, BaseWhen: []byte(s.baseWhen),
 		Umask: readUmask()}
 	for _, entry := range entries {
-		if request.Entries = append(request.Entries, entry.TransferEntry); entry.HasDroppedXattrs {
-			s.recorder.addResult(TransferResult{DroppedXattrCount: 1})
+		request.Entries = append(request.Entries, entry.TransferEntry)
+	}
+	for reopenCount := 0; ; reopenCount++ {
+		var response localapipb.OpenBatchResponse
+		opened, err := s.client.openHandle(ctx, localapipb.OpenBatchMethod, request, &response)
+		if err != nil {
+			return nil, err
+		}
+		batch := &openBatch{s, opened, entries}
+		batch.recordResult(response.Result)
+		if err = batch.sendFiles(ctx, response.NeededIndexes); err == nil {
+			return batch, nil
+		}
+		if batch.close(ctx); !isHandleLost(err) || reopenCount == maxReopenCount {
+			return nil, err
 		}
 	}
-	var response localapipb.OpenBatchResponse
-	opened, err := s.client.openHandle(ctx, localapipb.OpenBatchMethod, request, &response)
-	if err != nil {
-		return nil, err
-	}
-	batch := &openBatch{s, opened, entries}
-	batch.recordResult(response.Result)
-	if err := batch.sendFiles(ctx, response.NeededIndexes); err != nil {
-		batch.close(ctx)
-		return nil, err
-	}
-	return batch, nil
 }
 
 // checkSource fails if the local tree has changed since its scan began.
@@ -115,8 +116,26 @@ func (b *openBatch) checkSource() error {
 	return nil
 }
 
+// commit sends the batch again if a restart of the peer has dropped it.
 func (b *openBatch) commit(ctx context.Context) error {
+	for reopenCount := 0; ; reopenCount++ {
+		err := b.commitOnce(ctx)
+		if !isHandleLost(err) || reopenCount == maxReopenCount {
+			return err
+		}
+		if b, err = b.sendBatch(ctx, b.entries); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *openBatch) commitOnce(ctx context.Context) error {
 	defer b.close(ctx)
+	if b.isAtomic {
+		if err := b.checkSource(); err != nil {
+			return err
+		}
+	}
 	var result localapipb.BatchResult
 	request := &localapipb.CommitBatchRequest{Handle: b.number, OpenDirectories: b.openDirectories}
 	if err := b.call(ctx, localapipb.CommitBatchMethod, request, &result, false); err != nil {
@@ -128,6 +147,9 @@ func (b *openBatch) commit(ctx context.Context) error {
 	for _, entry := range b.entries {
 		if entry.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 			hasFiles[path.Dir(entry.Path)] = true
+		}
+		if entry.HasDroppedXattrs {
+			b.recorder.addResult(TransferResult{DroppedXattrCount: 1})
 		}
 	}
 	for index, entry := range b.entries {

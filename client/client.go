@@ -147,13 +147,32 @@ type handle struct {
 	client *Client
 }
 
-// openHandle sends a request that changes nothing in the tree and whose response names a handle.
+// openHandle sends a request that changes nothing in the tree and whose response names a handle. After an error the
+// caller must not read response.
 func (c *Client) openHandle(ctx context.Context, method *rpc.Method, request rpc.Message, response interface {
 	rpc.Message
 	GetHandle() uint64
 }) (*handle, error) {
-	if err := c.callRead(ctx, method, request, response); err != nil {
-		return nil, err
+	// A canceled request would drop the reply, and leave its handle open until the connection ends.
+	if ctx.Err() != nil {
+		return nil, errkind.NewContextError(ctx, "send the request")
+	}
+	result := make(chan error)
+	go func() {
+		err := c.callRead(context.WithoutCancel(ctx), method, request, response)
+		select {
+		case result <- err:
+		case <-ctx.Done():
+			(&handle{number: response.GetHandle(), client: c}).close(ctx)
+		}
+	}()
+	select {
+	case err := <-result:
+		if err != nil {
+			return nil, err
+		}
+	case <-ctx.Done():
+		return nil, errkind.NewContextError(ctx, "wait for the peer")
 	}
 	return &handle{number: response.GetHandle(), client: c}, nil
 }
@@ -174,4 +193,13 @@ func (h *handle) close(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	_ = h.client.callOnce(ctx, localapipb.CloseMethod, &localapipb.CloseRequest{Handle: h.number}, &localapipb.Empty{})
+}
+
+// maxReopenCount bounds how often an operation without progress starts again on a new handle.
+const maxReopenCount = 3
+
+// isHandleLost reports whether a request has had no effect because the connection of its handle has ended.
+func isHandleLost(err error) bool {
+	return errors.Is(err, rpc.ErrTransport) && errors.Is(err, errkind.Unavailable) && !errors.Is(err, context.DeadlineExceeded) ||
+		localapipb.IsClosedHandleError(err)
 }

@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -27,10 +30,24 @@ type Conflict struct {
 
 // ListConflicts returns the calling user's conflicts from every workstation, newest first. Root gets everyone's.
 func (c *Client) ListConflicts(ctx context.Context) ([]Conflict, error) {
+	return c.ListConflictsBelow(ctx, "/")
+}
+
+// ListConflictsBelow is ListConflicts for those at or below treePath, as typed or with its symlinks resolved.
+func (c *Client) ListConflictsBelow(ctx context.Context, treePath string) ([]Conflict, error) {
 	var response localapipb.ConflictList
-	if err := c.callRead(ctx, localapipb.ListConflictsMethod, &localapipb.Empty{}, &response); err != nil {
+	directory := strings.TrimSuffix(path.Clean("/"+treePath), "/")
+	request := &localapipb.Target{}
+	if directory != "" {
+		request.Path = []byte(treePath)
+	}
+	if err := c.callRead(ctx, localapipb.ListConflictsMethod, request, &response); err != nil {
 		return nil, err
 	}
+	response.Conflicts = slices.DeleteFunc(response.Conflicts, func(conflict *localapipb.Conflict) bool {
+		isBelow := len(response.CanonicalPath) > 0 && strings.HasPrefix(string(conflict.CanonicalPath)+"/", strings.TrimSuffix(string(response.CanonicalPath), "/")+"/")
+		return !isBelow && !strings.HasPrefix(path.Clean("/"+string(conflict.Path))+"/", directory+"/")
+	})
 	conflicts := make([]Conflict, len(response.Conflicts))
 	for index, message := range response.Conflicts {
 		conflicts[index] = Conflict{

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
@@ -14,32 +18,72 @@ import (
 // eventStream is an operation in the peer that may take longer than one request.
 type eventStream struct {
 	*handle
-	message    *localapipb.Stream
-	isReadOnly bool
+	method  *rpc.Method
+	request *localapipb.StreamRequest
+	message *localapipb.Stream
 }
 
 func (c *Client) openStream(ctx context.Context, method *rpc.Method, request *localapipb.StreamRequest) (eventStream, error) {
 	request.StepTimeoutNanoseconds = int64(c.timeout)
 	message := &localapipb.Stream{}
 	opened, err := c.openHandle(ctx, method, request, message)
-	return eventStream{opened, message, method != localapipb.OpenRestoreMethod}, err
+	return eventStream{opened, method, request, message}, err
 }
 
+// readEvents continues a stream that changes nothing through a restart of the peer: it opens the same trees again, and skips
+// the events that it has visited.
 func (s eventStream) readEvents(ctx context.Context, visit func(*localapipb.StreamEvent) error) error {
-	for {
+	isReadOnly := s.method != localapipb.OpenRestoreMethod
+	var last *localapipb.StreamEvent
+	for visitedCount, position, reopenCount := 0, 0, 0; ; {
 		var page localapipb.StreamPage
-		if err := s.call(ctx, localapipb.ReadStreamMethod, s.message, &page, s.isReadOnly); err != nil {
+		err := s.call(ctx, localapipb.ReadStreamMethod, s.message, &page, isReadOnly)
+		if isHandleLost(err) && isReadOnly && ctx.Err() == nil && reopenCount < maxReopenCount {
+			if s, err = s.reopen(ctx); err != nil {
+				return err
+			}
+			position, reopenCount = 0, reopenCount+1
+			continue
+		} else if err != nil {
 			return err
 		}
 		for _, event := range page.Events {
+			if position++; position == visitedCount && !proto.Equal(event, last) {
+				return errStreamChanged
+			} else if position <= visitedCount {
+				continue
+			}
 			if err := visit(event); err != nil {
 				return err
 			}
+			visitedCount, last, reopenCount = position, event, 0
 		}
-		if page.IsLast {
+		if page.IsLast && position < visitedCount {
+			return errStreamChanged
+		} else if page.IsLast {
 			return nil
 		}
 	}
+}
+
+var errStreamChanged = errkind.Unavailable.Errorf("the peer restarted, and a purge or a change of permissions has altered the result since")
+
+// reopen returns a stream at the same commit indexes, whose handle replaces that of s.
+func (s eventStream) reopen(ctx context.Context) (eventStream, error) {
+	request := proto.CloneOf(s.request)
+	if treePath := string(request.Target.Path); strings.HasPrefix(path.Clean("/"+treePath), "/.pumalo/at/") {
+		_, rest, _ := strings.Cut(strings.SplitN(strings.TrimLeft(treePath, "/"), "/", 3)[2], "/")
+		request.Target.Path = []byte("/" + rest)
+	}
+	if request.Target.When = fmt.Append(nil, "@", s.message.TargetIndex); len(request.FromWhen) > 0 {
+		request.FromWhen = fmt.Append(nil, "@", s.message.FromIndex)
+	}
+	s.close(ctx)
+	reopened, err := s.client.openStream(ctx, s.method, request)
+	if err == nil {
+		s.number, s.message = reopened.number, reopened.message
+	}
+	return s, err
 }
 
 var errIterationStopped = errors.New("the iteration was stopped")

@@ -44,10 +44,6 @@ func (c *Client) Publish(ctx context.Context, localDirectory, path string, optio
 		if err != nil {
 			return err
 		}
-		if err := batch.checkSource(); err != nil {
-			batch.close(ctx)
-			return err
-		}
 		return batch.commit(ctx)
 	}))
 }

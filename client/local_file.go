@@ -47,7 +47,7 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 		}
 	}
 	extents := []*localapipb.Extent{whole}
-	if f.pin.number != 0 {
+	if f.pin.Load() != nil {
 		var response localapipb.OpenResponse
 		pin, err := f.client.openHandle(f.ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: &localapipb.Target{Version: f.info.VersionID[:]}, NeedsExtents: true}, &response)
 		if err != nil {

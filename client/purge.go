@@ -13,10 +13,15 @@ import (
 type PurgeOptions struct {
 	// AcceptDataLoss allows the removal of versions that were current in the last 24 hours.
 	AcceptDataLoss bool
+	// ConfirmedIndex, if not zero, is the CommitIndex of the plan that was confirmed. The purge fails with ErrStale rather
+	// than remove more than that plan and the files that were created at the path since.
+	ConfirmedIndex CommitIndex
 }
 
 // PurgePlan says what a purge removes. Each list of paths has at most about 1,000.
 type PurgePlan struct {
+	// CommitIndex is the tree that the plan describes.
+	CommitIndex CommitIndex
 	// Paths are the present and former names of the files, and the top directory.
 	Paths []string
 	// KeptPaths are the last names in the directory of what stays, because it has or had one of OutsidePaths.
@@ -66,7 +71,7 @@ func (c *Client) PlanPurge(ctx context.Context, path string) (PurgePlan, error) 
 // repeated. Only root and the peer's own user may call it.
 func (c *Client) Purge(ctx context.Context, path string, options PurgeOptions) (PurgeResult, error) {
 	var report purgepb.Report
-	request := &localapipb.PurgeRequest{Path: []byte(path), AcceptsDataLoss: options.AcceptDataLoss}
+	request := &localapipb.PurgeRequest{Path: []byte(path), AcceptsDataLoss: options.AcceptDataLoss, ConfirmedIndex: uint64(options.ConfirmedIndex)}
 	if err := classifyCallError(ctx, c.callOnce(ctx, localapipb.PurgeMethod, request, &report), false); err != nil {
 		return PurgeResult{}, err
 	}
@@ -83,7 +88,8 @@ func (c *Client) Purge(ctx context.Context, path string, options PurgeOptions) (
 func decodePurgePlan(report *purgepb.Report) PurgePlan {
 	decodePath := func(path []byte) string { return string(path) }
 	return PurgePlan{
-		Paths: sliceutil.Map(report.Paths, decodePath), KeptPaths: sliceutil.Map(report.KeptPaths, decodePath), Snapshots: report.Snapshots,
+		CommitIndex: CommitIndex(report.CommitIndex),
+		Paths:       sliceutil.Map(report.Paths, decodePath), KeptPaths: sliceutil.Map(report.KeptPaths, decodePath), Snapshots: report.Snapshots,
 		OutsidePaths: sliceutil.Map(report.OutsidePaths, decodePath), RelatedPaths: sliceutil.Map(report.RelatedPaths, decodePath),
 		FileCount: report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
 		ConflictCount: report.ConflictCount, RecentVersionCount: report.RecentVersionCount, ByteCount: report.ByteCount,

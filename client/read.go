@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,8 @@ const (
 	pipelineDepth = 16
 	// maxInlineSize is the largest file that comes back whole with Open, and so takes one round trip.
 	maxInlineSize = 256 << 10
+	// pinCheckInterval is how often an open file asks whether its peer still retains it.
+	pinCheckInterval = 2 * time.Second
 )
 
 // Stat describes the version that path names. It follows a symbolic link unless NoFollow is given.
@@ -60,8 +63,8 @@ type File struct {
 	client     *Client
 	info       *FileInfo
 	inlineData []byte
-	pin        *handle
-	base       *localapipb.FetchBase // nil for a version that was found by its ID
+	pin        atomic.Pointer[handle] // nil if the file came back whole
+	base       *localapipb.FetchBase  // nil for a version that was found by its ID
 	isClosed   atomic.Bool
 }
 
@@ -85,7 +88,11 @@ func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*Fi
 	if err != nil {
 		return nil, err
 	}
-	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), inlineData: response.Data, pin: pin, base: response.Base}
+	file := &File{ctx: ctx, client: c, info: decodeFileInfo(response.Info), inlineData: response.Data, base: response.Base}
+	if pin.number != 0 {
+		file.pin.Store(pin)
+		time.AfterFunc(pinCheckInterval, file.renewPin)
+	}
 	file.SectionReader = io.NewSectionReader(file, 0, file.info.Size)
 	return file, nil
 }
@@ -115,8 +122,29 @@ func (f *File) Close() error {
 	if f.isClosed.Swap(true) {
 		return fs.ErrClosed
 	}
-	f.pin.close(f.ctx)
+	if pin := f.pin.Swap(nil); pin != nil {
+		pin.close(f.ctx)
+	}
 	return nil
+}
+
+// renewPin opens the version again if a restart of the peer has ended its handle. It repeats until the file is closed.
+func (f *File) renewPin() {
+	pin := f.pin.Load()
+	if pin == nil || f.ctx.Err() != nil || f.client.isClosed.Load() {
+		return
+	}
+	defer time.AfterFunc(pinCheckInterval, f.renewPin)
+	var status localapipb.ReadResponse
+	request := &localapipb.ReadRequest{Version: f.info.VersionID[:], Handle: pin.number}
+	if f.client.callRead(f.ctx, localapipb.ReadMethod, request, &status) != nil || !status.IsHandleClosed {
+		return
+	}
+	target := &localapipb.Target{Version: f.info.VersionID[:]}
+	renewed, err := f.client.openHandle(f.ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: target}, &localapipb.OpenResponse{})
+	if err == nil && !f.pin.CompareAndSwap(pin, renewed) {
+		renewed.close(f.ctx)
+	}
 }
 
 // ReadAt implements io.ReaderAt. It fetches the chunks of a large buffer in parallel.
@@ -191,8 +219,8 @@ func (f *File) streamRange(offset, length int64, consume func([]byte) error) err
 func (f *File) readChunk(ctx context.Context, offset, end int64, turn <-chan struct{}, consume func([]byte) error) error {
 	var response localapipb.ReadResponse
 	request := &localapipb.ReadRequest{Version: f.info.VersionID[:], Offset: offset, Length: uint32(end - offset)}
-	if f.pin != nil {
-		request.Handle = f.pin.number
+	if pin := f.pin.Load(); pin != nil {
+		request.Handle = pin.number
 	}
 	if err := f.client.callRead(ctx, localapipb.ReadMethod, request, &response); err != nil {
 		return err

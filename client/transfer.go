@@ -43,6 +43,7 @@ type transferRecorder struct {
 	mu        sync.Mutex
 	result    TransferResult
 	firstSkip error
+	isSkipped map[string]bool // A batch that is sent again repeats its refusals.
 }
 
 func (r *transferRecorder) addResult(part TransferResult) {
@@ -61,6 +62,12 @@ func (r *transferRecorder) addResult(part TransferResult) {
 func (r *transferRecorder) addSkip(relativePath string, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.isSkipped[relativePath] {
+		return
+	} else if r.isSkipped == nil {
+		r.isSkipped = map[string]bool{}
+	}
+	r.isSkipped[relativePath] = true
 	if r.result.SkippedCount++; r.firstSkip == nil {
 		r.firstSkip = addPath(err, relativePath)
 	}

@@ -3,13 +3,11 @@ package main
 import (
 	"cmp"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pumalo/pumalo/client"
-	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 func init() { registerCommand(groupHistory, newConflictsCommand) }
@@ -61,15 +59,13 @@ The bytes are kept for the retention period. Those that were never saved are rea
 		if err != nil {
 			return err
 		}
-		conflicts, err := peer.ListConflicts(command.Context())
+		conflicts, err := peer.ListConflictsBelow(command.Context(), treePath)
 		if err != nil {
 			return err
 		}
 		result := []conflictJSON{}
 		for _, conflict := range conflicts {
-			if treePath == "/" || strings.HasPrefix(mounttable.RemoveRedundantComponents(conflict.Path)+"/", treePath+"/") {
-				result = append(result, newConflictJSON(conflict))
-			}
+			result = append(result, newConflictJSON(conflict))
 		}
 		return env.printResult(result, func(output io.Writer) { printConflicts(output, result) })
 	}

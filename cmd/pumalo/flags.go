@@ -42,8 +42,10 @@ func (f *whenFlag) Set(text string) error {
 	if text == "" {
 		return errkind.Invalid.Errorf("WHEN is empty")
 	}
-	text, err := history.AddTimeZone(text, time.Now())
-	*f = whenFlag(text)
+	zoned, err := history.AddTimeZone(text, time.Now())
+	if *f = whenFlag(zoned); err == nil && errUnknownTimeZone != nil && history.DependsOnTimeZone(text) {
+		return errUnknownTimeZone
+	}
 	return err
 }
 

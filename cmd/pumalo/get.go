@@ -95,8 +95,17 @@ func runGet(ctx context.Context, env *environment, options getOptions) error {
 		if _, isTerminal := getTerminalWidth(env.stdout); isTerminal {
 			status.stop()
 		}
-		_, err := file.WriteTo(io.MultiWriter(env.stdout, status))
-		return err
+		result := make(chan error, 1)
+		go func() { // A write to a full pipe does not end with ctx.
+			_, err := file.WriteTo(io.MultiWriter(env.stdout, status))
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	if info, err := os.Stat(options.localPath); err == nil && info.IsDir() {
 		options.localPath = strings.TrimSuffix(options.localPath, "/") + "/" + filepath.Base(treePath) // filepath.Join would drop a symlink before ".."

@@ -128,5 +128,8 @@ func escapeText(text, allowed string) string {
 // formatSize returns a byte count such as "1.5 GiB".
 func formatSize(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
-// formatTime returns timestamp in the local time zone, in a form that WHEN accepts.
-func formatTime(timestamp time.Time) string { return timestamp.Local().Format(time.DateTime) }
+// formatTime returns timestamp in the local time zone, in a form that WHEN accepts. It rounds up, so that the tree at the
+// printed time has what happened at timestamp.
+func formatTime(timestamp time.Time) string {
+	return timestamp.Add(time.Second - 1).Local().Format(time.DateTime)
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -110,10 +111,12 @@ func runPurge(ctx context.Context, env *environment, argument string, flags purg
 	if !flags.isConfirmed && !askConfirmation(ctx, env, "This cannot be undone. Type yes to purge: ") {
 		return addHint(errkind.Canceled.Errorf("nothing was removed: the purge was not confirmed"), "In a script, add --yes.")
 	}
-	status = env.startProgress("Erasing")
+	status, flags.ConfirmedIndex = env.startProgress("Erasing"), plan.CommitIndex
 	result, err := peer.Purge(ctx, treePath, flags.PurgeOptions)
 	if status.stop(); errkind.Of(err) == errkind.OutcomeUnknown {
 		return addHint(err, "Repeat the purge to finish it. `pumalo gc --last` shows why a collection failed.")
+	} else if errors.Is(err, client.ErrStale) {
+		return addHint(err, "Repeat the purge to see what it would remove now.")
 	} else if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func runRemove(ctx context.Context, env *environment, arguments []string, option
 	status := env.startProgress("rm")
 	defer status.stop()
 	for index, treePath := range treePaths {
-		if options.isRecursive {
+		if treePath = keepTrailingSlash(arguments[index], treePath); options.isRecursive {
 			err = peer.RemoveAll(ctx, treePath, status.addFiles)
 		} else {
 			err = peer.Remove(ctx, treePath)

@@ -24,7 +24,8 @@ type application struct {
 	// keptIdentities are the existing files that now hold an entry. Only their owner gives them its modification time.
 	keptIdentities map[id.Identity]bool
 	// leftOutPaths has the files that were refused, below the batch's path.
-	leftOutPaths map[string]bool
+	leftOutPaths    map[string]bool
+	hasLeftOutEntry map[id.Identity]bool
 	// linkedSources is that of the batch, with this attempt's files.
 	linkedSources map[id.Identity]id.Identity
 	// directoryEdits set attributes after the last entry, because adding an entry changes the directory's
@@ -64,7 +65,7 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 			}
 		}
 		if !isApplied {
-			a.leftOutPaths[path.Join(names[1:]...)] = true
+			a.leftOutPaths[path.Join(names[1:]...)], a.hasLeftOutEntry[parents[entry.Depth].Identity] = true, true
 		}
 		if entry.IsIncomplete {
 			a.result.OpenDirectories = append(a.result.OpenDirectories, node.Identity)

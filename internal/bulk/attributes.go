@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// incompleteXattrName marks a directory that a batch created and a later one must finish, so that a resumed
-	// transfer tells it from a directory that existed before. No user can see or set an attribute with this prefix.
-	incompleteXattrName = "pumalo.incomplete"
-
 	ownerAccess           = 0o700
 	groupRead, othersRead = 0o040, 0o004
 	setIDBits             = syscall.S_ISUID | syscall.S_ISGID
@@ -118,16 +114,19 @@ func (a *application) isUnchanged(ctx context.Context, parent tree.Node, templat
 // planDirectoryEdit returns the function that sets the attributes of directory, or nil if they stay.
 func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, directory tree.Node, isNew bool) func(*version.Root) {
 	template, isIncomplete := entry.Template, entry.IsIncomplete
-	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == incompleteXattrName })
+	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == namespace.IncompleteXattrName })
 	switch {
 	case !a.Credentials.IsOwnerOrRoot(directory.Root), wasIncomplete && isIncomplete:
-	case isNew && isIncomplete:
-		return func(root *version.Root) {
-			root.Xattrs = sortXattrs(append(slices.Clip(root.Xattrs), version.Xattr{Name: incompleteXattrName}))
-		}
 	case isNew || wasIncomplete:
 		return func(root *version.Root) {
-			root.Xattrs = selectXattrs(root, func(name string) bool { return name != incompleteXattrName })
+			// A repeated import must be able to add what this one leaves out.
+			if isIncomplete || a.hasLeftOutEntry[directory.Identity] && template.Mode&ownerAccess != ownerAccess {
+				if isNew {
+					root.Xattrs = sortXattrs(append(slices.Clip(root.Xattrs), version.Xattr{Name: namespace.IncompleteXattrName}))
+				}
+				return
+			}
+			root.Xattrs = selectXattrs(root, func(name string) bool { return name != namespace.IncompleteXattrName })
 			a.setFileAttributes(root, parent, template)
 		}
 	case !isIncomplete && !template.Identity.IsZero() && !a.hasPermissions(directory.Root, parent, template):

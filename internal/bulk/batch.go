@@ -181,7 +181,8 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 			return err
 		}
 		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, leftOutPaths: map[string]bool{},
-			linkedSources: map[id.Identity]id.Identity{}, result: Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}}}
+			hasLeftOutEntry: map[id.Identity]bool{},
+			linkedSources:   map[id.Identity]id.Identity{}, result: Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}}}
 		maps.Copy(attempt.linkedSources, b.linkedSources)
 		return attempt.applyEntries(ctx, target)
 	})

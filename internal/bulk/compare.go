@@ -214,7 +214,7 @@ func checkKinds(existing tree.Node, template *version.Root) error {
 }
 
 func checkTemplate(template *version.Root) error {
-	xattrBytes := len(incompleteXattrName)
+	xattrBytes := len(namespace.IncompleteXattrName)
 	for _, xattr := range template.Xattrs {
 		xattrBytes += len(xattr.Name) + len(xattr.Value)
 	}

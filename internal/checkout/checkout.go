@@ -17,6 +17,8 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/policy/policypb"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // Every peer that saves keeps all checkouts in memory.
@@ -109,6 +111,39 @@ func (r *Registry) CheckOut(ctx context.Context, credentials *namespace.Credenti
 	return checkouts, r.namespace.Policy.DescribeRefusal(ctx, credentials, err)
 }
 
+// checkSubdirectories fails if one of paths has a directory below it that the user cannot enter. The checkout would block its owner.
+func (r *Registry) checkSubdirectories(ctx context.Context, credentials *namespace.Credentials, paths []string) error {
+	if credentials.IsRoot() {
+		return nil
+	}
+	snapshot, err := r.namespace.Tree.Pin(ctx)
+	var checkDirectory func(tree.Node) error
+	checkDirectory = func(directory tree.Node) error {
+		if !credentials.IsOwnerOrRoot(directory.Root) && credentials.CheckAccess(directory.Root, namespace.AccessExecute) != nil {
+			return errkind.AccessDenied.Errorf("permission denied: it contains another user's private directory; check out the other paths in it")
+		}
+		return snapshot.VisitEntries(ctx, directory, func(entry version.Entry) error {
+			if entry.Kind != version.KindDirectory {
+				return nil
+			}
+			child, err := snapshot.Load(ctx, entry.Identity)
+			if err != nil || !child.IsDirectory() {
+				return err
+			}
+			return checkDirectory(child)
+		})
+	}
+	for index := 0; err == nil && index < len(paths); index++ {
+		var location namespace.Location
+		if location, err = r.namespace.ResolveAt(ctx, snapshot, credentials, paths[index], true); location.Node.IsDirectory() {
+			if err = checkDirectory(location.Node); err != nil {
+				err = fmt.Errorf("%q: %w", paths[index], err)
+			}
+		}
+	}
+	return err
+}
+
 // reservePaths scans the paths before its commit, so that a refusal takes no file from its holder even briefly. It scans them
 // again afterwards, when no other user can change a name there, for the links, checkouts and removals that came in between.
 func (r *Registry) reservePaths(ctx context.Context, credentials *namespace.Credentials, paths []string, message string,
@@ -117,6 +152,9 @@ func (r *Registry) reservePaths(ctx context.Context, credentials *namespace.Cred
 	previous, err := enforcer.Refresh(ctx)
 	if err == nil {
 		err = checkOverlaps(previous, uid, paths)
+	}
+	if err == nil {
+		err = r.checkSubdirectories(ctx, credentials, paths)
 	}
 	if err != nil {
 		return nil, err

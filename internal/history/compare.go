@@ -40,6 +40,9 @@ func (p *Pair) CanReadTo(credentials *namespace.Credentials) bool {
 	return p.grants[1]&namespace.AccessRead != 0 && credentials.CheckAccess(p.To.Root, namespace.AccessRead) == nil
 }
 
+// IsReadableToday reports whether today's permissions let the caller read From, which is side 0, or To.
+func (p *Pair) IsReadableToday(side int) bool { return p.grants[side]&namespace.AccessRead != 0 }
+
 // IsDirectory reports whether the sides that exist are directories.
 func (p *Pair) IsDirectory() bool { return p.From.IsDirectory() || p.To.IsDirectory() }
 

@@ -66,6 +66,8 @@ type binding struct {
 	identity id.Identity
 	parent   id.Identity
 	since    pointer.Pointer
+	// isCutOff is set if the name of a directory on the path was unused.
+	isCutOff bool
 }
 
 // nameCursor holds the bindings of one name in one directory that have been read and not yet passed, newest first.
@@ -106,6 +108,7 @@ func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (b
 		} else if !component.directory.IsZero() && found.identity != component.directory {
 			w.hasDiverged = true
 		}
+		current.isCutOff = current.isCutOff || current.identity.IsZero() && found.since.Index != 0 && position < len(w.cursors)-1
 	}
 	return current, err
 }
@@ -113,11 +116,16 @@ func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (b
 // enterDirectory moves current to a directory that no name leads to, if the caller could search all of its
 // ancestors at index. The binding then lasts no longer than their versions do.
 func (w *logWalker) enterDirectory(ctx context.Context, current *binding, directory id.Identity, index id.CommitIndex) error {
+	isOwner := false
 	for identity := directory; !identity.IsZero() && directory != id.RootIdentity; {
 		nodes, err := w.readVersions(ctx, identity, index, 0, 1)
+		if err == nil && isOwner && (len(nodes) == 0 || nodes[0].IsPurged()) { // The permissions of a purged ancestor are unknown.
+			break
+		}
 		if err != nil || len(nodes) == 0 {
 			return err
 		}
+		isOwner = isOwner || identity == directory && nodes[0].Exists() && w.Credentials.IsOwnerOrRoot(nodes[0].Root)
 		if nodes[0].Pointer.Index > current.since.Index {
 			current.since = nodes[0].Pointer
 		}
@@ -209,11 +217,12 @@ func (h *History) readVersions(ctx context.Context, identity id.Identity, newest
 
 // visitBinding visits the versions that were committed during a binding, up to index.
 func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.CommitIndex) error {
+	isLastOfIdentity := current.identity != w.previous.identity && w.previous.since.Index != 0
 	if current.identity != w.previous.identity {
 		if w.previous.identity.IsZero() {
 			w.removalIndex = w.previous.since.Index
-		} else if !current.parent.IsZero() && current.parent != w.previous.parent {
-			// The pending version came to the path when its directory took the place of another.
+		} else if (!current.parent.IsZero() || current.isCutOff) && current.parent != w.previous.parent {
+			// The pending version came to the path when its directory got its name.
 			w.pending.Pointer.Index, w.pending.Pointer.UnixNano = w.previous.since.Index, w.previous.since.UnixNano
 		}
 		if err := w.flushPending(ctx); err != nil {
@@ -227,6 +236,13 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 		var nodes []tree.Node
 		err := w.runStep(ctx, func(ctx context.Context) (err error) {
 			nodes, err = w.readVersions(ctx, current.identity, index, current.since.Index, historyPageSize)
+			if err == nil && isLastOfIdentity && len(nodes) > 0 && nodes[0].Pointer.Index > current.since.Index {
+				var isRetained bool
+				if isRetained, err = w.hasRetainedIndex(ctx, nodes[0].Pointer.Index, index); !isRetained {
+					nodes[0].Root = nil // The ring has forgotten when the binding ended, and this version is from after that.
+				}
+			}
+			isLastOfIdentity = false
 			return err
 		})
 		for position := 0; err == nil && position < len(nodes); position++ {

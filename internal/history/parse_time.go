@@ -15,7 +15,7 @@ const (
 	day = 24 * time.Hour
 
 	// zoneSyntax matches a UTC offset, or the abbreviation of a time zone.
-	zoneSyntax = `z|utc|[a-z]{2,4}t|msk|wib|[+-]\d\d(?::?\d\d)?`
+	zoneSyntax = `z|utc|[a-z]{2,4}t|msk|wib|wita|[+-]\d\d(?::?\d\d)?`
 )
 
 var (
@@ -24,7 +24,9 @@ var (
 	// timePattern captures a date, a time of day, and a UTC offset or else a zone's abbreviation, each of which is optional.
 	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
 		`(?:(?:^|[t _-]| at |, )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))` +
-		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: [a-z]+)?| (` + zoneSyntax + `))?)?$`)
+		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: (?:` + zoneSyntax + `))?| (` + zoneSyntax + `))?)?$`)
+	// dateWordPattern matches the last words that look like the abbreviation of a zone.
+	dateWordPattern  = regexp.MustCompile(` (sat|last|next|past|oct|sept|night)$`)
 	meridiemReplacer = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
 
 	bareNumberPattern    = regexp.MustCompile(`^\d+$`)
@@ -57,7 +59,18 @@ func AddTimeZone(when string, now time.Time) (string, error) {
 	if errors.Is(err, errNotTime) {
 		return when, nil
 	}
+	if _, offset := timestamp.Zone(); offset%60 != 0 { // RFC 3339 has no seconds in an offset.
+		timestamp = timestamp.UTC()
+	}
 	return timestamp.Format(time.RFC3339Nano), err
+}
+
+// DependsOnTimeZone reports whether when is a calendar time without a zone of its own.
+func DependsOnTimeZone(when string) bool {
+	now := time.Now()
+	first, err := parseTime(when, now.UTC())
+	second, _ := parseTime(when, now.In(time.FixedZone("", 1)))
+	return err == nil && !first.Equal(second)
 }
 
 // parseTime parses a calendar time, such as "2027-01-08T14:30:00Z", "2027-01-08 14:30", "2:30pm", "yesterday 17:00",
@@ -74,6 +87,8 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, errkind.Invalid.Errorf("a number alone is ambiguous: write @%[1]s for a commit index, or a duration such as %[1]sm", text)
 	case ambiguousDatePattern.MatchString(text):
 		return time.Time{}, errkind.Invalid.Errorf("the order of day and month is ambiguous: write the date as YYYY-MM-DD")
+	case match != nil && match[3] != "" && dateWordPattern.MatchString(text):
+		return time.Time{}, errkind.Invalid.Errorf("write the day before the time of day")
 	case match == nil || text == "" || text == "yesterday":
 		return time.Time{}, errNotTime
 	}

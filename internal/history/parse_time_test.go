@@ -69,6 +69,15 @@ func TestParseTime(t *testing.T) {
 	}
 }
 
+func TestNoWordAfterAZoneIsIgnored(t *testing.T) {
+	for _, text := range []string{"17:00 UTC yesterday", "17:00 +0100 friday", "17:00z sat", "17:00 UTC pm"} {
+		_, err := parseTime(text, time.Now())
+		require.Error(t, err, text)
+	}
+	_, err := parseTime("Fri Jan  8 14:30:00 WITA 2027", time.Now().In(time.FixedZone("WITA", 8*60*60)))
+	require.NoError(t, err)
+}
+
 func TestParseAge(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"90m": 90 * time.Minute, "1.5h": 90 * time.Minute, "1 hour 30 mins ago": 90 * time.Minute, "1d12h": 36 * time.Hour,

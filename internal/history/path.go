@@ -99,6 +99,9 @@ func loadReachableDirectory(ctx context.Context, credentials *namespace.Credenti
 	directory, err := snapshot.Load(ctx, identity)
 	for ancestor := directory; err == nil && ancestor.Exists() && ancestor.Identity != id.RootIdentity; {
 		ancestor, err = snapshot.Load(ctx, ancestor.Root.ParentDirectory)
+		if ancestor.IsPurged() && credentials.IsOwnerOrRoot(directory.Root) { // The permissions of a purged directory are unknown.
+			break
+		}
 		if err != nil || credentials.CheckDirectory(ancestor, namespace.AccessExecute) != nil {
 			return tree.Node{}, err
 		}

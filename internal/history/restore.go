@@ -15,8 +15,12 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// restoreBatchSize is the number of entries up to which a restore is one transaction.
-const restoreBatchSize = 25_000
+const (
+	// restoreBatchSize is the number of changes up to which a restore is one transaction.
+	restoreBatchSize = 25_000
+	// maxRestoreEntries also counts the directories that only lead to changes.
+	maxRestoreEntries = 90_000
+)
 
 // RestoreOptions selects what Restore does.
 type RestoreOptions struct {
@@ -130,6 +134,7 @@ type restoration struct {
 	// linkPaths has the first restored path of each source file with several names.
 	linkPaths         map[id.Identity]string
 	hasUnchangedLinks bool
+	changeCount       int // of the batch
 }
 
 func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
@@ -143,10 +148,14 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	if err := r.clearLostDirectory(ctx, pair); err != nil {
 		return err
 	}
-	if len(r.batch.Entries) >= restoreBatchSize {
+	isChange := !pair.From.IsDirectory() || !pair.To.IsDirectory() || !pair.From.Root.HasSameAttributes(source)
+	if isChange && r.changeCount >= restoreBatchSize || len(r.batch.Entries) >= maxRestoreEntries {
 		if err := r.commitBatch(ctx); err != nil {
 			return err
 		}
+	}
+	if isChange {
+		r.changeCount++
 	}
 	entry := bulk.Entry{Depth: pair.Depth, Name: pair.Name, Template: source}
 	if pair.From.Exists() {
@@ -211,7 +220,7 @@ func (r *restoration) commitBatch(ctx context.Context) error {
 		return err
 	}
 	r.batch.Entries = slices.DeleteFunc(r.batch.Entries, func(entry bulk.Entry) bool { return !entry.IsIncomplete })
-	r.batch.OpenDirectories = result.OpenDirectories
+	r.batch.OpenDirectories, r.changeCount = result.OpenDirectories, 0
 	for depth := range r.openDirectories {
 		r.openDirectories[depth] = depth
 	}

@@ -88,7 +88,7 @@ func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Cre
 	case err != nil:
 		return Snapshot{}, err
 	case ownCount >= maxSnapshotsPerUser:
-		return Snapshot{}, errkind.TooLarge.Errorf("user %q has %d snapshots, which is the limit; delete one first", credentials.User, ownCount)
+		return Snapshot{}, newSnapshotLimitError(credentials)
 	case index == 0:
 		return Snapshot{}, errkind.Invalid.Errorf("the cluster had no commit at that time")
 	}
@@ -100,7 +100,35 @@ func (h *History) CreateSnapshot(ctx context.Context, credentials *namespace.Cre
 	if errors.Is(err, errkind.Stale) {
 		err = errkind.Exists.Errorf("snapshot %q exists already", name)
 	}
+	if err == nil {
+		err = h.undoExcessSnapshot(ctx, credentials, name, commit.Index)
+	}
 	return Snapshot{Name: name, Index: index, CreateTime: commit.Time, UID: credentials.UID, Author: credentials.User}, err
+}
+
+func newSnapshotLimitError(credentials *namespace.Credentials) error {
+	return errkind.TooLarge.Errorf("user %q has %d snapshots, which is the limit; delete one first", credentials.User, maxSnapshotsPerUser)
+}
+
+// undoExcessSnapshot deletes the snapshot of revision again if concurrent ones that committed earlier have reached the limit.
+// If they cannot be listed, the snapshot stands.
+func (h *History) undoExcessSnapshot(ctx context.Context, credentials *namespace.Credentials, name string, revision id.CommitIndex) error {
+	records, _ := h.tree.Ring.ListRecords(ctx, snapshotKeyPrefix, false)
+	if len(records) <= maxSnapshotsPerUser {
+		return nil
+	}
+	earlier := slices.DeleteFunc(records, func(record pointer.Record) bool {
+		existing, _ := decodeSnapshot(record)
+		return existing.UID != credentials.UID || record.Revision >= revision
+	})
+	if len(earlier) < maxSnapshotsPerUser {
+		return nil
+	}
+	_, err := h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + name, ExpectedRevision: revision})
+	if err != nil {
+		return errkind.OutcomeUnknown.Errorf("the snapshot exceeds the limit, and may remain: %w", err)
+	}
+	return newSnapshotLimitError(credentials)
 }
 
 // DeleteSnapshot deletes a snapshot, which only its creator and root may do.

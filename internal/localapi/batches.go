@@ -35,8 +35,9 @@ type stagedBatch struct {
 	// mu is shared by the writes, and excludes them during the commit. It is held across network calls.
 	mu sync.RWMutex
 	bulk.Batch
-	files       map[uint32]*stagedFile // by entry index; nil after a commit
-	editorCount atomic.Int32
+	files         map[uint32]*stagedFile // by entry index; nil after a commit
+	editorCount   atomic.Int32
+	releaseBudget func()
 	// compareIndex is the tree that the entries were compared with, and directoryPaths is as in listDirectoryPaths.
 	compareIndex   id.CommitIndex
 	directoryPaths map[int]string
@@ -54,6 +55,7 @@ type stagedFile struct {
 
 func (b *stagedBatch) release() {
 	b.Upload.Close()
+	b.releaseBudget()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.closeFiles()
@@ -119,6 +121,10 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	if inlineBytes > maxBatchInlineBytes {
 		return nil, errkind.TooLarge.Errorf("the files of at most %d bytes have %d bytes in all; the limit of one transaction is %d",
 			version.MaxInlineSize, inlineBytes, maxBatchInlineBytes)
+	}
+	stagedBytes := inlineBytes + int64(request.SizeVT()+len(request.Entries)*stagedEntryBytes)
+	if batch.releaseBudget, err = s.batchBudget.reserve(caller.UID, stagedBytes); err != nil {
+		return nil, err
 	}
 	batch.Upload = s.Namespace.Tree.NewUpload()
 	response.Handle, err = s.handles.add(caller, batch)

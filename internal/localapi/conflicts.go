@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,7 +16,7 @@ func init() {
 	addMethod(localapipb.SetSaveRulesMethod, (*Server).handleSetSaveRules)
 }
 
-func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, _ *localapipb.Empty) (*localapipb.ConflictList, error) {
+func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, request *localapipb.Target) (*localapipb.ConflictList, error) {
 	saves, err := s.Namespace.ListConflicts(ctx, s.getCredentials(ctx, caller))
 	slices.SortFunc(saves, func(a, b namespace.Conflict) int { return b.Time.Compare(a.Time) })
 	response := &localapipb.ConflictList{}
@@ -26,7 +27,27 @@ func (s *Server) handleListConflicts(ctx context.Context, caller *rpc.Caller, _ 
 			WinnerVersion: save.WinnerVersion[:], WinnerAuthor: []byte(save.Winner.User), WinnerHost: []byte(save.Winner.Host),
 		})
 	}
-	return response, err
+	if err != nil || len(request.Path) == 0 {
+		return response, err
+	}
+	snapshot, err := s.Namespace.Tree.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A path that cannot be resolved is compared as text.
+	credentials := s.getCredentials(ctx, caller)
+	findCanonicalPath := func(path []byte) []byte {
+		canonical, err := s.Namespace.FindCanonicalPath(ctx, snapshot, credentials, string(path), true)
+		if err != nil {
+			return nil
+		}
+		return []byte(canonical)
+	}
+	response.CanonicalPath = findCanonicalPath(request.Path)
+	for _, conflict := range response.Conflicts {
+		conflict.CanonicalPath = findCanonicalPath(conflict.Path)
+	}
+	return response, cmp.Or(ctx.Err(), s.Namespace.CheckPathConditions(ctx, credentials, string(request.Path)))
 }
 
 func (s *Server) handleGetSaveRules(ctx context.Context, _ *rpc.Caller, _ *localapipb.Empty) (*localapipb.SaveRules, error) {

@@ -69,6 +69,11 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if err != nil {
 		return nil, err
 	}
+	if source.Node.Root.Kind == version.KindSymlink && target.Node.Exists() && target.Node.Root.Kind != version.KindSymlink {
+		if followed, _ := s.resolveWritable(ctx, caller, request.OldPath, true); followed.Parent.Identity == target.Parent.Identity && followed.Name == target.Name {
+			return nil, errkind.Invalid.Errorf("the symlink would replace its own target")
+		}
+	}
 	mode := namespace.RenameReplace
 	if request.NoReplace {
 		mode = namespace.RenameNoReplace

@@ -49,7 +49,14 @@ func hideDirectoryActivity(info *localapipb.FileInfo) {
 	}
 }
 
-// hidePastActivity calls hideDirectoryActivity for each of infos whose entry today's permissions do not let the user list.
+// hideVersion clears the version ID of a regular file, which is a hash that confirms a guess of its content.
+func hideVersion(info *localapipb.FileInfo) {
+	if info != nil && fs.FileMode(info.Mode).IsRegular() {
+		info.Version = nil
+	}
+}
+
+// hidePastActivity calls hideDirectoryActivity and hideVersion for each of infos whose entry today's permissions do not let the user read.
 func (s *Server) hidePastActivity(ctx context.Context, credentials *namespace.Credentials, infos []*localapipb.FileInfo,
 	entries []*namespace.PastEntry,
 ) error {
@@ -60,6 +67,7 @@ func (s *Server) hidePastActivity(ctx context.Context, credentials *namespace.Cr
 	for index, access := range accesses {
 		if access.Check(namespace.AccessRead) != nil {
 			hideDirectoryActivity(infos[index])
+			hideVersion(infos[index])
 		}
 	}
 	return err
@@ -77,6 +85,9 @@ func encodeFileInfo(credentials *namespace.Credentials, name string, node tree.N
 	}
 	if root.Kind == version.KindDirectory && credentials.CheckAccess(root, namespace.AccessRead) != nil {
 		hideDirectoryActivity(info)
+	}
+	if !credentials.CanObtainReadAccess(root) && credentials.CheckAccess(root, namespace.AccessWrite) != nil { // A put names the version.
+		hideVersion(info)
 	}
 	if root.Kind == version.KindSymlink {
 		info.SymlinkTarget = []byte(namespace.GetSymlinkTarget(root))

@@ -48,7 +48,10 @@ func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, me
 }
 
 func (s *Server) openStream(caller *rpc.Caller, from, target id.CommitIndex, produce eventProducer) (*localapipb.Stream, error) {
-	handle, err := s.handles.add(caller, newEventStream(produce))
+	handle, err := s.handles.add(caller, newEventStream(func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) (err error) {
+		defer s.recoverPanic(&err)
+		return produce(ctx, sendEvent)
+	}))
 	return &localapipb.Stream{Handle: handle, FromIndex: uint64(from), TargetIndex: uint64(target)}, err
 }
 
@@ -60,6 +63,14 @@ func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message 
 	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		return s.getHistory().Log(ctx, request, index, func(entry history.LogEntry) error {
 			info := encodeFileInfo(request.Credentials, path.Base(request.Path), entry.Node)
+			if !entry.IsDirectory() && !entry.IsLost() {
+				ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
+				defer cancel()
+				err := s.hidePastActivity(ctx, request.Credentials, []*localapipb.FileInfo{info}, []*namespace.PastEntry{namespace.NewPastEntry(nil, "", entry.Node)})
+				if err != nil {
+					return err
+				}
+			}
 			return sendEvent(&localapipb.StreamEvent{Info: info, RemovalIndex: uint64(entry.RemovalIndex)})
 		})
 	})
@@ -107,6 +118,11 @@ func (s *Server) encodeDifference(ctx context.Context, credentials *namespace.Cr
 	}
 	if to != nil {
 		event.Info = encodeFileInfo(credentials, pair.Name, pair.To)
+	}
+	for side, info := range []*localapipb.FileInfo{event.FromInfo, event.Info} {
+		if !pair.IsReadableToday(side) {
+			hideVersion(info)
+		}
 	}
 	if pair.IsUnreadable {
 		hideDirectoryActivity(event.FromInfo)

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/pumalo/pumalo/internal/audit"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/purge"
 	"github.com/pumalo/pumalo/internal/purge/purgepb"
@@ -18,7 +19,8 @@ func init() {
 }
 
 func (s *Server) decodePurgeRequest(ctx context.Context, caller *rpc.Caller, request *localapipb.PurgeRequest) (purge.Request, error) {
-	return purge.Request{Credentials: s.getCredentials(ctx, caller), Path: string(request.Path), AcceptsDataLoss: request.AcceptsDataLoss},
+	return purge.Request{Credentials: s.getCredentials(ctx, caller), Path: string(request.Path), AcceptsDataLoss: request.AcceptsDataLoss,
+			ConfirmedIndex: id.CommitIndex(request.ConfirmedIndex)},
 		cmp.Or(requireAdministrator(caller), s.CheckUpgraded(ctx), checkWritablePath(request.Path))
 }
 

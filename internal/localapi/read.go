@@ -31,7 +31,7 @@ func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *loc
 	}
 	credentials := s.getCredentials(ctx, caller)
 	info := encodeFileInfo(credentials, location.Name, location.Node)
-	if location.Past != nil && location.Node.IsDirectory() {
+	if location.Past != nil {
 		err = s.hidePastActivity(ctx, credentials, []*localapipb.FileInfo{info}, []*namespace.PastEntry{location.Past})
 	}
 	return info, err
@@ -57,16 +57,16 @@ func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *lo
 		return nil, tree.ClassifyBlockError(err)
 	}
 	response := &localapipb.ListResponse{Entries: make([]*localapipb.FileInfo, len(children))}
-	var directories []*localapipb.FileInfo
+	var pastInfos []*localapipb.FileInfo
 	var pastEntries []*namespace.PastEntry
 	for index, child := range children {
 		response.Entries[index] = encodeFileInfo(credentials, child.Name, child.Node)
-		if child.IsDirectory() && len(target.GetWhen()) > 0 {
-			directories = append(directories, response.Entries[index])
+		if len(target.GetWhen()) > 0 {
+			pastInfos = append(pastInfos, response.Entries[index])
 			pastEntries = append(pastEntries, namespace.NewPastEntry(location.Past, child.Name, child.Node))
 		}
 	}
-	if err := s.hidePastActivity(ctx, credentials, directories, pastEntries); err != nil {
+	if err := s.hidePastActivity(ctx, credentials, pastInfos, pastEntries); err != nil {
 		return nil, err
 	}
 	if len(children) == listPageSize {
@@ -122,6 +122,10 @@ func (s *Server) handleRead(ctx context.Context, caller *rpc.Caller, request *lo
 	if request.Offset < 0 || request.Length > localapipb.MaxChunkSize {
 		return nil, errkind.Invalid.Errorf("read of length %d at offset %d: expected an offset of at least 0 and a length of at most %d",
 			request.Length, request.Offset, localapipb.MaxChunkSize)
+	}
+	if request.Length == 0 && request.Handle != 0 {
+		_, err := getResource[pinnedFile](&s.handles, caller, request.Handle)
+		return &localapipb.ReadResponse{IsHandleClosed: err != nil}, nil
 	}
 	credentials := s.getCredentials(ctx, caller)
 	node, err := s.loadVersion(ctx, credentials, request.Version)

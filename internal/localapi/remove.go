@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 func init() { addMethod(localapipb.RemoveMethod, (*Server).handleRemove) }
@@ -23,6 +24,8 @@ func (s *Server) handleRemove(ctx context.Context, caller *rpc.Caller, request *
 	credentials := s.getCredentials(ctx, caller)
 	switch {
 	case err != nil:
+	case !location.Node.IsDirectory() && location.Node.Root.Kind != version.KindSymlink && bytes.HasSuffix(request.Path, []byte("/")):
+		err = errkind.NotDirectory
 	case !location.Node.IsDirectory():
 		_, err = s.Namespace.Unlink(ctx, credentials, getEntry(location))
 	case !request.IsRecursive:

@@ -108,6 +108,9 @@ func (s *Server) loadVersion(ctx context.Context, credentials *namespace.Credent
 	if err != nil {
 		return tree.Node{}, err
 	}
+	if hash.IsZero() { // the result of hideVersion
+		return tree.Node{}, errkind.AccessDenied
+	}
 	root, err := s.Namespace.Tree.Versions.LoadRoot(ctx, id.Version(hash))
 	switch errkind.Of(err) {
 	case errkind.None:

@@ -7,8 +7,10 @@ package localapi
 import (
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -18,7 +20,8 @@ const maxReplyMargin = time.Second
 // Server holds what the handlers share.
 type Server struct {
 	Config
-	handles handleTable
+	handles     handleTable
+	batchBudget batchBudget
 }
 
 var registrations []func(*Server, rpc.Registry)
@@ -30,7 +33,8 @@ func addMethod[Request any, RequestPointer interface {
 	rpc.Message
 }, Response rpc.Message](method *rpc.Method, handle func(*Server, context.Context, *rpc.Caller, RequestPointer) (Response, error)) {
 	registrations = append(registrations, func(server *Server, registry rpc.Registry) {
-		rpc.Handle(registry, method, func(ctx context.Context, caller *rpc.Caller, request RequestPointer) (Response, error) {
+		rpc.Handle(registry, method, func(ctx context.Context, caller *rpc.Caller, request RequestPointer) (response Response, err error) {
+			defer server.recoverPanic(&err)
 			// A handler gives up before its caller does. The caller then learns the cause and whether anything
 			// changed, where its own timeout could only report an unknown outcome.
 			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -38,13 +42,20 @@ func addMethod[Request any, RequestPointer interface {
 				ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/5, maxReplyMargin)))
 				defer cancel()
 			}
-			ctx, err := addRequestHeader(ctx, request)
-			if err != nil {
-				return *new(Response), err
+			if ctx, err = addRequestHeader(ctx, request); err != nil {
+				return response, err
 			}
 			return handle(server, ctx, caller, request)
 		})
 	})
+}
+
+// recoverPanic, when deferred, keeps one user's request from ending the peer and its mount.
+func (s *Server) recoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		s.Logger.Error("a local request panicked", "panic", cause, "stack", string(debug.Stack()))
+		*err = errkind.OutcomeUnknown.Errorf("internal error in the peer: %v", cause)
+	}
 }
 
 // Register installs every method on registry, which the peer's rpc.LocalServer serves.

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -9,6 +10,10 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
+
+// IncompleteXattrName marks a directory that a transfer has created and must still give its permissions. No user can see or
+// set an attribute with this prefix, and a chmod or chown removes it.
+const IncompleteXattrName = "pumalo.incomplete"
 
 // AttributeEdit checks permissions against root and then changes its attributes. It does not modify slices in place.
 type AttributeEdit func(credentials *Credentials, root *version.Root) error
@@ -45,6 +50,9 @@ func (a Attributes) Apply(credentials *Credentials, root *version.Root) error {
 	if err := a.check(credentials, root); err != nil {
 		return err
 	}
+	if position, isFound := searchXattr(root, IncompleteXattrName); isFound && (a.Mode != nil || a.UID != nil || a.GID != nil) {
+		root.Xattrs = slices.Delete(slices.Clone(root.Xattrs), position, position+1)
+	}
 	if a.UID != nil {
 		root.UID = *a.UID
 	}
@@ -52,7 +60,7 @@ func (a Attributes) Apply(credentials *Credentials, root *version.Root) error {
 		root.GID = *a.GID
 	}
 	if (a.UID != nil || a.GID != nil) && root.Kind != version.KindDirectory {
-		clearSetID(root)
+		credentials.clearSetID(root)
 	}
 	if a.Mode != nil {
 		root.Mode = *a.Mode & 0o7777

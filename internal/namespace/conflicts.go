@@ -189,6 +189,8 @@ func (n *Namespace) commitConflictRoot(
 type StoredConflict struct {
 	Conflict
 	Root *version.Root
+	// Index is the commit that listed it.
+	Index id.CommitIndex
 }
 
 func (c StoredConflict) lacksContent() bool {
@@ -201,7 +203,7 @@ func (n *Namespace) ListAllConflicts(ctx context.Context) ([]StoredConflict, err
 }
 
 func (n *Namespace) loadConflicts(ctx context.Context, keyPrefixes ...string) ([]StoredConflict, error) {
-	var times []time.Time
+	var listings []pointer.Record
 	var versions []id.Version
 	for _, prefix := range keyPrefixes {
 		records, err := n.Tree.Ring.ListRecords(ctx, prefix, false)
@@ -210,15 +212,15 @@ func (n *Namespace) loadConflicts(ctx context.Context, keyPrefixes ...string) ([
 		}
 		for _, record := range records {
 			for _, pinned := range record.PinnedVersions {
-				times, versions = append(times, record.Time), append(versions, pinned)
+				listings, versions = append(listings, record), append(versions, pinned)
 			}
 		}
 	}
 	roots, err := n.Tree.Versions.LoadRoots(ctx, versions)
 	conflicts := make([]StoredConflict, len(roots))
 	for index, root := range roots {
-		conflicts[index] = StoredConflict{decodeConflict(root), root}
-		conflicts[index].Time, conflicts[index].Version = times[index], versions[index]
+		conflicts[index] = StoredConflict{decodeConflict(root), root, listings[index].Revision}
+		conflicts[index].Time, conflicts[index].Version = listings[index].Time, versions[index]
 	}
 	return conflicts, tree.ClassifyBlockError(err)
 }

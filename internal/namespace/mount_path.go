@@ -20,7 +20,11 @@ func (n *Namespace) FindTreePath(target string) (treePath string, isInTree bool)
 		rest, isInMount = cutDirectory(expandTopSymlink(target), expandTopSymlink(n.MountDirectory))
 	}
 	name, _, _ := strings.Cut(filepath.Clean("./"+rest), "/")
-	return "/" + rest, isInMount && name != ".." && name != ControlDirectoryName
+	if isInMount && name == ".." { // It may lead back into the mount.
+		rest, isInMount = cutDirectory(filepath.Join(n.MountDirectory, rest), n.MountDirectory)
+		name, _, _ = strings.Cut(rest, "/")
+	}
+	return "/" + rest, isInMount && name != ControlDirectoryName
 }
 
 // cutDirectory returns what follows directory in path. It keeps "..", whose meaning depends on symlinks.

@@ -3,11 +3,13 @@ package namespace
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/location"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -16,6 +18,7 @@ import (
 //
 //   - those of the current file or directory at that path, if it has the same type
 //   - those of the current version of the same identity, wherever it is now, or of its last version if it was deleted
+//   - for a deleted file, those of the file that a save by rename has put in its place
 //   - search permission on the current ancestors of that identity, if it has moved or was found by its version ID
 //
 // See journal/past-permissions.md.
@@ -154,9 +157,8 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 	atPath, sameIdentity = nodes[:len(entries)], nodes[len(entries):]
 	var group errgroup.Group // A derived context would make each lookup on a mount start another FUSE reader.
 	group.SetLimit(historyReadConcurrency)
-	for index, entry := range entries {
-		// A save by rename deletes the old identity. The new one at the path then stands for it.
-		if node := &sameIdentity[index]; !node.Exists() && (entry.kind == version.KindDirectory || !atPath[index].Exists()) {
+	for index := range entries {
+		if node := &sameIdentity[index]; !node.Exists() {
 			group.Go(func() error { return e.loadLastVersion(ctx, node) })
 		}
 	}
@@ -213,15 +215,21 @@ func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, at
 	if parent.Revoked&AccessExecute != 0 {
 		access.Revoked = allAccess
 	}
-	for _, current := range [...]tree.Node{atPath, sameIdentity} {
+	replacement, err := e.findReplacement(ctx, sameIdentity)
+	if err != nil {
+		return access, err
+	}
+	for _, current := range [...]tree.Node{atPath, sameIdentity, replacement} {
 		if current.Exists() && (!entry.identity.IsZero() || current.IsDirectory()) {
 			access.Granted &= e.getGrantedAccess(current.Root)
 			access.Revoked |= entry.getRevokedAccess(current.Root)
 		}
 	}
-	if sameIdentity.Exists() && (entry.Parent == nil || sameIdentity.Root.ParentDirectory != entry.Parent.identity) {
-		if err := e.applyAncestors(ctx, sameIdentity, &access); err != nil {
-			return access, err
+	for _, current := range [...]tree.Node{sameIdentity, replacement} {
+		if current.Exists() && current.Identity != id.RootIdentity {
+			if err := e.applyDirectories(ctx, entry, location.GetDirectories(current.Root), &access); err != nil {
+				return access, err
+			}
 		}
 	}
 	if !access.IsReachable {
@@ -230,23 +238,42 @@ func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, at
 	return access, nil
 }
 
-// applyAncestors restricts access by the search permission on the current ancestors of node, if it records its parent.
-func (e *pastEvaluation) applyAncestors(ctx context.Context, node tree.Node, access *PastAccess) error {
-	for depth := 0; depth < maxDirectoryDepth && node.Identity != id.RootIdentity && !node.Root.ParentDirectory.IsZero(); depth++ {
-		nodes, err := e.load(ctx, []id.Identity{node.Root.ParentDirectory})
+// applyDirectories restricts access unless one of directories, which have the names of a file, is on the path of entry or can be reached.
+func (e *pastEvaluation) applyDirectories(ctx context.Context, entry *PastEntry, directories []id.Identity, access *PastAccess) error {
+	if len(directories) == 0 || entry.Parent != nil && slices.Contains(directories, entry.Parent.identity) {
+		return nil
+	}
+	isReachable, isPublic := false, false
+	for index := 0; index < len(directories) && (!isReachable || !isPublic); index++ {
+		canSearch, canAllSearch, err := e.checkAncestors(ctx, directories[index])
 		if err != nil {
 			return err
 		}
-		node = nodes[0]
-		if err := e.loadLastVersion(ctx, &node); err != nil || !node.Exists() {
-			return err
-		}
-		access.IsReachable = access.IsReachable && e.getGrantedAccess(node.Root)&AccessExecute != 0
-		if node.Root.Mode&modeAnyExecute != modeAnyExecute {
-			access.Revoked = allAccess
-		}
+		isReachable, isPublic = isReachable || canSearch, isPublic || canAllSearch
+	}
+	if access.IsReachable = access.IsReachable && isReachable; !isPublic {
+		access.Revoked = allAccess
 	}
 	return nil
+}
+
+// checkAncestors reports whether the caller, and every user, may search directory and its current ancestors.
+func (e *pastEvaluation) checkAncestors(ctx context.Context, directory id.Identity) (canSearch, canAllSearch bool, err error) {
+	canSearch, canAllSearch = true, true
+	for isVisited := map[id.Identity]bool{}; !directory.IsZero() && !isVisited[directory]; { // The root is its own parent.
+		nodes, err := e.load(ctx, []id.Identity{directory})
+		if err != nil {
+			return false, false, err
+		}
+		node := nodes[0]
+		if err := e.loadLastVersion(ctx, &node); err != nil || !node.Exists() {
+			return canSearch, canAllSearch, err
+		}
+		canSearch = canSearch && e.getGrantedAccess(node.Root)&AccessExecute != 0
+		canAllSearch = canAllSearch && node.Root.Mode&modeAnyExecute == modeAnyExecute
+		isVisited[directory], directory = true, node.Root.ParentDirectory
+	}
+	return canSearch, canAllSearch, nil
 }
 
 // getGrantedAccess gives the owner everything, since the owner may change the mode. Whoever may read a file may

@@ -141,6 +141,9 @@ func (w *pathWalk) walkPath(ctx context.Context, path string, followSymlink bool
 		if symlinkCount++; symlinkCount > maxSymlinkCount {
 			return Location{}, errkind.SymlinkLoop
 		}
+		if w.credentials.isProtectedSymlink(directory.Node, location.Node) && protectsSymlinks() {
+			return Location{}, errkind.AccessDenied
+		}
 		target := GetSymlinkTarget(location.Node.Root)
 		if strings.HasPrefix(target, "/") {
 			treePath, isInTree := w.FindTreePath(target)

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"os"
 	"slices"
 
@@ -122,6 +123,18 @@ func IsProtectedFile(directory, file tree.Node, uid uint32) bool {
 	return directory.Root.Mode&modeSticky != 0 && file.Root.UID != uid && file.Root.UID != directory.Root.UID
 }
 
+// isProtectedSymlink reports whether fs.protected_symlinks keeps the user, root too, from following symlink in directory.
+func (c *Credentials) isProtectedSymlink(directory, symlink tree.Node) bool {
+	const shared = modeSticky | uint32(AccessWrite)
+	return directory.Root.Mode&shared == shared && symlink.Root.UID != c.UID && symlink.Root.UID != directory.Root.UID
+}
+
+// protectsSymlinks reads this machine's fs.protected_symlinks, which the kernel applies on a mount.
+var protectsSymlinks = func() bool {
+	value, _ := os.ReadFile("/proc/sys/fs/protected_symlinks")
+	return bytes.HasPrefix(value, []byte("1"))
+}
+
 // InitializeOwnership sets the owner, group, link count and parent of root, which is new in directory, and applies
 // the rules of a set-group-ID directory to its mode.
 func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Node) {
@@ -142,9 +155,9 @@ func (c *Credentials) InitializeOwnership(root *version.Root, directory tree.Nod
 }
 
 // clearSetID removes the privileges that a write or a change of owner revokes.
-func clearSetID(root *version.Root) {
+func (c *Credentials) clearSetID(root *version.Root) {
 	root.Mode &^= modeSetUID
-	if root.Mode&modeGroupExecute != 0 {
+	if root.Mode&modeGroupExecute != 0 || !c.IsRoot() && !c.isInGroup(root.GID) {
 		root.Mode &^= modeSetGID
 	}
 }

@@ -91,7 +91,7 @@ func (u *ContentUpdate) setTimes(root *version.Root, previous tree.Node) {
 // RevokeSetID removes from root the privileges that a write with these credentials revokes.
 func (c *Credentials) RevokeSetID(root *version.Root) {
 	if !c.IsRoot() {
-		clearSetID(root)
+		c.clearSetID(root)
 	}
 }
 

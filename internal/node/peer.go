@@ -144,7 +144,8 @@ func (p *peer) openStorage(memoryCacheBytes int64) (err error) {
 	}
 	p.addCleanup(cache.Close)
 	p.blocks, err = replication.New(replication.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Store: p.store, Cache: cache,
-		Directory: filepath.Join(directory, "buckets"), BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
+		Directory: filepath.Join(directory, "buckets"), TemporaryDirectory: directory,
+		BucketBits: p.config.Cluster.BucketBits, AllowSameMachine: p.config.Cluster.AllowSameMachine,
 		RepairGracePeriod: time.Duration(settings.RepairGracePeriod), RepairBytesPerSecond: int64(settings.RepairRate),
 		ServeBytesPerSecond: int64(settings.ServeRate), Registry: enrollment.PeerRegistry{Ring: p.ring},
 		CheckRing: p.ring.CheckMajority, ReadRootVersion: p.readRootVersion,

@@ -17,8 +17,6 @@ import (
 
 const (
 	maxCachedScopes = 100_000
-	// maxDepth ends a walk through outdated parents, which can form a cycle.
-	maxDepth = 4096
 )
 
 // pathNode is a path at or above a checkout.
@@ -149,7 +147,7 @@ func (l *layout) findScope(ctx context.Context, source *tree.Tree, directory id.
 	var found map[id.Identity]scope
 	err := source.Read(ctx, func(snapshot *tree.Snapshot) error {
 		found = map[id.Identity]scope{}
-		_, err := l.readScope(ctx, source, snapshot, directory, found, 0)
+		_, err := l.readScope(ctx, source, snapshot, directory, found)
 		return err
 	})
 	if err != nil {
@@ -162,8 +160,8 @@ func (l *layout) findScope(ctx context.Context, source *tree.Tree, directory id.
 }
 
 // readScope adds the scopes of directory and of its uncached ancestors to found.
-func (l *layout) readScope(ctx context.Context, source *tree.Tree, snapshot *tree.Snapshot, directory id.Identity, found map[id.Identity]scope, depth int) (scope, error) {
-	if cached, isCached := l.scopes.GetIfPresent(directory); isCached && depth > 0 {
+func (l *layout) readScope(ctx context.Context, source *tree.Tree, snapshot *tree.Snapshot, directory id.Identity, found map[id.Identity]scope) (scope, error) {
+	if cached, isCached := l.scopes.GetIfPresent(directory); isCached && len(found) > 0 {
 		return cached, nil
 	}
 	if directory == id.RootIdentity {
@@ -171,10 +169,11 @@ func (l *layout) readScope(ctx context.Context, source *tree.Tree, snapshot *tre
 		return found[directory], nil
 	}
 	node, err := snapshot.Load(ctx, directory)
-	if err != nil || !node.IsDirectory() || depth > maxDepth {
+	if _, isCycle := found[directory]; err != nil || !node.IsDirectory() || isCycle { // Outdated parents can form a cycle.
 		return scope{}, err
 	}
-	parent, err := l.readScope(ctx, source, snapshot, node.Root.ParentDirectory, found, depth+1)
+	found[directory] = scope{}
+	parent, err := l.readScope(ctx, source, snapshot, node.Root.ParentDirectory, found)
 	var names []string
 	if err == nil && parent.node != nil {
 		names, err = findNames(ctx, source, snapshot, node.Root.ParentDirectory, parent.node, directory)

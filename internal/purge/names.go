@@ -67,18 +67,17 @@ func (p *Purger) findLastPath(ctx context.Context, current *tree.Snapshot, ident
 	return ""
 }
 
-// listPinnedIndexes returns, in ascending order, the indexes that snapshots, pinned mounts and tasks retain.
+// listPinnedIndexes is history.History.ListPinnedIndexes, which must be complete.
 func (p *Purger) listPinnedIndexes(ctx context.Context) ([]id.CommitIndex, error) {
-	snapshots, err := history.New(history.Config{Namespace: p.Namespace}).ListSnapshots(ctx, "")
-	if err != nil {
-		return nil, err
+	for {
+		indexes, hasMajority, err := history.New(history.Config{Namespace: p.Namespace}).ListPinnedIndexes(ctx)
+		if hasMajority || err != nil {
+			return indexes, err
+		}
+		if err := p.tree.Ring.CheckMajority(ctx); err != nil {
+			return nil, err
+		}
 	}
-	indexes, err := p.Namespace.ListPinnedIndexes(ctx)
-	for _, snapshot := range snapshots {
-		indexes = append(indexes, snapshot.Index)
-	}
-	slices.Sort(indexes)
-	return slices.Compact(indexes), err
 }
 
 // listTopmostPaths sorts paths, and leaves out each that is below another.

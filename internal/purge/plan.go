@@ -36,6 +36,9 @@ type plan struct {
 	removals   []location.Name
 	tombstones []pointer.Tombstone
 	isPurged   map[id.Version]bool
+	isCovered  map[id.Identity]bool
+	// isJudged has the conflicts that the plan has either covered or spared.
+	isJudged map[id.Version]bool
 	// watched has hashes of the files' blocks and inline contents, up to gc.MaxWatchedCount.
 	watched []id.Hash
 	// keepsDeletedMember is set if something stays that only the purges of all its former paths together can remove.
@@ -54,7 +57,6 @@ type planner struct {
 	permanent     []id.Identity
 	pinnedIndexes []id.CommitIndex
 
-	isCovered               map[id.Identity]bool
 	isWatched               map[id.Hash]bool
 	lineages                map[id.Identity]*lineage
 	keptPaths, outsidePaths []string
@@ -66,10 +68,11 @@ func (p *Purger) pinTree(ctx context.Context) (*tree.Snapshot, error) {
 	return p.tree.Pin(ctx)
 }
 
-func (p *Purger) buildPlan(ctx context.Context, found targets) (_ *plan, err error) {
+func (p *Purger) buildPlan(ctx context.Context, snapshot *tree.Snapshot, found targets) (_ *plan, err error) {
 	b := &planner{
-		Purger: p, plan: plan{targets: found, report: &purgepb.Report{}, isPurged: map[id.Version]bool{}}, isCovered: map[id.Identity]bool{},
-		isWatched: map[id.Hash]bool{}, lineages: map[id.Identity]*lineage{},
+		plan: plan{targets: found, report: &purgepb.Report{CommitIndex: uint64(snapshot.GetIndex())},
+			isPurged: map[id.Version]bool{}, isCovered: map[id.Identity]bool{}, isJudged: map[id.Version]bool{}},
+		Purger: p, snapshot: snapshot, isWatched: map[id.Hash]bool{}, lineages: map[id.Identity]*lineage{},
 	}
 	for _, step := range []func(context.Context) error{b.readClusterState, b.addFiles, b.addSubtree, b.addConflicts, b.addRelatedPaths} {
 		if err := step(ctx); err != nil {
@@ -102,9 +105,6 @@ func (b *planner) listChangedSnapshots(ctx context.Context) error {
 func (b *planner) readClusterState(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	if b.snapshot, err = b.tree.Pin(ctx); err != nil {
-		return err
-	}
 	b.reader = retention.NewHistoryReader(b.tree.Ring, b.Fetch, b.snapshot.GetIndex())
 	if b.now, err = b.tree.Ring.GetClock(ctx); err != nil {
 		return err
@@ -177,30 +177,4 @@ func (b *planner) addLineage(l *lineage, formerPath string) {
 
 func (b *planner) isRecent(replacementTime time.Time) bool {
 	return b.now.Sub(replacementTime) < guaranteedPeriod
-}
-
-// planLateConflicts returns the tombstones of the conflicts that were listed after found was built, and before its tombstones committed.
-func (p *Purger) planLateConflicts(ctx context.Context, found *plan) ([]pointer.Tombstone, error) {
-	b := &planner{Purger: p, plan: *found}
-	b.tombstones = nil
-	err := b.addConflicts(ctx)
-	return b.tombstones, err
-}
-
-// addConflicts covers the conflicts at the path, and those that are based on a covered version.
-func (b *planner) addConflicts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
-	defer cancel()
-	conflicts, err := b.Namespace.ListAllConflicts(ctx)
-	for _, conflict := range conflicts {
-		if !b.targets.covers(conflict.Path) && !b.isPurged[conflict.Root.Parent] {
-			continue
-		}
-		b.tombstones = append(b.tombstones, pointer.GetVersionTombstone(conflict.Version), pointer.Tombstone(conflict.Root.Identity))
-		b.report.ByteCount += conflict.Root.Content.GetStoredBytes()
-		if b.report.ConflictCount++; b.isRecent(conflict.Time) {
-			b.report.RecentVersionCount++
-		}
-	}
-	return err
 }

@@ -3,9 +3,11 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 
@@ -56,6 +58,8 @@ type Request struct {
 	Path        string
 	// AcceptsDataLoss allows the removal of versions that were current in the last 24 hours.
 	AcceptsDataLoss bool
+	// ConfirmedIndex, if not zero, is the tree of the plan that the user has seen.
+	ConfirmedIndex id.CommitIndex
 }
 
 // Plan reports what Purge would remove now. The report is empty if only the erasure of an earlier purge would be repeated.
@@ -68,15 +72,15 @@ func (p *Purger) Plan(ctx context.Context, request Request) (*purgepb.Report, er
 }
 
 func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, error) {
-	targets, err := p.findTargets(ctx, request)
+	snapshot, err := p.pinTree(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found, err := p.buildPlan(ctx, targets)
+	found, err := p.planRequest(ctx, snapshot, request)
 	if err != nil || len(found.tombstones)+len(found.removals) > 0 {
 		return found, err
 	}
-	wasPurged := slices.ContainsFunc(found.earlierPurges, func(event audit.Event) bool { return string(event.Path) == targets.path })
+	wasPurged := slices.ContainsFunc(found.earlierPurges, func(event audit.Event) bool { return string(event.Path) == found.targets.path })
 	switch {
 	case wasPurged || found.keepsDeletedMember:
 	case len(found.report.OutsidePaths) > 0:
@@ -86,6 +90,14 @@ func (p *Purger) planFirstRound(ctx context.Context, request Request) (*plan, er
 		err = errkind.NotFound.Errorf("%q: nothing to purge, now or in retained history", request.Path)
 	}
 	return found, err
+}
+
+func (p *Purger) planRequest(ctx context.Context, snapshot *tree.Snapshot, request Request) (*plan, error) {
+	targets, err := p.findTargets(ctx, snapshot, request)
+	if err != nil {
+		return nil, err
+	}
+	return p.buildPlan(ctx, snapshot, targets)
 }
 
 // Purge removes the path, and returns once every reachable peer has erased its data. If it is interrupted after the
@@ -101,7 +113,7 @@ func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, e
 			return err
 		}
 		if err := p.commitTombstones(ctx, hold, request, found); err != nil {
-			return fmt.Errorf("the current names are removed, and their history may be; repeat the purge: %w", err)
+			return errkind.MarkPartial(err, "the current names are removed, and their history may be; repeat the purge")
 		}
 		recount.Go(func() error { return p.Quotas.Recount(purgeContext) })
 		if erasure, err = p.Collector.Erase(ctx, hold, found.watched); err != nil {
@@ -125,36 +137,92 @@ func (p *Purger) Purge(ctx context.Context, request Request) (*purgepb.Report, e
 }
 
 // removeCurrentNames returns a plan whose identities are all deleted, so that they can get no further version.
-func (p *Purger) removeCurrentNames(ctx context.Context, request Request) (*plan, error) {
+func (p *Purger) removeCurrentNames(ctx context.Context, request Request) (_ *plan, err error) {
 	found, err := p.planFirstRound(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	first := found.report
+	first, confirmed, hasRemoved := found.report, found, false
+	if request.ConfirmedIndex != 0 && uint64(request.ConfirmedIndex) < first.CommitIndex {
+		if confirmed, err = p.planRequest(ctx, p.tree.At(request.ConfirmedIndex), request); err != nil {
+			return nil, fmt.Errorf("repeat the confirmed plan: %w", err)
+		}
+	}
+	defer func() {
+		if err != nil && hasRemoved && !errors.Is(err, errkind.OutcomeUnknown) { // No kind may state a refusal now.
+			err = errkind.Internal.Errorf("stopped after removing current names, which `pumalo restore` brings back: %w", err)
+		}
+	}()
+	credentials := &namespace.Credentials{User: request.Credentials.User}
 	for round := 0; ; round++ {
 		if count := found.report.RecentVersionCount; count > 0 && !request.AcceptsDataLoss {
 			return nil, errkind.NotPermitted.Errorf("%d of the versions were current in the last 24 hours; removing those needs --accept-data-loss", count)
+		}
+		if err := p.checkConfirmed(ctx, confirmed, found); err != nil {
+			return nil, err
 		}
 		if len(found.removals) == 0 {
 			found.report.CurrentCount, found.report.Paths = first.CurrentCount, first.Paths
 			return found, nil
 		}
 		if round == maxRemovalRounds {
-			return nil, errkind.Unavailable.Errorf("%q: a program keeps adding or moving files there; stop it, and repeat the purge", request.Path)
+			return nil, fmt.Errorf("%q: a program keeps adding or moving files there; stop it, and repeat the purge", request.Path)
 		}
-		for removals := range slices.Chunk(found.removals, removalsPerTransaction) {
-			if err := p.commitRemovals(ctx, &namespace.Credentials{User: request.Credentials.User}, removals); err != nil {
+		// A checkout must refuse the purge before its first transaction.
+		if _, err := p.Namespace.Policy.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		for removals := range slices.Chunk(found.removals[min(removalsPerTransaction, len(found.removals)):], removalsPerTransaction) {
+			if err := p.commitRemovals(ctx, credentials, removals, errChecked); !errors.Is(err, errChecked) {
 				return nil, err
 			}
 		}
-		if found, err = p.buildPlan(ctx, found.targets); err != nil {
+		for removals := range slices.Chunk(found.removals, removalsPerTransaction) {
+			if err := p.commitRemovals(ctx, credentials, removals, nil); err != nil {
+				return nil, err
+			}
+			hasRemoved = true
+		}
+		snapshot, err := p.pinTree(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if found, err = p.buildPlan(ctx, snapshot, found.targets); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// commitRemovals skips each name that has changed since the plan, and each directory that has gained an entry.
-func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Credentials, removals []location.Name) error {
+// checkConfirmed fails if found removes more than confirmed, and than what was created at the path since.
+func (p *Purger) checkConfirmed(ctx context.Context, confirmed, found *plan) error {
+	errGrown := errkind.Stale.Errorf("%q: something was moved or linked there after the plan was made", found.targets.path)
+	isListed := maps.Clone(confirmed.isCovered)
+	for _, removal := range confirmed.removals {
+		isListed[removal.File] = true
+	}
+	for _, removal := range found.removals {
+		if !isListed[removal.File] && !found.isCovered[removal.File] {
+			return errGrown
+		}
+	}
+	added := slices.DeleteFunc(slices.Collect(maps.Keys(found.isCovered)), func(identity id.Identity) bool { return isListed[identity] })
+	for identities := range slices.Chunk(added, entriesPerChunk) {
+		ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
+		pointers, err := p.tree.Ring.ReadAt(ctx, id.CommitIndex(confirmed.report.CommitIndex), identities)
+		if cancel(); err != nil {
+			return err
+		} else if slices.ContainsFunc(pointers, func(earlier pointer.Pointer) bool { return earlier.Index != 0 }) {
+			return errGrown
+		}
+	}
+	return nil
+}
+
+var errChecked = errors.New("the removals were only checked")
+
+// commitRemovals skips each name that has changed since the plan, and each directory that has gained an entry. With
+// errChecked as result it commits nothing.
+func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Credentials, removals []location.Name, result error) error {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
 	var identities []id.Identity
@@ -167,7 +235,7 @@ func (p *Purger) commitRemovals(ctx context.Context, credentials *namespace.Cred
 		for index := 0; err == nil && index < len(removals); index++ {
 			err = draftRemoval(ctx, change, removals[index])
 		}
-		return err
+		return cmp.Or(err, result)
 	})
 	return err
 }

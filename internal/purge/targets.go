@@ -14,6 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -42,12 +43,8 @@ type targets struct {
 // covers reports whether candidate is the path, below it, or one of its backup names.
 func (t targets) covers(candidate string) bool { return policy.CoversPath(t.path, candidate) }
 
-func (p *Purger) findTargets(ctx context.Context, request Request) (targets, error) {
-	snapshot, err := p.pinTree(ctx)
-	if err != nil {
-		return targets{}, err
-	}
-	found := targets{filePaths: map[id.Identity]string{}}
+func (p *Purger) findTargets(ctx context.Context, snapshot *tree.Snapshot, request Request) (found targets, err error) {
+	found = targets{filePaths: map[id.Identity]string{}}
 	resolver := &namespace.Credentials{PathConditions: request.Credentials.PathConditions}
 	if found.path, err = p.Namespace.FindCanonicalPath(ctx, snapshot, resolver, request.Path, false); err != nil {
 		return found, err

@@ -44,6 +44,8 @@ type Config struct {
 
 	FS        vfs.FS // nil: the operating system's
 	Directory string // for the bucket states
+	// TemporaryDirectory, which may be empty, is on the operating system's disk and takes the local copies of large uploads.
+	TemporaryDirectory string
 
 	// BucketBits is the length of the hash prefix that selects a bucket. It must be equal on all peers.
 	BucketBits int

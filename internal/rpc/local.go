@@ -40,15 +40,23 @@ func ServeLocal(socketPath string, methods *Mux) (*LocalServer, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	metrics := newMetrics(nil)
+	var connections userConnections
 	authenticate := func(connection net.Conn) (*stream, Caller, error) {
-		established, err := openStream(connection, nil, metrics)
+		raw, err := connection.(*net.UnixConn).SyscallConn()
 		if err != nil {
 			return nil, Caller{}, err
 		}
-		caller, err := getLocalCaller(established.socket.raw)
+		caller, err := getLocalCaller(raw)
 		if err == nil && !isShared && caller.UID != 0 && int(caller.UID) != os.Geteuid() { // It connected before the Chmod.
 			err = fmt.Errorf("uid %d may not use the socket of uid %d", caller.UID, os.Geteuid())
 		}
+		if err == nil {
+			err = connections.admitConnection(caller.UID, raw)
+		}
+		if err != nil {
+			return nil, Caller{}, err
+		}
+		established, err := openStream(connection, nil, metrics)
 		return established, caller, err
 	}
 	return &LocalServer{server: startServer(listener, methods, authenticate, slog.Default(), metrics), socketPath: socketPath}, nil

@@ -24,18 +24,21 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 		// isPathOnly states that only another file at the path is protected. A version ID does not name that path.
 		isPathOnly bool
 	}{
-		"directory-mode":         {change: `chmod 700 show`},
-		"directory-group":        {change: `chgrp ` + fmt.Sprint(testshell.OrdinaryUID) + ` show; chmod 705 show`},
-		"file-deleted":           {change: `chmod 700 show; rm show/shot/script`},
-		"directory-deleted":      {change: `chmod 700 show; rm -r show`},
-		"directory-replaced":     {change: `mv show old; mkdir -m 700 show`, isPathOnly: true},
-		"directory-renamed":      {change: `mv show renamed; chmod 700 renamed`},
-		"directory-moved":        {change: `mkdir -m 700 private; mv show private; mkdir show`},
-		"file-replaced":          {change: `(umask 077; echo new >new); mv new show/shot/script`, isPathOnly: true},
-		"file-moved":             {change: `mkdir -m 700 private; mv show/shot/script private`},
-		"file-mode":              {change: `chmod 600 show/shot/script`},
-		"file-renamed":           {change: `mv show/shot/script moved; chmod 600 moved`},
-		"protected-file-deleted": {change: `chmod 600 show/shot/script; rm show/shot/script`},
+		"directory-mode":          {change: `chmod 700 show`},
+		"directory-group":         {change: `chgrp ` + fmt.Sprint(testshell.OrdinaryUID) + ` show; chmod 705 show`},
+		"file-saved-by-rename":    {change: `for _ in $(seq 40); do sed -i s/x/y/ show/shot/script; done; chmod 600 show/shot/script`},
+		"file-saved-with-backup":  {change: `cd show/shot; mv script script~; echo next >script; rm script~; mkdir -m 700 vault; mv script vault`},
+		"file-saved-moved-reused": {change: `cd show/shot; sed -i s/x/y/ script; mkdir -m 700 vault; mv script vault; touch script`},
+		"file-deleted":            {change: `chmod 700 show; rm show/shot/script`},
+		"directory-deleted":       {change: `chmod 700 show; rm -r show`},
+		"directory-replaced":      {change: `mv show old; mkdir -m 700 show`, isPathOnly: true},
+		"directory-renamed":       {change: `mv show renamed; chmod 700 renamed`},
+		"directory-moved":         {change: `mkdir -m 700 private; mv show private; mkdir show`},
+		"file-replaced":           {change: `(umask 077; echo new >new); mv new show/shot/script`, isPathOnly: true},
+		"file-moved":              {change: `mkdir -m 700 private; mv show/shot/script private`},
+		"file-mode":               {change: `chmod 600 show/shot/script`},
+		"file-renamed":            {change: `mv show/shot/script moved; chmod 600 moved`},
+		"protected-file-deleted":  {change: `chmod 600 show/shot/script; rm show/shot/script`},
 	} {
 		subtests.Run(name, func(t *testing.T) {
 			root := shell.WithTest(t).WithVariable("CASE", name)

@@ -133,3 +133,30 @@ func TestNamesAreBytes(t *testing.T) {
 	require.Regexp(t, `^(added [ -~\x{fffd}]+\n){6}$`, diff)
 	require.Regexp(t, `^(left out [ -~\x{fffd}]+\n){5}([ -~\x{fffd}]+\n){2}$`, cluster.Run("peer1", "import", writeFiles(t, source, files), "/names").Stderr)
 }
+
+func TestTransfersWaitThroughARestartOfThePeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	peer, local := cluster.Connect("peer1", client.WithTimeout(testcluster.Timeout)), writeFiles(t, t.TempDir(), map[string]string{"small": "x", "large": generateBytes(12 << 20)})
+	isSending, isRestarted := make(chan struct{}), make(chan struct{})
+	waitForRestart := sync.OnceFunc(func() { close(isSending); <-isRestarted })
+	result := make(chan error, 1)
+	go func() {
+		_, err := peer.Publish(t.Context(), local, "/shot", client.PublishOptions{OnProgress: func(_, byteCount int64) {
+			if byteCount > 0 {
+				waitForRestart()
+			}
+		}})
+		result <- err
+	}()
+	select {
+	case <-isSending:
+	case err := <-result:
+		t.Fatalf("the publish ended before it sent a byte: %v", err)
+	}
+	cluster.Kill("peer1")
+	cluster.Restart("peer1")
+	close(isRestarted)
+	require.NoError(t, <-result)
+	require.Equal(t, describeTree(t, local), describeExport(t, peer, "/shot", ""))
+}

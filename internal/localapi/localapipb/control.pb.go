@@ -27,6 +27,7 @@ type PurgeRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Path            []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	AcceptsDataLoss bool                   `protobuf:"varint,2,opt,name=accepts_data_loss,json=acceptsDataLoss,proto3" json:"accepts_data_loss,omitempty"`
+	ConfirmedIndex  uint64                 `protobuf:"varint,3,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"` // of the plan that the user has seen
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -73,6 +74,13 @@ func (x *PurgeRequest) GetAcceptsDataLoss() bool {
 		return x.AcceptsDataLoss
 	}
 	return false
+}
+
+func (x *PurgeRequest) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
 }
 
 type AuditEvent struct {
@@ -499,10 +507,11 @@ var File_internal_localapi_localapipb_control_proto protoreflect.FileDescriptor
 
 const file_internal_localapi_localapipb_control_proto_rawDesc = "" +
 	"\n" +
-	"*internal/localapi/localapipb/control.proto\x12\x0fpumalo.localapi\"N\n" +
+	"*internal/localapi/localapipb/control.proto\x12\x0fpumalo.localapi\"w\n" +
 	"\fPurgeRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12*\n" +
-	"\x11accepts_data_loss\x18\x02 \x01(\bR\x0facceptsDataLoss\"\x95\x01\n" +
+	"\x11accepts_data_loss\x18\x02 \x01(\bR\x0facceptsDataLoss\x12'\n" +
+	"\x0fconfirmed_index\x18\x03 \x01(\x04R\x0econfirmedIndex\"\x95\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x1b\n" +
 	"\tunix_nano\x18\x01 \x01(\x03R\bunixNano\x12\x16\n" +

@@ -49,6 +49,11 @@ func (m *PurgeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.AcceptsDataLoss {
 		i--
 		if m.AcceptsDataLoss {
@@ -470,6 +475,9 @@ func (m *PurgeRequest) SizeVT() (n int) {
 	if m.AcceptsDataLoss {
 		n += 2
 	}
+	if m.ConfirmedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -719,6 +727,25 @@ func (m *PurgeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsDataLoss = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1858,6 +1885,25 @@ func (m *PurgeRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsDataLoss = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -930,10 +930,11 @@ func (x *ReadRequest) GetHandle() uint64 {
 }
 
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slices        [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"` // consecutive; short only at the end of the file
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Slices         [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"`                                          // consecutive; short only at the end of the file
+	IsHandleClosed bool                   `protobuf:"varint,2,opt,name=is_handle_closed,json=isHandleClosed,proto3" json:"is_handle_closed,omitempty"` // only in the response to a read of length zero
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -971,6 +972,13 @@ func (x *ReadResponse) GetSlices() [][]byte {
 		return x.Slices
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetIsHandleClosed() bool {
+	if x != nil {
+		return x.IsHandleClosed
+	}
+	return false
 }
 
 type CloseRequest struct {
@@ -1775,9 +1783,10 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x16\n" +
-	"\x06handle\x18\x04 \x01(\x04R\x06handle\"&\n" +
+	"\x06handle\x18\x04 \x01(\x04R\x06handle\"P\n" +
 	"\fReadResponse\x12\x16\n" +
-	"\x06slices\x18\x01 \x03(\fR\x06slices\"&\n" +
+	"\x06slices\x18\x01 \x03(\fR\x06slices\x12(\n" +
+	"\x10is_handle_closed\x18\x02 \x01(\bR\x0eisHandleClosed\"&\n" +
 	"\fCloseRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\"Q\n" +
 	"\vDestination\x12\x12\n" +

@@ -47,7 +47,7 @@ var (
 
 // The methods on refused saves, settings, activity and pinned mounts.
 var (
-	ListConflictsMethod   = NewBulkMethod(730, "ListConflicts")   // Empty -> ConflictList
+	ListConflictsMethod   = NewBulkMethod(730, "ListConflicts")   // Target -> ConflictList
 	GetSaveRulesMethod    = NewMethod(731, "GetSaveRules")        // Empty -> SaveRules
 	SetSaveRulesMethod    = NewMethod(732, "SetSaveRules")        // SaveRules -> Empty
 	MeasureActivityMethod = NewBulkMethod(733, "MeasureActivity") // ActivityRequest -> Activity

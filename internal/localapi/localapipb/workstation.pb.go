@@ -36,6 +36,7 @@ type Conflict struct {
 	WinnerAuthor  []byte                 `protobuf:"bytes,8,opt,name=winner_author,json=winnerAuthor,proto3" json:"winner_author,omitempty"`
 	WinnerHost    []byte                 `protobuf:"bytes,9,opt,name=winner_host,json=winnerHost,proto3" json:"winner_host,omitempty"`
 	Reason        string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	CanonicalPath []byte                 `protobuf:"bytes,11,opt,name=canonical_path,json=canonicalPath,proto3" json:"canonical_path,omitempty"` // path without symlinks, if the request has a path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,9 +141,17 @@ func (x *Conflict) GetReason() string {
 	return ""
 }
 
+func (x *Conflict) GetCanonicalPath() []byte {
+	if x != nil {
+		return x.CanonicalPath
+	}
+	return nil
+}
+
 type ConflictList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conflicts     []*Conflict            `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"` // newest first
+	Conflicts     []*Conflict            `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`                              // newest first
+	CanonicalPath []byte                 `protobuf:"bytes,2,opt,name=canonical_path,json=canonicalPath,proto3" json:"canonical_path,omitempty"` // of the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +189,13 @@ func (*ConflictList) Descriptor() ([]byte, []int) {
 func (x *ConflictList) GetConflicts() []*Conflict {
 	if x != nil {
 		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *ConflictList) GetCanonicalPath() []byte {
+	if x != nil {
+		return x.CanonicalPath
 	}
 	return nil
 }
@@ -585,7 +601,7 @@ var File_internal_localapi_localapipb_workstation_proto protoreflect.FileDescrip
 
 const file_internal_localapi_localapipb_workstation_proto_rawDesc = "" +
 	"\n" +
-	".internal/localapi/localapipb/workstation.proto\x12\x0fpumalo.localapi\"\x9a\x02\n" +
+	".internal/localapi/localapipb/workstation.proto\x12\x0fpumalo.localapi\"\xc1\x02\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1b\n" +
 	"\tunix_nano\x18\x02 \x01(\x03R\bunixNano\x12\x18\n" +
@@ -598,9 +614,11 @@ const file_internal_localapi_localapipb_workstation_proto_rawDesc = "" +
 	"\vwinner_host\x18\t \x01(\fR\n" +
 	"winnerHost\x12\x16\n" +
 	"\x06reason\x18\n" +
-	" \x01(\tR\x06reason\"G\n" +
+	" \x01(\tR\x06reason\x12%\n" +
+	"\x0ecanonical_path\x18\v \x01(\fR\rcanonicalPath\"n\n" +
 	"\fConflictList\x127\n" +
-	"\tconflicts\x18\x01 \x03(\v2\x19.pumalo.localapi.ConflictR\tconflicts\"\x8f\x01\n" +
+	"\tconflicts\x18\x01 \x03(\v2\x19.pumalo.localapi.ConflictR\tconflicts\x12%\n" +
+	"\x0ecanonical_path\x18\x02 \x01(\fR\rcanonicalPath\"\x8f\x01\n" +
 	"\tSaveRules\x12%\n" +
 	"\x0escene_patterns\x18\x01 \x03(\tR\rscenePatterns\x128\n" +
 	"\x18descriptor_only_patterns\x18\x02 \x03(\tR\x16descriptorOnlyPatterns\x12!\n" +

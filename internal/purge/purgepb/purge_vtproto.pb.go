@@ -49,6 +49,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.RelatedPaths) > 0 {
 		for iNdEx := len(m.RelatedPaths) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RelatedPaths[iNdEx])
@@ -289,6 +296,9 @@ func (m *Report) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -752,6 +762,25 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.RelatedPaths = append(m.RelatedPaths, make([]byte, postIndex-iNdEx))
 			copy(m.RelatedPaths[len(m.RelatedPaths)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1341,6 +1370,25 @@ func (m *Report) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RelatedPaths = append(m.RelatedPaths, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

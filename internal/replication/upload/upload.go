@@ -30,6 +30,7 @@ type Upload struct {
 	uploader     *Uploader
 	durableBytes atomic.Int64
 	hasNoTimeout atomic.Bool
+	localCopies  localCopies
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
@@ -67,6 +68,7 @@ func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 		return id.Hash{}, errkind.TooLarge.Errorf("block has %d bytes, and the limit is %d", len(data), blockstore.MaxBlockSize)
 	}
 	hash := id.HashBlock(data)
+	u.localCopies.addBlock(u.uploader, hash, data)
 	return hash, u.sendBlock(ctx, hash, data, false)
 }
 
@@ -211,9 +213,11 @@ func (u *Upload) Reconfirm(ctx context.Context, epoch id.Epoch) error {
 		if u.uploader.Peers.CountCopies(holders[index]) >= bucket.CopyCount {
 			continue
 		}
-		data, err := u.uploader.GetBlock(ctx, hash)
-		if err != nil {
-			return errkind.Unavailable.Errorf("confirm an uploaded block for epoch %d: %w", epoch, err)
+		data := u.localCopies.getBlock(hash)
+		if data == nil {
+			if data, err = u.uploader.GetBlock(ctx, hash); err != nil {
+				return errkind.Unavailable.Errorf("confirm an uploaded block for epoch %d: %w", epoch, err)
+			}
 		}
 		if err := u.sendBlock(ctx, hash, data, true); err != nil {
 			return err
@@ -230,6 +234,7 @@ func (u *Upload) Reconfirm(ctx context.Context, epoch id.Epoch) error {
 
 // Close abandons the blocks that are not yet durable: they are not retried. Later calls of Put and Wait fail.
 func (u *Upload) Close() {
+	u.localCopies.close(u.uploader)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.firstFailure == nil {

@@ -39,16 +39,19 @@ type Config struct {
 	ResolveMembers func(ctx context.Context, b bucket.Number) error
 	// GetBlock reads a block, which Reconfirm then stores again.
 	GetBlock func(ctx context.Context, hash id.Hash) ([]byte, error)
+	// TemporaryDirectory takes the local copies of large uploads. If it is empty, they have none.
+	TemporaryDirectory string
 }
 
 // Uploader has the state that a peer's uploads share. It is safe for concurrent use.
 type Uploader struct {
 	Config
-	uploadBudget   *semaphore.Weighted // bytes of blocks that are not yet durable
-	uploadingBytes atomic.Int64        // the part of uploadBudget that is in use
-	openUploads    sync.Map            // set of the *Upload that have a block
-	storeLatencies [laneCount]peers.LatencyEstimator
-	lanes          laneTable
+	uploadBudget    *semaphore.Weighted // bytes of blocks that are not yet durable
+	uploadingBytes  atomic.Int64        // the part of uploadBudget that is in use
+	localCopyBudget *semaphore.Weighted // bytes of localCopies in memory
+	openUploads     sync.Map            // set of the *Upload that have a block
+	storeLatencies  [laneCount]peers.LatencyEstimator
+	lanes           laneTable
 
 	uploadedBytes, missedAlwaysOnCopies prometheus.Counter
 
@@ -59,6 +62,7 @@ type Uploader struct {
 func New(config Config) *Uploader {
 	return &Uploader{
 		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}, heldLanes: map[*Upload][]laneKey{}},
+		localCopyBudget: semaphore.NewWeighted(maxLocalCopyMemory),
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
 		}),
