@@ -153,7 +153,8 @@ func TestMissingBlockIsUnavailableWithoutThePeerRegistry(t *testing.T) {
 
 func TestBlockOnAbsentSubstitutesIsReported(t *testing.T) {
 	for name, endReport := range map[string]func(*testing.T, *cluster, []*testPeer){
-		"one returns": func(_ *testing.T, _ *cluster, stopped []*testPeer) { stopped[0].Start() },
+		// The stopped peers may also be all members of the other bucket, so each of them must return.
+		"they return": func(_ *testing.T, c *cluster, stopped []*testPeer) { setFault(c, "killed", stopped, false) },
 		"the loss is accepted": func(t *testing.T, c *cluster, _ []*testPeer) {
 			require.NoError(t, c.ListRunning()[0].Service.AcceptLoss(t.Context()))
 		},
