@@ -1,6 +1,8 @@
 package gc_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func TestAutomaticCyclesDeleteOnlyExpiredVersions(t *testing.T) {
@@ -263,4 +266,26 @@ func TestPinExcusesNoMissingBlockOfACurrentVersionOrAConflict(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenVersionOfACutOffPeerIsRetained(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		open := f.saveFile(id.Identity{1}, 1)
+		defer f.Namespaces[1].PinOpenVersion(&namespace.OpenVersion{GetVersion: func() id.Version { return open.Pointer.Version }})()
+		f.saveFile(id.Identity{1}, 2)
+		time.Sleep(testRetention / 4)
+		for _, address := range f.Ring.GetAddresses() {
+			f.Network.SetReachable(f.Peers[1].Name, address, false)
+		}
+		for range 3 {
+			time.Sleep(testRetention)
+			_, _ = f.collectors[0].Collect(t.Context(), gc.Options{}) // only the version's blocks matter
+		}
+		testenv.ExpectFailure(t, "cut-off-peer-loses-open-versions", time.Minute, func(context.Context) error {
+			if slices.ContainsFunc(open.hashes, func(hash id.Hash) bool { return f.countCopies(hash) == 0 }) {
+				return errors.New("a block of the open version was collected")
+			}
+			return nil
+		})
+	})
 }

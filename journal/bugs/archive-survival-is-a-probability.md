@@ -1,4 +1,4 @@
-# The manual promised that the archive survives 30% of the peers at any cluster size
+# On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly
 
 - **Status:** no fix exists
 - **Rank:** 3

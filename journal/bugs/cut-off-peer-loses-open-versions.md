@@ -3,7 +3,7 @@
 - **Status:** no fix exists
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** none can pass
+- **Test:** `TestOpenVersionOfACutOffPeerIsRetained` in internal/gc
 
 The ring cannot tell such a peer from one that is gone for good, so keeping its versions would let one dead workstation stop collection for ever. The reads fail, and never return other content.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/blocks/paused_holder_does_not_deny_the_saves_that_it_missed`, `TestScenarios/s1_histories/partitioned_holder_does_not_deny_saves_of_the_other_side`
+- **Test:** `TestScenarios/blocks/paused_holder_does_not_deny_the_saves_that_it_missed`, `TestBlockOnAbsentSubstitutesIsUnavailable` in internal/replication
 
 `get --version` exited 5 for up to 20 of 20 versions whose holders were unreachable.
 

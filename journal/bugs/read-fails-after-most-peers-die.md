@@ -1,10 +1,10 @@
-# A read once failed although a holder was up, after 60% of the peers had died
+# Right after most peers fail, a read can be unavailable although one holder is up
 
 - **Status:** open
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestEveryBlockWithAHolderIsReadableRightAfterMostPeersFail` in internal/replication, which passes
+- **Test:** `TestEveryBlockWithAHolderIsReadableRightAfterMostPeersFail` in internal/replication
 
 The overlay may need longer than the read's 8 s timeout to find the last holder. The error is "unavailable", and a later read succeeds.
 
-It did not repeat in 24 simulated runs with 30 of 50 peers killed or silent, so nothing was changed. A longer timeout would break the promise that such reads fail in about 10 s.
+It was seen once after 60% of the peers had died. It did not repeat in 74 simulated runs with 30 of 50 peers killed or silent, and does in some with 90 of 100. No fix was tried. A longer timeout would break the promise that such reads fail in about 10 s.

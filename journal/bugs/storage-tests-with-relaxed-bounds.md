@@ -1,6 +1,6 @@
-# Three storage tests had their bounds relaxed after they failed
+# Three storage tests check looser bounds than they once did
 
-- **Status:** no fix exists
+- **Status:** open
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
 - **Test:** `TestFullPeersStopCopying` in internal/replication, `TestModelPredictsRepair` in test/churn, the purge tests in test/control
