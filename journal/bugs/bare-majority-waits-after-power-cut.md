@@ -10,3 +10,5 @@ a reboot that one member cannot tell an intact disk from a copy, so continuing c
 
 After an orderly stop a seal proves the disk, and any majority works. A power cut writes none, and a proof that covered each commit would be a further synchronous copy on other
 machines, which is a larger quorum. `pumalo ring trust` lets the operator vouch for a disk.
+
+The wait breaks no promise: the [guarantees](../../docs/guarantees.md) require it, so it has no expected-failure test.
