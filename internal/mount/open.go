@@ -29,7 +29,7 @@ func decodeOpenFlags(flags uint32) openfile.Intent {
 	mode, truncates := flags&syscall.O_ACCMODE, flags&syscall.O_TRUNC != 0
 	return openfile.Intent{
 		Reads: mode != syscall.O_WRONLY, Writes: mode != syscall.O_RDONLY || truncates, Truncates: truncates,
-		Appends: flags&syscall.O_APPEND != 0, Executes: flags&openForExecution != 0,
+		Appends: flags&syscall.O_APPEND != 0, Executes: flags&openForExecution != 0, RefusesSymlinks: flags&syscall.O_NOFOLLOW != 0,
 	}
 }
 

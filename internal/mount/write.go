@@ -55,6 +55,9 @@ func (fs *fileSystem) Fallocate(interrupt <-chan struct{}, input *fuse.Fallocate
 func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (copied uint32, status fuse.Status) {
 	status = fs.serveSave(interrupt, &input.InHeader, "copy_file_range", func(r *request) error {
 		source, err := r.getFileState(r.inode)
+		if err == nil && r.inode.kind == currentFile {
+			err = fs.files.get(input.FhIn).CheckVersion()
+		}
 		if err != nil {
 			return err
 		}

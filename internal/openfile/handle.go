@@ -18,6 +18,8 @@ type Intent struct {
 	IsNew bool
 	// IsExclusive is O_EXCL.
 	IsExclusive bool
+	// RefusesSymlinks is O_NOFOLLOW.
+	RefusesSymlinks bool
 }
 
 // GetAccess returns the permissions that the open needs.
@@ -138,7 +140,7 @@ func (h *Handle) GetState() State {
 func (h *Handle) PrepareRead(ctx context.Context) error {
 	f := h.file
 	previous, view := f.getView()
-	if err := h.checkVersion(); err != nil || !h.intent.Reads || view != viewClean || !previous.HasUnsavedContent {
+	if err := h.CheckVersion(); err != nil || !h.intent.Reads || view != viewClean || !previous.HasUnsavedContent {
 		return err
 	}
 	unlock := f.lockForReading(ctx)
@@ -148,8 +150,8 @@ func (h *Handle) PrepareRead(ctx context.Context) error {
 	return f.replacePages(ctx, previous.Node.Root.Content.Size)
 }
 
-// checkVersion fails if a read through the handle would mix two versions.
-func (h *Handle) checkVersion() error {
+// CheckVersion fails if a read through the handle would mix two versions.
+func (h *Handle) CheckVersion() error {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
 	if h.hasLostVersion {
@@ -161,7 +163,7 @@ func (h *Handle) checkVersion() error {
 // Read returns up to length bytes at offset, as slices that must not be modified. It may use buffer, which has room for
 // length bytes.
 func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
-	if err := h.checkVersion(); err != nil {
+	if err := h.CheckVersion(); err != nil {
 		return nil, err
 	}
 	parts, err := h.file.read(ctx, buffer, offset, length)

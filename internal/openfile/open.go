@@ -282,7 +282,7 @@ func (o *opening) beginWriting(ctx context.Context) error {
 		return nil
 	}
 	if o.mustTruncateInPlace {
-		o.file.failReaders(o.opener, false)
+		o.file.failReaders(o.opener, (*Handle).onlyReadsLocked)
 	}
 	o.logOffset = 0
 	if err := o.truncateAtOpen(ctx); err != nil || !o.isLog {

@@ -35,9 +35,7 @@ func (r *LockRequest) refresh(ctx context.Context) error {
 		}
 		f.refreshAttributes(current)
 		f.group.editMu.Lock()
-		t.mu.Lock()
-		isOutdated := current.Exists() && (f.isDiverged() || current.Root.ContentSequence > f.contentSequence)
-		t.mu.Unlock()
+		isOutdated := f.isOutdated(current)
 		if err = h.failure; err == nil && !isOutdated {
 			err = r.advanceBases(ctx)
 		}
@@ -49,6 +47,13 @@ func (r *LockRequest) refresh(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isOutdated reports whether a lock must move the File to current. The caller holds editMu.
+func (f *File) isOutdated(current tree.Node) bool {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	return current.Exists() && (f.isDiverged() || current.Root.ContentSequence > f.contentSequence)
 }
 
 // refreshAttributes adopts those of current, which may not exist. The holder of a lock file checks its link count.
@@ -66,7 +71,7 @@ func (f *File) refreshAttributes(current tree.Node) {
 	}
 }
 
-// moveFile replaces the content of an outdated File by current, unless this peer has committed since commitCount. The
+// moveFile replaces the content of an outdated File by current, which was read at commitCount. The
 // kernel writes back the dirty pages of a mapping as it drops them, so it must drop them before the move: they are
 // changes to the old version.
 func (r *LockRequest) moveFile(ctx context.Context, current tree.Node, commitCount uint64) (isMoved bool, err error) {
@@ -80,19 +85,23 @@ func (r *LockRequest) moveFile(ctx context.Context, current tree.Node, commitCou
 	}
 	t.Kernel.InvalidatePages(f.ID, 0)
 	f.group.editMu.Lock()
-	if err := f.settleAppends(ctx); err != nil || f.group.commitCount.Load() != commitCount {
+	err = f.settleAppends(ctx)
+	isReloaded := f.group.commitCount.Load() != commitCount
+	if err == nil && isReloaded { // A new attempt would never end beside a busy appender.
+		f.group.waitForCluster(func() { current, err = t.loadCurrent(ctx, f.GetIdentity()) })
+	}
+	previous, view = f.getView()
+	if err != nil || !f.isOutdated(current) || previous.Node.Root.Sequence > current.Root.Sequence ||
+		(isReloaded && !mixesVersions && (view != viewClean || !t.isExtension(ctx, previous.Node, current))) {
 		f.group.editMu.Unlock()
 		return false, err
 	}
-	if previous, _ = f.getView(); previous.Node.Root.Sequence > current.Root.Sequence {
-		f.group.editMu.Unlock()
-		return false, nil
-	}
+	isOwnChange := len(f.getHandles()) > 1 && t.isOwnHistory(ctx, r.handle.credentials, base{Base: namespace.GetBase(previous.Node)}, current)
 	f.activeMoveCount.Add(1)
 	defer f.activeMoveCount.Add(-1)
 	if err = r.rebaseView(ctx, current); err == nil {
 		if f.announceMove(previous); mixesVersions {
-			f.failReaders(r.locker, r.lock.Start >= sqlitePendingByte)
+			f.failReaders(r.locker, func(other *Handle) bool { return r.losesVersionLocked(other, isOwnChange) })
 		}
 		err = r.advanceBases(ctx)
 	}
@@ -191,20 +200,46 @@ func (r *LockRequest) advanceBases(ctx context.Context) error {
 	return nil
 }
 
-// isUnlockedReaderLocked reports that the handle only reads, without locks, and for a process other than mover.
-func (h *Handle) isUnlockedReaderLocked(mover *process) bool {
-	return !h.intent.Writes && !h.usesLocks && h.opener != mover && !h.hasLostVersion
+// onlyReadsLocked reports that the handle cannot write, and has never asked for a lock.
+func (h *Handle) onlyReadsLocked() bool { return !h.intent.Writes && !h.usesLocks }
+
+// isIdleConnection reports that other may be an SQLite connection to the locked database. That reads nothing but the header
+// before its own lock.
+func (r *LockRequest) isIdleConnection(other *Handle) bool {
+	return r.lock.Start >= sqlitePendingByte && other.intent.RefusesSymlinks
 }
 
-// waitForUnlockedReaders lets the readers of an old version finish. A writer cannot open the file again, so it waits only
-// for mappings, whose reads cannot be made to fail.
+// losesVersionLocked reports that the move changes the pages of other, whose process does not expect that. A handle
+// that writes or locks sees its own user's saves as on a local disk, if isOwnChange states that there were no others.
+func (r *LockRequest) losesVersionLocked(other *Handle, isOwnChange bool) bool {
+	if other.onlyReadsLocked() {
+		return true
+	}
+	isOpeningDatabase := r.lock.Start >= sqlitePendingByte && time.Since(other.openTime) <= databaseOpenPeriod
+	if !other.intent.Reads || other == r.handle || r.isIdleConnection(other) || isOpeningDatabase ||
+		(isOwnChange && other.credentials.UID == r.handle.credentials.UID) {
+		return false
+	}
+	for _, held := range other.file.group.locks {
+		if held.handle == other || slices.Contains(held.holders, other.opener) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForUnlockedReaders lets the readers of an old version finish, because a mapping and sendfile read the pages without
+// a request that could fail.
 func (r *LockRequest) waitForUnlockedReaders(ctx context.Context) error {
 	f := r.handle.file
 	isReader := func(other *Handle) bool {
-		return other.opener != r.handle.opener && other.isUnlockedReaderLocked(r.locker)
+		return other.opener != r.handle.opener && other.opener != r.locker && other.onlyReadsLocked() && !other.hasLostVersion
+	}
+	isActive := func(other *Handle) bool {
+		return isReader(other) && (!r.isIdleConnection(other) || time.Since(other.openTime) <= databaseOpenPeriod)
 	}
 	isMapped := sync.OnceValue(r.hasUnlockedMapping)
-	for timeout := time.After(unlockedReaderTimeout); f.hasHandle(isReader) && (!f.hasHandle((*Handle).isWritable) || isMapped()); {
+	for timeout := time.After(unlockedReaderTimeout); f.hasHandle(isActive) || (f.hasHandle(isReader) && isMapped()); {
 		select {
 		case <-time.After(readerPollInterval):
 		case <-ctx.Done():
@@ -227,12 +262,13 @@ func (r *LockRequest) hasUnlockedMapping() bool {
 	})
 }
 
-// failReaders makes the reads of other processes that take no locks fail, because their pages have changed version.
-func (f *File) failReaders(mover *process, isDatabase bool) {
+// failReaders makes the reads of other processes' matching handles fail until they lock, because their pages have changed
+// version. It calls matchesLocked with Table.mu locked.
+func (f *File) failReaders(mover *process, matchesLocked func(*Handle) bool) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	for _, handle := range f.handles {
-		if handle.isUnlockedReaderLocked(mover) && !mover.isOrDescendsFrom(handle.opener) && (!isDatabase || time.Since(handle.openTime) > databaseOpenPeriod) {
+		if !mover.isOrDescendsFrom(handle.opener) && matchesLocked(handle) {
 			handle.hasLostVersion = true
 		}
 	}

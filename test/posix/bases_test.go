@@ -65,8 +65,25 @@ save_file(B + "/f", b"old" * 5000)
 reader = Process().run("d = os.open(A + '/f', os.O_RDONLY); os.read(d, 9)")
 locker = Process().run("d = os.open(A + '/f', os.O_RDWR)")
 save_file(B + "/f", b"new" * 5000)
-locker.run("fcntl.flock(d, fcntl.LOCK_EX); assert os.read(d, 1 << 20) == b'new' * 5000; fcntl.flock(d, fcntl.LOCK_UN)")
-reader.run("os.read(d, 9)", "ESTALE").run("fcntl.flock(d, fcntl.LOCK_SH); assert os.read(d, 3) == b'new'")`,
+locker.run("fcntl.flock(d, fcntl.LOCK_EX)", "ESTALE")
+reader.run("assert os.read(d, 1 << 20) == b'old' * 4997; os.close(d)")
+locker.run("fcntl.flock(d, fcntl.LOCK_EX); assert os.read(d, 1 << 20) == b'new' * 5000")`,
+		"reader that can write or has locked, beside a locking writer": `
+for start in "d = os.open(path, os.O_RDWR)", "d = os.open(path, os.O_RDONLY); fcntl.flock(d, fcntl.LOCK_SH); fcntl.flock(d, fcntl.LOCK_UN)":
+    path = A + f"/{len(start)}"
+    save_file(path, b"old" * 5000)
+    reader = Process().run(start + "; os.read(d, 9)")
+    locker = Process().run("d = os.open(path, os.O_RDWR)")
+    save_file(B + f"/{len(start)}", b"new" * 5000)
+    locker.run("fcntl.flock(d, fcntl.LOCK_EX); assert os.read(d, 1 << 20) == b'new' * 5000; fcntl.flock(d, fcntl.LOCK_UN)")
+    reader.run("os.read(d, 9)", "ESTALE").run("os.copy_file_range(d, os.open(path + '.copy', TRUNCATE), 9000)", "ESTALE")
+    reader.run("fcntl.flock(d, fcntl.LOCK_SH); assert os.read(d, 3) == b'new'")`,
+		"SQLite connection that has never locked, beside a locking writer": `
+sqlite3.connect(B + "/db", isolation_level=None).execute("create table t(x)").connection.close()
+idle = Process().run("c = sqlite3.connect(f'file:{A}/db?mode=ro', uri=True)")
+writers = [Process().run(f"c = sqlite3.connect('{mount}/db', isolation_level=None)") for mount in (A, B)]
+for writer in writers * 2: writer.run("c.execute('insert into t values (1)')")
+idle.run("assert c.execute('select count(*) from t').fetchone() == (4,)")`,
 	}
 	for name := range scripts {
 		scripts[name] = outdatedReaderPrelude + scripts[name]
