@@ -25,8 +25,8 @@ after its uploads, so a renewal costs a repeated commit only if it falls within 
 A batcher treats another peer's session in the same way. When one has expired, it builds the batch again and records
 that operation as refused. An old batcher would ignore the new fields, so such operations have their own method ID.
 
-One window remains. A change whose outcome was reported as unknown can still commit after its owner's *unlock*, since
-the session lasts. Closing it would mean ending the session, and with it every other lock of the peer.
+A change whose outcome was reported as unknown could still commit after its owner's *unlock*, since the session lasts.
+[A renewal before the unlock](bugs/change-commits-after-its-unlock.md) prevents that.
 
 ## The queue
 

@@ -40,6 +40,8 @@ type Session struct {
 	// lastRenewal was requested at renewalTime on the local clock.
 	lastRenewal pointer.Commit
 	renewalTime time.Time
+	// unknownCount counts the changes that ended with an unknown outcome, and fencedCount those that a renewal has followed.
+	unknownCount, fencedCount uint64
 }
 
 func createSession(ctx context.Context, ring pointer.Ring) (*Session, error) {
@@ -112,6 +114,26 @@ func (s *Session) RefreshCheck(ctx context.Context) error {
 	return nil
 }
 
+// RecordUnknownOutcome implements tree.Guard. A renewal then precedes the next change of any lock, so that the transaction
+// cannot commit inside another holder's lock. A nil session records nothing.
+func (s *Session) RecordUnknownOutcome() {
+	if s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unknownCount++
+	}
+}
+
+// hasUnfencedChange reports whether a transaction with an unknown outcome can still pass its check.
+func (s *Session) hasUnfencedChange() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unknownCount > s.fencedCount
+}
+
 // verifyExists fails with ErrSessionLost if a linearizable read finds that s has expired.
 func (s *Session) verifyExists(ctx context.Context) error {
 	if err := s.RefreshCheck(ctx); err != nil {
@@ -153,7 +175,9 @@ func (s *Session) retryAfterRenewal(ctx context.Context, commit func(check point
 }
 
 func (s *Session) writeRecord(ctx context.Context, expected id.CommitIndex) error {
-	startTime := time.Now()
+	s.mu.Lock()
+	startTime, unknownCount := time.Now(), s.unknownCount
+	s.mu.Unlock()
 	commit, err := commitRecords(ctx, s.ring, pointer.RecordWrite{Key: sessionKeyPrefix + s.name, ExpectedRevision: expected, TimeToLive: SessionTimeout})
 	if err != nil {
 		return err
@@ -161,6 +185,7 @@ func (s *Session) writeRecord(ctx context.Context, expected id.CommitIndex) erro
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.revision, s.lastRenewal, s.renewalTime = max(s.revision, commit.Index), commit, startTime
+	s.fencedCount = max(s.fencedCount, unknownCount)
 	return nil
 }
 

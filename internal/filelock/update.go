@@ -65,7 +65,7 @@ func (u *update) prepareSession(ctx context.Context) error {
 		f.session = session
 		f.client.mu.Unlock()
 	}
-	if f.hasUnknownCommit || (needsSession && f.session.isRenewalOverdue()) {
+	if f.hasUnknownCommit || f.session.hasUnfencedChange() || (needsSession && f.session.isRenewalOverdue()) {
 		if err := f.session.renewLease(ctx); err != nil {
 			return err
 		}

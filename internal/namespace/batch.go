@@ -33,6 +33,31 @@ type pendingOperation struct {
 	deadline time.Time // of its caller, or zero
 	result   operationResult
 	done     chan struct{}
+	// abandoned is closed if the caller has returned before the result, and may release its locks.
+	abandoned chan struct{}
+}
+
+// batchGuard is the check of a lock session in a batch. It fails once a locked operation of the batch is abandoned.
+type batchGuard struct {
+	*filelock.Session
+	batch []*pendingOperation
+}
+
+func (g batchGuard) GetCheck() (pointer.RecordWrite, error) {
+	check, err := g.Session.GetCheck()
+	if err == nil && slices.ContainsFunc(g.batch, (*pendingOperation).isAbandonedUnderLock) {
+		err = tree.ErrRetry
+	}
+	return check, err
+}
+
+func (p *pendingOperation) isAbandonedUnderLock() bool {
+	select {
+	case <-p.abandoned:
+		return p.lockSession != nil
+	default:
+		return false
+	}
 }
 
 type operationResult struct {
@@ -56,7 +81,7 @@ func (n *Namespace) submit(ctx context.Context, pending pendingOperation) operat
 // enqueue makes pending part of a batch, and returns its result. A lone operation runs on the caller's goroutine.
 func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) operationResult {
 	directory, table := id.Identity(pending.operation.Directory), &n.batches
-	pending.done = make(chan struct{})
+	pending.done, pending.abandoned = make(chan struct{}), make(chan struct{})
 	pending.deadline, _ = ctx.Deadline()
 	first, err := table.add(directory, pending)
 	if err != nil {
@@ -73,6 +98,8 @@ func (n *Namespace) enqueue(ctx context.Context, pending *pendingOperation) oper
 		if table.withdraw(directory, pending) {
 			return operationResult{err: ctx.Err()}
 		}
+		close(pending.abandoned)
+		pending.lockSession.RecordUnknownOutcome()
 		return operationResult{err: errkind.OutcomeUnknown.Errorf("the operation's batch did not finish: %w", ctx.Err())}
 	}
 }
@@ -155,6 +182,9 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 			n.batches.markContended(b.directory)
 		}
 		batch = finishWhere(batch, func(pending *pendingOperation) error {
+			if pending.isAbandonedUnderLock() {
+				return errkind.Canceled
+			}
 			if pending.mayForward && attempt >= contendedAttemptCount {
 				return errContended
 			}
@@ -227,7 +257,9 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 			continue
 		}
 		change.RequireUpload(pending.upload)
-		pending.lockSession.Require(change)
+		if pending.lockSession != nil {
+			change.RequireGuard(batchGuard{pending.lockSession, batch})
+		}
 		if pending.hasForeignBlocks() {
 			change.Transaction.Epoch = min(change.Transaction.Epoch, id.Epoch(pending.operation.Epoch))
 		}

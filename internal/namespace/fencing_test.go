@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -73,6 +75,65 @@ func TestEveryChangeIsConditionalOnTheLockSession(t *testing.T) {
 			require.NoError(t, change(newLockedCredentials(t, peer)), "change %d", index)
 		}
 	})
+}
+
+// delayingRing holds the next transaction that changes a pointer until resume is closed. Its caller may give up before.
+type delayingRing struct {
+	pointer.Ring
+	isArmed *atomic.Bool
+	resume  chan struct{}
+}
+
+func (r delayingRing) Commit(ctx context.Context, transaction *pointer.Transaction) (commit pointer.Commit, err error) {
+	if len(transaction.Swaps) == 0 || !r.isArmed.CompareAndSwap(true, false) {
+		return r.Ring.Commit(ctx, transaction)
+	}
+	done, delayed := make(chan struct{}), *transaction
+	delayed.UnsyncedBlocks = nil
+	var delayedCommit pointer.Commit
+	var delayedErr error
+	go func() {
+		defer close(done)
+		<-r.resume
+		delayedCommit, delayedErr = r.Ring.Commit(context.WithoutCancel(ctx), &delayed)
+	}()
+	select {
+	case <-done:
+		return delayedCommit, delayedErr
+	case <-ctx.Done():
+		return commit, errkind.OutcomeUnknown.Errorf("the transaction is delayed: %w", ctx.Err())
+	}
+}
+
+func TestChangeWithAnUnknownOutcomeDoesNotCommitAfterItsUnlock(t *testing.T) {
+	for name, isQueued := range map[string]bool{"in flight": false, "behind another batch": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, 3, func(t *testing.T, cluster *namespacetest.Cluster) {
+				peer, lockFile, lock := cluster.Namespaces[0], id.NewIdentity(), filelock.Lock{Type: filelock.Exclusive}
+				createNode(t, peer, "first", newFile)
+				session, err := peer.Locks.TryLock(t.Context(), lockFile, lock)
+				require.NoError(t, err)
+				ring := delayingRing{peer.Tree.Ring, new(atomic.Bool), make(chan struct{})}
+				peer.Tree.Ring = ring
+				ring.isArmed.Store(true)
+				if isQueued {
+					go func() {
+						_, err := peer.Create(t.Context(), superuser, newRootEntry("other"), newFile)
+						assert.NoError(t, err)
+					}()
+					time.Sleep(100 * time.Millisecond)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				defer cancel()
+				_, err = peer.Create(ctx, &namespace.Credentials{User: "root", LockSession: session}, newRootEntry("late"), newFile)
+				require.ErrorIs(t, err, errkind.OutcomeUnknown)
+				require.NoError(t, peer.Locks.Unlock(t.Context(), lockFile, lock))
+				close(ring.resume)
+				time.Sleep(time.Second)
+				require.False(t, resolveNode(t, cluster.Namespaces[1], "late").Exists())
+			})
+		})
+	}
 }
 
 // Every peer creates files with and without a lock, through renewals, while the sessions of half of them expire.

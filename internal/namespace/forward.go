@@ -109,6 +109,7 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 		}
 		n.sampleContention(directory)
 		if !result.isSettled && silentAddress != "" {
+			lockSession.RecordUnknownOutcome() // The renewal tells the ring that the request ID is released.
 			result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", silentAddress, result.err)
 		}
 		return result

@@ -18,6 +18,8 @@ import (
 // lostLockReleaseTimeout is how long a fenced call waits for the release of a handle that may have been closed.
 const lostLockReleaseTimeout = 100 * time.Millisecond
 
+const maxExaminedProcesses = 4096
+
 type lockOwner struct {
 	id      uint64
 	isFlock bool
@@ -42,6 +44,8 @@ type heldLock struct {
 	// locks to be those of an open file description. They need only Table.mu.
 	guardedFiles    []*File
 	isOfDescription bool
+	// examined has the processes that adoptInheritedLocks has checked. It exists once isOfDescription is set.
+	examined map[*process]bool
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 	isWALConnection  bool
@@ -64,6 +68,48 @@ func (p *process) listLocksLocked() (locks []*heldLock) {
 		}
 	}
 	return locks
+}
+
+// adoptInheritedLocks makes p, or its oldest such ancestor, a holder of each lock whose description it has and whose holder
+// has closed that. The holder may have exited, and then is nobody's ancestor. The caller holds no mutex.
+func (t *Table) adoptInheritedLocks(p *process) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, held := range slices.Clone(t.inheritedLocks) {
+		if slices.Contains(p.listLocksLocked(), held) {
+			continue
+		}
+		var heir *process
+		var examined []*process
+		intent, inodeNumber := held.handle.intent, held.handle.file.inodeNumber
+		matches := func(other Intent, _ int64) bool {
+			return other.Reads == intent.Reads && other.Appends == intent.Appends
+		}
+		for candidate := p; candidate != nil && candidate.id != 0 && !held.examined[candidate]; candidate = candidate.parent {
+			t.mu.Unlock()
+			if t.System.HoldsDescriptor(candidate.id, inodeNumber, matches) {
+				heir = candidate
+			}
+			t.mu.Lock()
+			examined = append(examined, candidate)
+		}
+		if len(held.examined) >= maxExaminedProcesses {
+			clear(held.examined)
+		}
+		for _, candidate := range examined {
+			held.examined[candidate] = true
+		}
+		if heir != nil && !held.isEnded {
+			held.addHolderLocked(heir)
+		}
+	}
+}
+
+func (l *heldLock) addHolderLocked(holder *process) {
+	if !slices.Contains(holder.locks, l) {
+		holder.locks, l.holders = append(holder.locks, l), append(l.holders, holder)
+		holder.logLocksLocked(l.identity)
+	}
 }
 
 // holdsLockOnAnyLocked reports whether p itself has locked one of files.

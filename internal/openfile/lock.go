@@ -3,7 +3,6 @@ package openfile
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
@@ -135,11 +134,8 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 		held.exclusive.remove(start, end)
 	}
 	// An flock lock belongs to the description, which outlives a locker such as flock(1).
-	for _, holder := range []*process{r.locker, h.opener} {
-		if (holder == r.locker || owner.isFlock) && !slices.Contains(holder.locks, held) {
-			holder.locks, held.holders = append(holder.locks, held), append(held.holders, holder)
-			holder.logLocksLocked(held.identity)
-		}
+	if held.addHolderLocked(r.locker); owner.isFlock {
+		held.addHolderLocked(h.opener)
 	}
 	return nil
 }

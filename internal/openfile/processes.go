@@ -95,6 +95,9 @@ func (p *processTable) listTables() []*baseTable {
 // findProcess returns the process of caller. It may read /proc, so it is not for a close.
 func (t *Table) findProcess(caller Caller, needsAncestors bool) *process {
 	found := t.loadProcess(caller.ProcessID)
+	if needsAncestors {
+		defer t.adoptInheritedLocks(found)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	found.bases.owner.uid = caller.Credentials.UID

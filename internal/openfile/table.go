@@ -127,6 +127,8 @@ type Table struct {
 	polledFiles map[*File]time.Time
 	// rangeCount is the number of ranges in all change sets.
 	rangeCount atomic.Int64
+	// inheritedLocks are the locks of descriptions that a holder has closed, and that other processes may still have.
+	inheritedLocks []*heldLock
 	// appendBytes is the size of all append buffers.
 	appendBytes int
 }

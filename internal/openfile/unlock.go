@@ -101,7 +101,9 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 		t.mu.Lock()
 		isHolder := slices.ContainsFunc(held.holders, func(holder *process) bool { return holder.id == caller.ProcessID })
 		isOfDescription := isHolder && held.owner != lockOwner{id: lockOwnerID}
-		held.isOfDescription = held.isOfDescription || isOfDescription
+		if isOfDescription && !held.isOfDescription && !held.isEnded {
+			held.isOfDescription, held.examined, t.inheritedLocks = true, map[*process]bool{}, append(t.inheritedLocks, held)
+		}
 		t.mu.Unlock()
 		if isOfDescription {
 			err = cmp.Or(err, h.finishGuardedWrites(ctx, caller, held))
@@ -180,6 +182,7 @@ func (f *File) endLock(ctx context.Context, held *heldLock) error {
 func (f *File) removeLockLocked(held *heldLock) {
 	held.wasLost, held.isEnded = held.isLost(), true
 	delete(f.group.locks, held.owner)
+	f.table.inheritedLocks = deleteValue(f.table.inheritedLocks, held)
 	for _, holder := range held.holders {
 		holder.locks = deleteValue(holder.locks, held)
 		holder.logLocksLocked(held.identity)

@@ -13,12 +13,12 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// The kernel derives an flock's owner from the address of the description, which the next open may reuse.
+// The kernel derives the owner of a description's lock from the address of the description, which the next open may reuse.
 func TestLateReleaseKeepsTheLockOfADescriptionWithTheSameOwner(t *testing.T) {
 	runOnTables(t, func(t *testing.T, tables []*Table) {
 		table, caller, ctx := tables[0], newCaller(2, newCredentials(1000)), t.Context()
 		closed := createFile(t, table, caller, "lock", Intent{Writes: true, IsNew: true})
-		file, lock := closed.file, filelock.Lock{Owner: 1, IsFlock: true, Type: filelock.Exclusive, End: endOfFile}
+		file, lock := closed.file, filelock.Lock{Owner: 1, Type: filelock.Exclusive, End: endOfFile}
 		opened, err := file.Open(ctx, caller, Intent{Reads: true}, closed.getName, func() (tree.Node, error) { return file.getNode(), nil })
 		require.NoError(t, err)
 		takeLock := func(handle *Handle) {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
 
@@ -16,6 +17,8 @@ type Guard interface {
 	GetCheck() (pointer.RecordWrite, error)
 	// RefreshCheck reads the record, after the ring has refused the check.
 	RefreshCheck(ctx context.Context) error
+	// RecordUnknownOutcome reports that a transaction with the check may still commit.
+	RecordUnknownOutcome()
 }
 
 // RequireGuard makes the commit conditional on guard. If that does not hold, the commit fails with its error.
@@ -41,6 +44,11 @@ func (t *Tree) commitGuarded(ctx context.Context, change *Change) (pointer.Commi
 			transaction.RecordWrites = append(transaction.RecordWrites, check)
 		}
 		commit, err := t.commitSupervised(ctx, change, transaction)
+		if errkind.Of(err) == errkind.OutcomeUnknown {
+			for _, guard := range change.guards {
+				guard.RecordUnknownOutcome()
+			}
+		}
 		conflict, isConflict := errors.AsType[*pointer.ConflictError](err)
 		if !isConflict || !slices.ContainsFunc(conflict.RecordKeys, func(key string) bool { return change.guards[key] != nil }) {
 			return commit, err

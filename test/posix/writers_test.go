@@ -192,7 +192,7 @@ descriptor = os.open(A + "/f", os.O_RDWR)
 save_file(B + "/f", b"2" * 8192)
 assert_errno(errno.ESTALE, fcntl.flock, descriptor, fcntl.LOCK_EX)
 os.pread(descriptor, 8192, 0)
-reader.run("assert m[:] == b'1' * 8192; m.close()")
+reader.run("assert m[:] == b'1' * 8192; m.close(); os.close(d)")
 fcntl.flock(descriptor, fcntl.LOCK_EX)
 assert os.pread(descriptor, 8192, 0) == b"2" * 8192`,
 	})
