@@ -103,8 +103,8 @@ func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {
 	}
 	out.Attr = newAttributes(state, inodeNumber)
 	r.inode.past.adjustAttributes(&out.Attr)
-	if r.inode.isCurrentRoot() {
-		r.fs.rootAttributes.Store(new(out.Attr))
+	if r.inode.kind == currentDirectory {
+		r.inode.lastAttributes.Store(new(out.Attr))
 	}
 }
 

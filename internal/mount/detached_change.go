@@ -18,7 +18,7 @@ import (
 //
 //  1. Its request is answered with ESTALE, upon which the kernel unlocks the directory and repeats the system call.
 //  2. That path walk checks search permission on the directory. Its GETATTR waits for the change, and reports a failure.
-//  3. The thread's lookups of the changed names get the answers from before the change, with no timeouts.
+//  3. The thread's lookups get the answers from before the change, with no timeouts (repeated_walk.go).
 //  4. The repeated request gets the result.
 
 // detach reports whether the kernel will repeat the caller's system call after ESTALE, and prepares for that.
@@ -26,12 +26,16 @@ func (c *runningChange) detach() bool {
 	fs, threadID := c.request.fs, c.request.caller.Pid
 	t := &fs.changes
 	c.systemCall = process.ReadSystemCall(threadID)
-	if repeated, _ := t.repeatedCalls.GetIfPresent(threadID); repeated == c.systemCall || !process.IsRepeatedIfStale(c.systemCall) {
+	if repeated, _ := t.repeatedCalls.GetIfPresent(threadID); repeated == c.systemCall {
 		return false
 	}
-	for index, entry := range c.entries {
-		if entry.child != nil && !fs.inodes.retain(entry.child) {
-			fs.releaseChildren(c.entries[:index])
+	var isKnown bool
+	if c.walked, isKnown = c.findWalkedPaths(); !isKnown {
+		return false
+	}
+	for index, step := range c.walked.steps {
+		if step.child != nil && !fs.inodes.retain(step.child) {
+			fs.releaseChildren(c.walked.steps[:index])
 			return false
 		}
 	}
@@ -72,7 +76,7 @@ func (c *runningChange) remove() bool {
 	}
 	t.mu.Unlock()
 	if isPresent {
-		c.request.fs.releaseChildren(c.entries)
+		c.request.fs.releaseChildren(c.walked.steps)
 		go func() {
 			if <-c.done; c.err == nil {
 				time.Sleep(replyDelay)
@@ -139,7 +143,7 @@ func (t *changeTable) hasDetached(directory *inode) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, change := range t.detached {
-		if change.request.inode == directory {
+		if change.request.inode.identity == directory.identity {
 			return true
 		}
 	}
@@ -159,7 +163,10 @@ func (t *changeTable) findOwnChange(threadID uint32) *runningChange {
 // waitForOwnChange precedes a thread's GETATTR of a directory. It returns the failure of its detached change there.
 func (fs *fileSystem) waitForOwnChange(interrupt <-chan struct{}, header *fuse.InHeader) fuse.Status {
 	change := fs.changes.findOwnChange(header.Pid)
-	if change == nil || change.request.inode.nodeID != header.NodeId {
+	if change == nil {
+		return fuse.OK
+	}
+	if directory := fs.inodes.get(header.NodeId); directory == nil || directory.identity != change.request.inode.identity {
 		return fuse.OK
 	}
 	return fs.serve(interrupt, header, change.request.operation, func(r *request) error {
@@ -170,24 +177,6 @@ func (fs *fileSystem) waitForOwnChange(interrupt <-chan struct{}, header *fuse.I
 		fs.changes.repeatedCalls.Invalidate(header.Pid)
 		return err
 	})
-}
-
-// repeatLookup answers a LOOKUP that leads to the thread's detached change, and reports whether it is one.
-func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool, err error) {
-	change, entry := r.fs.changes.findOwnChange(r.caller.Pid), dentry{r.inode, name}
-	if change == nil {
-		return false, nil
-	}
-	if len(change.entries) == 0 && r.fs.inodes.getDentry(change.request.inode) == entry {
-		// A path that ends at the directory causes no GETATTR of it. An error here would detach its entry.
-		_ = change.wait(r)
-		return true, r.replyWithPreviousEntry(changedEntry{entry, change.request.inode}, out)
-	}
-	index := slices.IndexFunc(change.entries, func(changed changedEntry) bool { return changed.dentry == entry })
-	if index < 0 {
-		return false, nil
-	}
-	return true, r.replyWithPreviousEntry(change.entries[index], out)
 }
 
 func (r *request) replyWithPreviousEntry(entry changedEntry, out *fuse.EntryOut) error {
@@ -233,19 +222,18 @@ func (r *request) readChildAttributes(child *inode) (attributes fuse.Attr, err e
 	return attributes, err
 }
 
-// resumeChange returns the detached change that the request repeats, or nil.
-func (r *request) resumeChange(entries []changedEntry) *runningChange {
+// resumeChange returns the detached change that the request repeats, or nil if the request is to make its own.
+func (r *request) resumeChange(entries []changedEntry) (*runningChange, error) {
 	change := r.fs.changes.findOwnChange(r.caller.Pid)
 	if change == nil {
-		return nil
+		return nil, nil
 	}
-	isSame := change.request.inode == r.inode && change.request.operation == r.operation &&
-		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool { return first.dentry == second.dentry })
+	isSame := change.request.inode.identity == r.inode.identity && change.request.operation == r.operation &&
+		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool { return first.isSameName(second.dentry) })
 	if isSame && change.remove() {
-		return change
+		return change, nil
 	}
-	change.abandon()
-	return nil
+	return nil, change.endDivergedWalk()
 }
 
 // recordStaleAnswer notes that the kernel is about to make its last attempt at the caller's system call. Only requests

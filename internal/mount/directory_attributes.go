@@ -1,13 +1,19 @@
 package mount
 
 import (
+	"cmp"
+	"context"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -17,6 +23,9 @@ import (
 //
 // Only a GETATTR gives them a timeout. The kernel ignores a reply that an invalidation has overtaken only if the inode
 // already exists, which a LOOKUP does not prove.
+
+// rootReadTimeout limits the read that tells an outage of the ring from one of the holders.
+const rootReadTimeout = time.Second
 
 // getDirectoryAttributes answers the GETATTR of a current directory.
 func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
@@ -28,23 +37,38 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 	}
 	directory, err := r.readDirectoryAfterOutdatedEntries()
 	switch {
-	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable:
-		out.Attr = *fs.rootAttributes.Load() // .pumalo is reached through the root.
+	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable && !r.readsOutdatedRoot():
+		out.Attr = *r.inode.lastAttributes.Load() // .pumalo is reached through the root.
 	case err != nil:
 		return err
 	case !directory.Exists():
-		// Only a descriptor or working directory still reaches it. With this mode, a creation fails with ENOENT.
-		out.Attr = fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o777}
+		// A descriptor or working directory still reaches it, and so does a walk whose LOOKUP preceded the removal.
+		out.Attr = *cmp.Or(r.inode.lastAttributes.Load(), new(newUnknownDirectoryAttributes(inodeNumber)))
+		out.Nlink = 0
 	default:
 		out.Attr = newAttributes(openfile.NewState(directory), inodeNumber)
-		if r.inode.isCurrentRoot() {
-			fs.rootAttributes.Store(new(out.Attr))
+		r.inode.lastAttributes.Store(new(out.Attr))
+		if err := r.checkRepeatedPermissions(&out.Attr); err != nil {
+			return err
 		}
 		if !hasDeferredErrors && !fs.changes.hasDetached(r.inode) {
 			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
 		}
 	}
 	return nil
+}
+
+// readsOutdatedRoot reports that the caller asks for the root's attributes themselves, and that the ring names a version
+// whose block is unavailable.
+func (r *request) readsOutdatedRoot() bool {
+	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	if !call.IsStat || strings.Contains(call.Paths[0].Text, namespace.ControlDirectoryName) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.fs.lifetime, rootReadTimeout)
+	defer cancel()
+	_, _, err := r.fs.tree.Ring.Read(ctx, []id.Identity{id.RootIdentity})
+	return err == nil
 }
 
 // newUnknownDirectoryAttributes lets users search a directory whose mode is unknown, but not read, watch or change it.

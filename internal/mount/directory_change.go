@@ -24,7 +24,7 @@ const (
 	queuedDetachDelay = 20 * time.Millisecond
 )
 
-// changedEntry is a name that a change creates, replaces or removes.
+// changedEntry is a name that a change creates, replaces, removes or links to.
 type changedEntry struct {
 	dentry
 	// child is the inode that the kernel must find under the name to send the request, and nil if it needs none.
@@ -36,8 +36,9 @@ type runningChange struct {
 	request *request
 	// entries is empty for a change of the attributes of request.inode.
 	entries []changedEntry
-	// systemCall is the caller's, once the change is detached.
+	// systemCall and walked are the caller's, once the change is detached.
 	systemCall string
+	walked     walkedPaths
 
 	done chan struct{}
 	// These are final once done is closed. discard frees a result that the kernel does not get.
@@ -83,7 +84,10 @@ func changeDirectory[Result any](
 	r *request, commit func(*request) (Result, error), discard func(Result), entries ...changedEntry,
 ) (Result, error) {
 	r.changesDirectory = true
-	change := r.resumeChange(entries)
+	change, err := r.resumeChange(entries)
+	if err != nil {
+		return *new(Result), err
+	}
 	if change == nil {
 		change = &runningChange{entries: entries, done: make(chan struct{}), request: &request{
 			fs: r.fs, inode: r.inode, operation: r.operation, caller: r.caller, deadline: r.deadline, outagePolicy: r.outagePolicy,
@@ -99,7 +103,7 @@ func changeDirectory[Result any](
 			return *new(Result), syscall.ESTALE
 		}
 	}
-	err := change.wait(r)
+	err = change.wait(r)
 	if !isStale(err) {
 		r.fs.changes.repeatedCalls.Invalidate(r.caller.Pid)
 	}

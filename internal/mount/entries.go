@@ -74,12 +74,16 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.kind != currentFile {
 			return syscall.EXDEV
 		}
+		entries := []changedEntry{{fs.inodes.getDentry(source), source}, r.getUnusedEntry(name)}
+		if entries[0].parent == nil {
+			entries = entries[1:]
+		}
 		linked, err := changeDirectory(r, func(r *request) (tree.Node, error) {
 			if err := fs.openFiles.PrepareLink(r, source.file, fs.inodes.getName(fs.inodes.getDentry(source))); err != nil {
 				return tree.Node{}, err
 			}
 			return fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.file)
-		}, nil, r.getUnusedEntry(name))
+		}, nil, entries...)
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,9 +46,6 @@ type fileSystem struct {
 	pastFiles   handleTable[pastHandle]
 	directories handleTable[directoryHandle]
 
-	// rootAttributes are those that the root directory had last.
-	rootAttributes atomic.Pointer[fuse.Attr]
-
 	partialAppendBytes *semaphore.Weighted
 
 	failures *prometheus.CounterVec
@@ -79,7 +75,7 @@ func newFileSystem(config Config) *fileSystem {
 	fs.accesses = config.Profiles.NewRecorder(recorderConfig)
 	fs.inodes.initialize(root)
 	fs.changes.initialize()
-	fs.rootAttributes.Store(new(newUnknownDirectoryAttributes(root.identity.InodeNumber())))
+	root.lastAttributes.Store(new(newUnknownDirectoryAttributes(root.identity.InodeNumber())))
 	fs.failures = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "pumalo_mount_failures_total", Help: "Calls on the mount that failed with EIO, ENOSPC or ESTALE.",
 	}, []string{"errno"})

@@ -58,6 +58,8 @@ type inode struct {
 	readahead  readahead
 	appends    appendState
 	attributes fileAttributes
+	// lastAttributes are those that the kernel got last for a currentDirectory.
+	lastAttributes atomic.Pointer[fuse.Attr]
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
 	isPolled atomic.Bool
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"path"
 	"syscall"
 	"time"
 
@@ -15,10 +16,14 @@ import (
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // unlimitedTimeout is the kernel cache timeout of what never changes.
 const unlimitedTimeout = 365 * 24 * time.Hour
+
+// unknownOwnerID is no user or group.
+const unknownOwnerID = ^uint32(0)
 
 // Lookup implements fuse.RawFileSystem.
 func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -92,11 +97,26 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
 		return err
 	}
-	if inodes.get(out.NodeId).file.ReplaceKernelOwner(out.Uid, out.Gid) {
-		r.fs.Forget(out.NodeId, 1)
-		return syscall.ESTALE // The kernel looks the name up again.
+	file := inodes.get(out.NodeId).file
+	if !file.ReplaceKernelOwner(out.Uid, out.Gid) {
+		return nil
 	}
-	return nil
+	if !r.mayUseCachedOwner(name, child) {
+		file.ReplaceKernelOwner(unknownOwnerID, unknownOwnerID) // The kernel may discard this reply's attributes.
+		return nil
+	}
+	r.fs.Forget(out.NodeId, 1)
+	return syscall.ESTALE // The kernel looks the name up again.
+}
+
+// mayUseCachedOwner reports whether the caller's system call may check the owner of child, which it has found under name,
+// without a refresh. The kernel repeats a call only once, and never for the name that it is to create.
+func (r *request) mayUseCachedOwner(name string, child tree.Node) bool {
+	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	if call.IsCreation {
+		return path.Base(call.Paths[len(call.Paths)-1].Text) != name
+	}
+	return !call.IsStat || child.Root.Kind == version.KindSymlink
 }
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.
@@ -170,6 +190,7 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.E
 	entry := dentry{r.inode, name}
 	if node.IsDirectory() {
 		out.NodeId, out.Attr = r.fs.inodes.attachCurrentDirectory(entry, node.Identity, r.caller.Pid), newAttributes(openfile.NewState(node), node.Identity.InodeNumber())
+		r.fs.inodes.get(out.NodeId).lastAttributes.Store(new(out.Attr))
 	} else {
 		_, err = r.replyWithFileEntry(entry, node, out)
 	}

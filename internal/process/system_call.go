@@ -30,13 +30,6 @@ var renameCalls = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 // openFlagArguments has the index of the flags of each call that opens a path.
 var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
 
-// repeatedCalls can change a directory, and the kernel repeats them once after ESTALE.
-var repeatedCalls = []int{
-	unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
-	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT,
-	unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
-}
-
 // ReadSystemCall returns the number, arguments and call site of the system call in which the thread waits for the mount.
 // It can block like ReadOrigin.
 func ReadSystemCall(threadID uint32) string {
@@ -108,13 +101,6 @@ func HasLeftSystemCall(threadID uint32, systemCall string) bool {
 		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)
 	}
 	return text != systemCall && text != runningText
-}
-
-// IsRepeatedIfStale reports whether the kernel walks the path of systemCall again if its change fails with ESTALE.
-func IsRepeatedIfStale(systemCall string) bool {
-	number, arguments, err := parseSystemCall(systemCall)
-	isOnDescriptor := number == unix.SYS_UTIMENSAT && arguments[1] == 0
-	return err == nil && slices.Contains(repeatedCalls, number) && !isOnDescriptor
 }
 
 // IsInRename reports whether the thread waits in a rename, if its system call is known. It can block like ReadOrigin.

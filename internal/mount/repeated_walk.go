@@ -1,0 +1,107 @@
+package mount
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/process"
+)
+
+// The kernel walks the paths of a detached change again, and the change may commit meanwhile. That walk must end at the same
+// names, or the call would make a second change, or report an error for one that has committed. So a change is detached only
+// if the mount answers every step of its paths, and the walk gets the first one's answers.
+
+// walkedPaths is what the first walk of a detached change has passed.
+type walkedPaths struct {
+	// steps are the lookups. The change holds a reference to each child.
+	steps []changedEntry
+	// permissions has the attributes of each directory that was searched.
+	permissions map[id.Identity]*fuse.Attr
+}
+
+// findWalkedPaths returns the steps of the caller's paths, and reports whether they have no symlink, no ".." and no name
+// outside the mount, except for those of the mount point.
+func (c *runningChange) findWalkedPaths() (walked walkedPaths, isKnown bool) {
+	r, t := c.request, &c.request.fs.inodes
+	paths, ends := process.ReadPathCall(r.caller.Pid, c.systemCall).Paths, c.entries
+	if len(ends) == 0 {
+		ends = []changedEntry{{t.getDentry(r.inode), r.inode}}
+	}
+	if len(paths) != len(ends) {
+		return walked, false
+	}
+	walked.permissions = map[id.Identity]*fuse.Attr{}
+	for index, argument := range paths {
+		text, isBelowMountPoint := strings.CutPrefix(argument.Text, path.Clean(r.fs.Directory)+"/")
+		if (path.IsAbs(text) && !isBelowMountPoint) || path.Base(text) == "." {
+			return walked, false
+		}
+		step, start := ends[index], r.inode
+		for _, name := range slices.Backward(strings.Split(text, "/")) {
+			if name == "" || name == "." {
+				continue
+			}
+			if step.parent == nil || step.name != name {
+				return walked, false
+			}
+			start, walked.steps = step.parent, append(walked.steps, step)
+			walked.permissions[start.identity] = start.lastAttributes.Load()
+			step = changedEntry{t.getDentry(start), start}
+		}
+		if isBelowMountPoint && !start.isCurrentRoot() || !isBelowMountPoint && !argument.StartsAt(r.fs.Directory, start.identity.InodeNumber()) {
+			return walked, false
+		}
+	}
+	return walked, true
+}
+
+// isSameName compares directories by identity, because a repeated walk gets another inode for one that has moved.
+func (d dentry) isSameName(other dentry) bool {
+	return d.name == other.name && d.parent.identity == other.parent.identity
+}
+
+// repeatLookup answers a LOOKUP of the walk that leads to the thread's detached change, and reports whether it is one.
+func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool, err error) {
+	change, entry := r.fs.changes.findOwnChange(r.caller.Pid), dentry{r.inode, name}
+	if change == nil {
+		return false, nil
+	}
+	index := slices.IndexFunc(change.walked.steps, func(step changedEntry) bool { return step.isSameName(entry) })
+	if index < 0 { // Another thread has changed the working directory.
+		err := change.endDivergedWalk()
+		return err != nil, err
+	}
+	child := change.walked.steps[index].child
+	if len(change.entries) == 0 && child == change.request.inode {
+		// A path that ends at the directory causes no GETATTR of it. An error here would detach its entry.
+		_ = change.wait(r)
+	}
+	return true, r.replyWithPreviousEntry(changedEntry{entry, child}, out)
+}
+
+// checkRepeatedPermissions follows a GETATTR of a directory. It fails if the kernel could now refuse the caller a walk whose
+// change has committed.
+func (r *request) checkRepeatedPermissions(current *fuse.Attr) error {
+	change := r.fs.changes.findOwnChange(r.caller.Pid)
+	if change == nil || r.caller.Uid == 0 {
+		return nil
+	}
+	if previous := change.walked.permissions[r.inode.identity]; previous == nil || (previous.Mode == current.Mode && previous.Owner == current.Owner) {
+		return nil
+	}
+	return change.endDivergedWalk()
+}
+
+// endDivergedWalk abandons a change whose result cannot reach its caller. It fails unless the change has had no effect.
+func (c *runningChange) endDivergedWalk() error {
+	c.abandon()
+	if <-c.done; c.err != nil && errkind.Of(c.err) != errkind.OutcomeUnknown {
+		return nil
+	}
+	return errkind.OutcomeUnknown.Errorf("the path of a waiting change no longer leads to it, and the change may have committed")
+}
