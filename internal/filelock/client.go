@@ -227,10 +227,11 @@ func (c *Client) addRequest(identity id.Identity, request *request) (*lockedFile
 		}
 	}
 	if file == nil {
-		file = &lockedFile{client: c, identity: identity, wakeup: goroutine.NewSignal()}
+		file = &lockedFile{client: c, identity: identity, deadlockCheckTime: time.Now(), wakeup: goroutine.NewSignal()}
 		c.files[identity] = file
 		c.background.Go(file.serveRequests)
 	}
+	request.holdsOtherLock = request.canWait && !request.IsFlock && c.holdsOtherLockLocked(file, request.Owner)
 	c.requestCount++
 	request.sequence, file.requests = c.requestCount, append(file.requests, request)
 	file.wakeup.Notify()

@@ -1,6 +1,14 @@
 package filelock
 
-import "github.com/pumalo/pumalo/internal/filelock/filelockpb"
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/filelock/filelockpb"
+	"github.com/pumalo/pumalo/internal/pointer"
+)
 
 // blockerFinder returns the owners for which owner waits on other files, in requests that arrived before latest.
 type blockerFinder func(owner ownerID, latest *request) []ownerID
@@ -54,4 +62,98 @@ func (f *lockedFile) findBlockersLocked(owner ownerID, latest *request) (blocker
 		}
 	}
 	return blockers
+}
+
+// holdsOtherLockLocked reports whether owner has an fcntl lock on a file other than excluded.
+func (c *Client) holdsOtherLockLocked(excluded *lockedFile, owner uint64) bool {
+	for _, other := range c.files {
+		if other != excluded && other.hasOwnerLocked(owner) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitEdge is a published fcntl waiter, and the owners that hold what it waits for.
+type waitEdge struct {
+	commitIndex uint64
+	blockers    []ownerID
+}
+
+// refuseDeadlocks fails the queued requests that close a cycle over several files and peers. That needs every lock record, so
+// it runs only at the periodic check, and only for a waiter that holds another lock.
+func (u *update) refuseDeadlocks(ctx context.Context) error {
+	f := u.file
+	candidates := slices.DeleteFunc(slices.Clone(u.requests), func(request *request) bool { return !request.holdsOtherLock || !request.isQueued() })
+	if len(candidates) == 0 {
+		return nil
+	}
+	edges, err := readWaitEdges(ctx, f.client.ring, f.session.name)
+	if err != nil {
+		return err
+	}
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	for _, request := range candidates {
+		if reachesItself(edges, getOwnerID(request.encode(f.session.name)), uint64(request.queueCommit.Index)) {
+			request.finishLocked(nil, errkind.Deadlock)
+		}
+	}
+	return nil
+}
+
+// readWaitEdges returns what each owner of a live session waits for, at one moment.
+func readWaitEdges(ctx context.Context, ring pointer.Ring, ownSession string) (map[ownerID][]waitEdge, error) {
+	records, err := ring.ListRecords(ctx, tableKeyPrefix, false)
+	if err != nil {
+		return nil, err
+	}
+	byTable := make(map[string][]pointer.Record)
+	for _, record := range records {
+		identity, _, _ := strings.Cut(strings.TrimPrefix(record.Key, tableKeyPrefix), "/")
+		byTable[tableKeyPrefix+identity] = append(byTable[tableKeyPrefix+identity], record)
+	}
+	edges := make(map[ownerID][]waitEdge)
+	for tableKey, records := range byTable {
+		if len(records) == 1 {
+			continue // The file has no waiter, or no holder.
+		}
+		file, err := decodeFileRecords(tableKey, records)
+		if err == nil {
+			_, err = file.removeExpiredSessions(ctx, ring, ownSession)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, queue := range file.queues {
+			for _, waiter := range queue.Waiters {
+				if owner := getOwnerID(waiter.Lock); !waiter.Lock.IsFlock {
+					edges[owner] = append(edges[owner], waitEdge{waiter.CommitIndex, file.locks.listBlockers(waiter)})
+				}
+			}
+		}
+	}
+	return edges, nil
+}
+
+// reachesItself reports whether the wait that owner queued at commitIndex leads back to it through earlier ones.
+func reachesItself(edges map[ownerID][]waitEdge, owner ownerID, commitIndex uint64) bool {
+	isVisited := make(map[ownerID]bool)
+	for stack := []ownerID{owner}; len(stack) > 0; {
+		next := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		for _, edge := range edges[next] {
+			if edge.commitIndex > commitIndex || (next == owner && edge.commitIndex != commitIndex) {
+				continue
+			}
+			for _, blocker := range edge.blockers {
+				if blocker == owner {
+					return true
+				} else if !isVisited[blocker] {
+					isVisited[blocker], stack = true, append(stack, blocker)
+				}
+			}
+		}
+	}
+	return false
 }

@@ -35,6 +35,8 @@ type lockedFile struct {
 	records *fileRecords // as last read or written; nil if they must be read
 	// checkTime is when waiters next look for expired sessions and missed notifications.
 	checkTime time.Time
+	// deadlockCheckTime is when refuseDeadlocks last ran.
+	deadlockCheckTime time.Time
 	// mustNotify is set from a commit that may have unblocked a waiter until the next read.
 	mustNotify bool
 	// hasSentCommit is set once the ring may have locks or waiters of session on the file.

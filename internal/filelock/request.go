@@ -11,9 +11,11 @@ import (
 // waiters. The fields from queueCommit on are guarded by Client.mu.
 type request struct {
 	Lock
-	canWait  bool
-	deadline time.Time // zero: none
-	sequence uint64    // the order of arrival on this peer
+	canWait bool
+	// holdsOtherLock marks a waiting fcntl request whose owner has a lock on another file.
+	holdsOtherLock bool
+	deadline       time.Time // zero: none
+	sequence       uint64    // the order of arrival on this peer
 
 	queueCommit pointer.Commit // zero until the request has its position in the queue
 	// Since precedingTime, only waiters have blocked the request, and the first was queued at precedingIndex.

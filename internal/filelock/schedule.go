@@ -163,7 +163,7 @@ func (s *schedule) listPublishedWaiters() (published []*filelockpb.Waiter) {
 			continue
 		}
 		key := requestKey{getLockKey(next.Lock), next.ExcludesOtherCaches}
-		if !s.locks.hasOwner(getOwnerID(next.Lock)) {
+		if !s.locks.hasOwner(getOwnerID(next.Lock)) && !next.request.holdsOtherLock {
 			key.owner = 0
 		}
 		if !isPublished[key] {

@@ -85,6 +85,12 @@ func (u *update) planRequests(ctx context.Context) (planned *schedule, err error
 			return planned, nil
 		}
 	}
+	if isCheckDue && time.Since(f.deadlockCheckTime) >= checkInterval {
+		if err := u.refuseDeadlocks(ctx); err != nil {
+			return nil, err
+		}
+		f.deadlockCheckTime = time.Now()
+	}
 	if f.records, err = readFileRecords(ctx, f.client.ring, f.identity); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/openfile"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -84,11 +85,29 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 			readState = func() (openfile.State, error) { return r.getCurrentFileState(input) }
 		}
 		state, err := readState()
+		if err == nil && r.inode.kind == currentFile && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			err = r.checkBindMount(state)
+		}
 		if err == nil {
 			r.replyWithAttributes(state, out)
 		}
 		return err
 	})
+}
+
+// checkBindMount fails a stat that has reached an open file through a bind mount, if its state is outdated. The inode has one
+// size, which belongs to the descriptors.
+func (r *request) checkBindMount(state openfile.State) error {
+	file, threadID := r.inode.file, r.caller.Pid
+	if !file.IsOpen() || state.HasUnsavedContent || !process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).IsStat ||
+		!(workstation{r.fs}).UsesBindMount(threadID, r.fs.inodes.getPath(r.inode)) {
+		return nil
+	}
+	current, err := r.readCurrentNode()
+	if err == nil && current.Exists() && current.Root.ContentSequence > state.Node.Root.ContentSequence {
+		return errkind.Stale.Errorf("an older version of the file is open through the same bind mount")
+	}
+	return err
 }
 
 func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {

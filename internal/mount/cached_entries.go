@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -24,8 +26,10 @@ const (
 	// maxTimeoutRounding is by how much the kernel rounds a timeout up.
 	maxTimeoutRounding = 20 * time.Millisecond
 	expiryPollInterval = 5 * time.Millisecond
-	// maxPendingReplies is the size from which inodeTable.pendingReplies is pruned.
-	maxPendingReplies = 1024
+	// checkedTicks is how long before its entry's expiry a pending reply is checked.
+	checkedTicks = 2
+	// minRunTime is the CPU time within which a thread applies a reply.
+	minRunTime = time.Millisecond
 )
 
 // cachedEntry is the entry of a directory that the kernel may use without a request. inodeTable.mu guards it.
@@ -41,11 +45,13 @@ type cachedEntry struct {
 }
 
 // pendingReply is a reply with a cached entry, whose timeout starts only when the calling thread runs again. That
-// thread's next request proves that it has.
+// thread's next request proves that it has, and otherwise /proc does.
 type pendingReply struct {
 	entry      *cachedEntry
 	timeout    time.Duration
 	expiryTick uint64
+	// runTime is the thread's CPU time at the first check, or zero.
+	runTime time.Duration
 }
 
 // entryCache is the state of the cached entries in one directory. inodeTable.mu guards it.
@@ -60,13 +66,42 @@ type entryCache struct {
 func (t *inodeTable) beginWalkStep(directory *inode, threadID uint32) (changeCount uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.confirmReplyLocked(threadID)
+	return directory.entryCache.changeCount
+}
+
+// confirmReplyLocked records that the timeout of the thread's pending reply has started, if it has one.
+func (t *inodeTable) confirmReplyLocked(threadID uint32) {
 	if reply, isPending := t.pendingReplies[threadID]; isPending {
 		delete(t.pendingReplies, threadID)
 		if expiryTime := time.Now().Add(reply.timeout + maxTimeoutRounding); expiryTime.After(reply.entry.expiryTime) {
 			reply.entry.expiryTime = expiryTime
 		}
 	}
-	return directory.entryCache.changeCount
+}
+
+// checkPendingReplies precedes each tick. It confirms the old replies whose threads have run, and keeps the entries of the
+// others from expiring: a thread of low priority can get no CPU for any time.
+func (t *inodeTable) checkPendingReplies() {
+	t.mu.Lock()
+	tick, replies := t.clock.getTick(), maps.Clone(t.pendingReplies)
+	t.mu.Unlock()
+	for threadID, reply := range replies {
+		if reply.expiryTick > tick+checkedTicks {
+			continue
+		}
+		runTime, isRunnable := process.ReadRunTime(threadID)
+		t.mu.Lock()
+		switch {
+		case t.pendingReplies[threadID] != reply:
+		case !isRunnable || (reply.runTime != 0 && runTime-reply.runTime > minRunTime):
+			t.confirmReplyLocked(threadID)
+		default:
+			reply.runTime, reply.entry.expiryTick = cmp.Or(reply.runTime, runTime), t.clock.scheduleExpiry()
+			t.pendingReplies[threadID] = reply
+		}
+		t.mu.Unlock()
+	}
 }
 
 // cacheEntry records that the thread's reply lets the kernel keep entry for timeout. It declines if a GETATTR may have
@@ -84,10 +119,7 @@ func (t *inodeTable) cacheEntry(entry dentry, identity id.Identity, parentVersio
 		cache.set(entry.name, cached)
 	}
 	cached.parentVersion, cached.expiryTick, cached.staleAnswerCounts = parentVersion, t.clock.scheduleExpiry(), nil
-	if len(t.pendingReplies) >= maxPendingReplies {
-		t.prunePendingRepliesLocked()
-	}
-	t.pendingReplies[threadID] = pendingReply{cached, timeout, cached.expiryTick}
+	t.pendingReplies[threadID] = pendingReply{entry: cached, timeout: timeout, expiryTick: cached.expiryTick}
 	return true
 }
 
@@ -101,11 +133,6 @@ func (c *entryCache) set(name string, cached *cachedEntry) {
 	default:
 		c.entries[name] = cached
 	}
-}
-
-func (t *inodeTable) prunePendingRepliesLocked() {
-	tick := t.clock.getTick()
-	maps.DeleteFunc(t.pendingReplies, func(_ uint32, reply pendingReply) bool { return reply.expiryTick <= tick })
 }
 
 func (t *inodeTable) hasCachedEntry(entry dentry) bool {
@@ -160,7 +187,6 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 	if entry.parent.entryCache.entries[entry.name] != cached {
 		return false
 	}
-	t.prunePendingRepliesLocked()
 	for _, reply := range t.pendingReplies {
 		if reply.entry == cached {
 			return true

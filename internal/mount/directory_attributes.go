@@ -51,7 +51,11 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		if err := r.checkRepeatedPermissions(&out.Attr); err != nil {
 			return err
 		}
-		if !hasDeferredErrors && !fs.changes.hasDetached(r.inode) {
+		hasCurrentParent, err := r.followMove(directory)
+		if err != nil {
+			return err
+		}
+		if hasCurrentParent && !hasDeferredErrors && !fs.changes.hasDetached(r.inode) {
 			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
 		}
 	}

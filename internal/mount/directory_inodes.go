@@ -1,10 +1,12 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/process"
 )
 
 // replyDelay lets a caller run after its reply. Only then does the kernel apply that, and release the request's locks.
@@ -13,13 +15,21 @@ const replyDelay = 250 * time.Millisecond
 // directoryState is what only the inode of a current directory has. inodeTable.mu guards it.
 type directoryState struct {
 	// moveAttempts has the number of replies that each thread may still need until the kernel has moved the directory
-	// to another parent. The thread's GETATTR proves that it has.
+	// to another parent. The GETATTR of one of those threads proves that it has.
 	moveAttempts map[uint32]int
+	// move is the running or failed attempt of followMove.
+	move *directoryMove
 	// deferredErrors has the error of each thread's LOOKUP of the directory, which its GETATTR returns.
 	deferredErrors map[uint32]error
 	// attributeTimer drops the kernel's attributes when their lease ends.
 	attributeTimer *time.Timer
 	listing        listingState
+}
+
+// failedMove is a system call in which the kernel has refused to move a directory, and which it will not repeat again.
+type failedMove struct {
+	systemCall string
+	time       time.Time
 }
 
 // attachSynthetic returns the node ID of the synthetic directory or link that entry names.
@@ -41,11 +51,18 @@ func (t *inodeTable) attachSynthetic(entry dentry, kind inodeKind, view pastView
 
 // attachCurrentDirectory returns the node ID of the directory with identity. If the kernel knows it by another name, it
 // moves that entry, along with the working directories below it.
-func (t *inodeTable) attachCurrentDirectory(entry dentry, identity id.Identity, threadID uint32) uint64 {
+func (r *request) attachCurrentDirectory(entry dentry, identity id.Identity) uint64 {
+	t, threadID := &r.fs.inodes, r.caller.Pid
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	directory := t.currentDirectories[identity]
-	if directory == nil || !directory.tryMoveLocked(entry, threadID) {
+	if r.fs.isMover(threadID) && directory != nil {
+		delete(directory.moveAttempts, threadID) // It repeats its walk as often as that takes.
+	}
+	if directory == nil || (r.isLastAttempt && directory.isMovingLocked(entry)) || !directory.tryMoveLocked(entry, threadID) {
+		if directory != nil && r.systemCall != "" {
+			r.fs.failedMoves.Set(threadID, failedMove{r.systemCall, time.Now()})
+		}
 		directory = t.addLocked(&inode{kind: currentDirectory, identity: identity})
 		t.currentDirectories[identity] = directory
 	}
@@ -63,12 +80,15 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	t := &r.fs.inodes
 	t.mu.Lock()
 	known := t.currentDirectories[identity]
-	isMoving := known != nil && (known.getDentryLocked().parent != r.inode || known.moveAttempts != nil)
+	isMoving := known != nil && known.isMovingLocked(dentry{parent: r.inode})
 	t.mu.Unlock()
 	if !isMoving {
 		return
 	}
 	r.recordStaleAnswer() // The kernel itself answers ESTALE if it cannot move the entry.
+	r.systemCall = process.ReadSystemCall(r.caller.Pid)
+	failed, _ := r.fs.failedMoves.GetIfPresent(r.caller.Pid)
+	r.isLastAttempt = failed.systemCall == r.systemCall && time.Since(failed.time) < threadLifetime
 	for !t.renameMu.TryLock() {
 		if !goroutine.Sleep(r, expiryPollInterval) {
 			return
@@ -79,16 +99,21 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	goroutine.Sleep(r, time.Until(unlockTime))
 }
 
+// isMovingLocked reports whether the kernel may know the directory under another parent than that of entry.
+func (i *inode) isMovingLocked(entry dentry) bool {
+	return i.getDentryLocked().parent != entry.parent || i.moveAttempts != nil
+}
+
 // tryMoveLocked reports whether the kernel can give the directory the name entry. A move to another parent fails with
 // ELOOP if the kernel believes that parent to be below the directory. It fails with ESTALE if the lookup is part of a
 // rename between directories, which shows when the thread comes back.
 func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
-	if i.getDentryLocked().parent == entry.parent {
-		remainingCount, isMoving := i.moveAttempts[threadID]
-		if isMoving {
-			i.moveAttempts[threadID]--
-		}
-		return !isMoving || remainingCount > 0
+	if !i.isMovingLocked(entry) {
+		return true
+	}
+	if remainingCount, hasTried := i.moveAttempts[threadID]; hasTried && i.getDentryLocked().parent == entry.parent {
+		i.moveAttempts[threadID]--
+		return remainingCount > 0
 	}
 	for ancestor, depth := entry.parent, 0; ancestor != nil && depth < maxDepth; ancestor, depth = ancestor.getDentryLocked().parent, depth+1 {
 		if ancestor == i {
@@ -96,7 +121,10 @@ func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
 		}
 	}
 	// If the name had another inode, this reply only makes the kernel drop that entry and ask again.
-	i.moveAttempts = map[uint32]int{threadID: min(len(entry.parent.children[entry.name]), 1)}
+	if i.getDentryLocked().parent != entry.parent {
+		i.moveAttempts = map[uint32]int{}
+	}
+	i.moveAttempts[threadID] = min(len(deleteValue(slices.Clone(entry.parent.children[entry.name]), i)), 1)
 	return true
 }
 
@@ -126,6 +154,8 @@ func (t *inodeTable) finishLookup(directory *inode, threadID uint32) (hasDeferre
 	defer t.mu.Unlock()
 	err = directory.deferredErrors[threadID]
 	delete(directory.deferredErrors, threadID)
-	directory.moveAttempts = nil
+	if _, hasTried := directory.moveAttempts[threadID]; hasTried {
+		directory.moveAttempts = nil
+	}
 	return len(directory.deferredErrors) > 0, err
 }

@@ -38,6 +38,7 @@ type fileSystem struct {
 	changes     changeTable
 	threads     *otter.Cache[fuse.Caller, *thread]
 	lastLookups *otter.Cache[uint32, *foundEntry] // by thread ID
+	failedMoves *otter.Cache[uint32, failedMove]  // by thread ID
 	openFiles   *openfile.Table                   // nil on a pinned mount
 	accesses    *profile.Recorder
 	view        *View // only on a pinned mount
@@ -50,6 +51,9 @@ type fileSystem struct {
 
 	failures *prometheus.CounterVec
 
+	// movers has the ID of each thread that is in lookUpMovedDirectory.
+	movers sync.Map
+
 	watches         watchState
 	exitMonitorOnce sync.Once
 }
@@ -58,6 +62,7 @@ func newFileSystem(config Config) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
 		threads:            otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
+		failedMoves:        otter.Must(&otter.Options[uint32, failedMove]{MaximumSize: maxCachedThreads}),
 		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: maxCachedThreads}),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 	}

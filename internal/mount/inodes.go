@@ -87,6 +87,7 @@ func (t *inodeTable) initialize(root *inode) {
 	t.pastFiles = make(map[pastFileKey]*inode)
 	t.currentDirectories = make(map[id.Identity]*inode)
 	t.pendingReplies = make(map[uint32]pendingReply)
+	t.clock.beforeTick = t.checkPendingReplies
 	t.addLocked(root).lookupCount = 1
 }
 

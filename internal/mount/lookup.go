@@ -189,7 +189,7 @@ func (r *request) checkDirectory(directory tree.Node, access namespace.Access) e
 func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.EntryOut) (err error) {
 	entry := dentry{r.inode, name}
 	if node.IsDirectory() {
-		out.NodeId, out.Attr = r.fs.inodes.attachCurrentDirectory(entry, node.Identity, r.caller.Pid), newAttributes(openfile.NewState(node), node.Identity.InodeNumber())
+		out.NodeId, out.Attr = r.attachCurrentDirectory(entry, node.Identity), newAttributes(openfile.NewState(node), node.Identity.InodeNumber())
 		r.fs.inodes.get(out.NodeId).lastAttributes.Store(new(out.Attr))
 	} else {
 		_, err = r.replyWithFileEntry(entry, node, out)

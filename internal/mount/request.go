@@ -37,6 +37,9 @@ type request struct {
 	isClose          bool
 	outagePolicy     pointer.OutagePolicy
 	changesDirectory bool
+	// systemCall is read for a lookup that moves a directory. isLastAttempt reports that the kernel will not repeat it.
+	systemCall    string
+	isLastAttempt bool
 	// isDetached is set once the kernel no longer waits for the request.
 	isDetached atomic.Bool
 

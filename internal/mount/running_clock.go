@@ -10,7 +10,7 @@ import (
 const (
 	tickInterval = 250 * time.Millisecond
 	// entryLifetimeTicks is how long the daemon assumes that a cached entry can still lead to a request. The excess over
-	// the entry's timeout covers the delays of the reply and of that request.
+	// the entry's timeout covers the delays of sending the reply and of that request.
 	entryLifetimeTicks = 6
 	// maxTickDuration is exceeded only if the daemon was paused or the machine was suspended. A suspend that is shorter
 	// outlasts no lease.
@@ -20,6 +20,9 @@ const (
 // runningClock counts the time during which the daemon was running. A pause or suspend of any length advances it by
 // one tick.
 type runningClock struct {
+	// beforeTick is called without mu.
+	beforeTick func()
+
 	mu   sync.Mutex
 	tick uint64
 	// stopTick is where the clock stops, so that an idle mount has no timer.
@@ -42,6 +45,7 @@ func (c *runningClock) scheduleExpiry() uint64 {
 }
 
 func (c *runningClock) advance() {
+	c.beforeTick()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := lease.ReadBootTime()

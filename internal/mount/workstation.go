@@ -2,6 +2,8 @@ package mount
 
 import (
 	"os"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -70,6 +72,13 @@ func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches
 }
 
 func (workstation) ListMappers(inodeNumber uint64) []uint32 { return process.ListMappers(inodeNumber) }
+
+func (w workstation) UsesBindMount(threadID uint32, treePath string) bool {
+	paths := process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).Paths
+	return len(paths) == 1 && slices.ContainsFunc(process.ListMountPoints(threadID, w.fs.SocketPath, treePath), func(mountPoint string) bool {
+		return path.Base(mountPoint) == path.Base(paths[0].Text) && !strings.HasPrefix(paths[0].Text, w.fs.Directory+"/")
+	})
+}
 
 func (w workstation) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {

@@ -69,6 +69,9 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	var err error
 	if pending := f.appends; pending != nil && (lock != nil || slices.Contains(pending.writerIDs, caller.ProcessID)) {
 		err = f.acknowledgeAppends(ctx)
+		if f.appends == pending && pending.timeoutErr != nil && isOpener && slices.Equal(pending.handles, []*Handle{h}) {
+			err = f.failAppends(ctx, err, tree.Node{}) // The bytes are spooled before the failure is reported.
+		}
 	}
 	for _, changes := range acknowledged {
 		if isKilled {

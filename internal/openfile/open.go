@@ -133,11 +133,13 @@ func (o *opening) addHandleToBusyFile(ctx context.Context, caller Caller, name N
 		t.RecordRepeatedOpen(o.threadID, o.intent.Truncates)
 		return ErrRepeatOpen
 	}
-	// The call has reached the inode through a bind mount, or reopens its own descriptor through /proc.
+	// The call has reached the inode through a bind mount, or reopens a descriptor or a running program through /proc.
 	t.mu.Lock()
 	inodeNumber := f.inodeNumber
+	isRunning := f.hasHandleLocked(func(other *Handle) bool { return other.intent.Executes })
 	t.mu.Unlock()
-	if t.System.HoldsDescriptor(caller.ProcessID, inodeNumber, func(Intent, int64) bool { return true }) {
+	if !t.System.UsesBindMount(caller.ThreadID, name.Path) &&
+		(isRunning || t.System.HoldsDescriptor(caller.ProcessID, inodeNumber, func(Intent, int64) bool { return true })) {
 		o.mayKeepVersion = true
 	} else {
 		f.waitForReleases(lastReleaseTimeout)
@@ -145,7 +147,7 @@ func (o *opening) addHandleToBusyFile(ctx context.Context, caller Caller, name N
 	o.mustTruncateInPlace = true
 	err := o.addHandle(ctx, name)
 	if errors.Is(err, errFileBusy) {
-		return errkind.Stale.Errorf("another process has an older version of the file open through the same bind mount")
+		return errkind.Stale.Errorf("an older version of the file is open through the same bind mount")
 	}
 	return err
 }

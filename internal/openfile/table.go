@@ -62,6 +62,8 @@ type System interface {
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool
 	// ListMappers returns the processes that have a mapping of inodeNumber.
 	ListMappers(inodeNumber uint64) (processIDs []uint32)
+	// UsesBindMount reports whether the thread's system call names a bind mount of the file at path, which starts at the tree's root.
+	UsesBindMount(threadID uint32, path string) bool
 	// HoldsOrphanedDescriptor reports whether the process has a descriptor for inodeNumber on an earlier mount.
 	HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -49,7 +51,7 @@ type Path struct {
 // ReadPathCall returns the arguments of systemCall, in which the thread waits. It can block like ReadOrigin.
 func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 	number, arguments, err := parseSystemCall(systemCall)
-	if err != nil {
+	if err != nil || pathArguments[number] == nil {
 		return call
 	}
 	memory, err := os.Open(getPath(threadID, "mem"))
@@ -72,6 +74,18 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)
 	return call
+}
+
+// ListMountPoints returns where the thread's mount namespace has mounted root, a path in the file system of source.
+func ListMountPoints(threadID uint32, source, root string) (mountPoints []string) {
+	text, _ := readFile(threadID, "mountinfo")
+	mounts, _ := mountinfo.GetMountsFromReader(strings.NewReader(text), nil)
+	for _, mount := range mounts {
+		if mount.Source == source && strings.TrimSuffix(mount.Root, "//deleted") == root {
+			mountPoints = append(mountPoints, mount.Mountpoint)
+		}
+	}
+	return mountPoints
 }
 
 // StartsAt reports whether a relative path starts at inodeNumber, on the file system of mountPoint. It sends no FUSE request.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,6 +43,17 @@ func ReadStatus(threadID uint32) (Status, error) {
 	// The kernel turns a fatal signal into SIGKILL. A thread that is exiting already has no memory.
 	status.IsKilled = pending&(1<<(unix.SIGKILL-1)) != 0 && findField(text, "VmSize") != ""
 	return status, nil
+}
+
+// ReadRunTime returns the CPU time of a thread, if it is running or waits for a CPU and the kernel reports that time. It
+// does not block.
+func ReadRunTime(threadID uint32) (runTime time.Duration, isRunnable bool) {
+	if status, _ := readFile(threadID, "status"); !strings.HasPrefix(findField(status, "State"), "R") {
+		return 0, false
+	}
+	text, _ := readFile(threadID, "schedstat")
+	_, err := fmt.Sscan(text, (*int64)(&runTime))
+	return runTime, err == nil && runTime > 0
 }
 
 // The indexes of fields in a stat file, counted from the one after the command name.
