@@ -4,10 +4,12 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -18,10 +20,12 @@ import (
 // before they reach package openfile, because another workstation's append could commit between them.
 
 const (
-	// maxPartialAppendBytes limits the memory of the calls that are being joined. A longer call is split.
+	// maxPartialAppendBytes limits the memory of the calls that are being joined. A longer call is not joined.
 	maxPartialAppendBytes = 128 << 20
 	// minSplitBytes is the size of the smallest request that is full: it has one byte in each page.
 	minSplitBytes = 256
+	// partialAppendTimeout is how long a thread that is running may take for its next request.
+	partialAppendTimeout = 10 * time.Second
 )
 
 // partialAppend is the requests of a write call that have arrived so far. The kernel has been told that they succeeded.
@@ -32,6 +36,8 @@ type partialAppend struct {
 	offset     int64
 	// The capacity of data is the length of the call.
 	data []byte
+	// requestTime is when the last request arrived.
+	requestTime time.Time
 }
 
 // appendState has the partial append of an inode, on which the kernel runs one append at a time.
@@ -40,6 +46,8 @@ type appendState struct {
 	partial atomic.Pointer[partialAppend] // changes under mu
 	// reservedBytes is the share of fileSystem.partialAppendBytes that partial holds.
 	reservedBytes int64
+	// unjoinedEnd is the offset after the last request, if that may have begun a call of unknown length.
+	unjoinedEnd int64
 }
 
 // append serves a WRITE on a descriptor with O_APPEND.
@@ -49,7 +57,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 	defer state.mu.Unlock()
 	if p := state.partial.Load(); p != nil && p.handle == handle && p.caller.ThreadID == r.caller.Pid && p.offset+int64(len(p.data)) == offset {
 		if len(p.data)+len(data) < cap(p.data) {
-			p.data = append(p.data, data...)
+			p.data, p.requestTime = append(p.data, data...), time.Now()
 			return nil
 		}
 		// After an error the call returns the length of p.data, which therefore stays.
@@ -62,12 +70,17 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 	}
 	r.writePartialAppendLocked()
 	mode := openfile.WriteAppending
-	isFull := handle.Caching != openfile.BypassPages || len(data) > fusechannel.MaxTransferBytes-os.Getpagesize()
-	if isFull || len(data) >= minSplitBytes || offset != handle.GetState().Size {
-		switch call := process.ReadWriteCall(r.caller.Pid); {
+	end, pageSize := offset+int64(len(data)), os.Getpagesize()
+	isFull := len(data) > fusechannel.MaxTransferBytes-pageSize || (handle.Caching != openfile.BypassPages && end%int64(pageSize) == 0)
+	mayBeContinuation := offset > 0 && offset == state.unjoinedEnd
+	if state.unjoinedEnd = 0; isFull || len(data) >= minSplitBytes || offset != handle.GetState().Size {
+		switch call := process.ReadWriteCall(r.caller.Pid, offset); {
 		case call.Flags&unix.RWF_NOAPPEND != 0:
 			mode = openfile.WriteAtOffset
-		case call.Length > int64(len(data)) && (isFull || call.IsVectored):
+		case call.Length <= int64(len(data)) && call.Length > 0, call.Length > maxPartialAppendBytes, !isFull && !call.IsVectored:
+		case call.Length == 0 || mayBeContinuation:
+			state.unjoinedEnd = end
+		default:
 			return r.beginPartialAppendLocked(handle, call, data, offset)
 		}
 	}
@@ -78,7 +91,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 }
 
 func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process.WriteCall, data []byte, offset int64) error {
-	state, length := &r.inode.appends, min(call.Length, maxPartialAppendBytes)
+	state, length := &r.inode.appends, call.Length
 	if err := handle.CheckAppend(r, length); err != nil {
 		return err
 	}
@@ -87,9 +100,27 @@ func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process
 			return err
 		}
 	}
-	state.partial.Store(&partialAppend{handle, r.getCaller(), call.Text, offset, append(make([]byte, 0, length), data...)})
+	partial := &partialAppend{handle, r.getCaller(), call.Text, offset, append(make([]byte, 0, length), data...), time.Now()}
+	state.partial.Store(partial)
 	state.reservedBytes = length
+	go r.fs.watchPartialAppend(r.inode, partial)
 	return nil
+}
+
+// watchPartialAppend passes on the bytes of p if its call ends early, and its process makes no further request.
+func (fs *fileSystem) watchPartialAppend(file *inode, p *partialAppend) {
+	state := &file.appends
+	for goroutine.Sleep(fs.lifetime, interruptPollInterval) && state.partial.Load() == p {
+		fs.serveSave(nil, &fuse.InHeader{NodeId: file.nodeID}, "write", func(r *request) error {
+			state.mu.Lock()
+			defer state.mu.Unlock()
+			if state.partial.Load() == p && (time.Since(p.requestTime) > partialAppendTimeout || process.HasLeftSystemCall(p.caller.ThreadID, p.systemCall)) {
+				r.writePartialAppendLocked()
+				state.unjoinedEnd = p.offset + int64(len(p.data))
+			}
+			return nil
+		})
+	}
 }
 
 func (r *request) releaseAppendBytesLocked() {

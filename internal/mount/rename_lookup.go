@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"path"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -29,7 +30,7 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 	}
 	isRename, isKnown, isMoved := false, true, false
 	if previous != nil {
-		isRename, isKnown = process.IsInRename(threadID)
+		isRename, isKnown = r.isRenaming(previous.dentry, entry)
 	}
 	if isRename || !isKnown {
 		hasBothNames, err := r.hasEntries(child.Identity, previous.dentry, entry)
@@ -49,6 +50,23 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 	}
 	fs.lastLookups.Set(threadID, &foundEntry{dentry: entry, identity: child.Identity})
 	return false, nil
+}
+
+// isRenaming reports whether the caller's system call, if that is known, renames source to target. The previous lookup may
+// belong to an earlier call.
+func (r *request) isRenaming(source, target dentry) (isRename, isKnown bool) {
+	systemCall := process.ReadSystemCall(r.caller.Pid)
+	call := process.ReadPathCall(r.caller.Pid, systemCall)
+	if !call.IsRename {
+		return false, systemCall != ""
+	}
+	sourcePath, targetPath := path.Clean(call.Paths[0].Text), path.Clean(call.Paths[1].Text)
+	if path.Base(sourcePath) != source.name || path.Base(targetPath) != target.name {
+		return false, true
+	}
+	// With equal names, this may be the source's lookup. That is provably so if its directory has the name of target's alone.
+	sourceParent, t := path.Base(path.Dir(sourcePath)), &r.fs.inodes
+	return source.name != target.name || sourceParent != t.getDentry(target.parent).name || sourceParent == t.getDentry(source.parent).name, true
 }
 
 // findCachedSibling returns another entry of the directory with identity that the kernel can use without a lookup, if that

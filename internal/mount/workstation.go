@@ -73,6 +73,8 @@ func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches
 
 func (workstation) ListMappers(inodeNumber uint64) []uint32 { return process.ListMappers(inodeNumber) }
 
+func (workstation) HasOneThread(threadID uint32) bool { return process.HasOneThread(threadID) }
+
 func (w workstation) UsesBindMount(threadID uint32, treePath string) bool {
 	paths := process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).Paths
 	return len(paths) == 1 && slices.ContainsFunc(process.ListMountPoints(threadID, w.fs.SocketPath, treePath), func(mountPoint string) bool {

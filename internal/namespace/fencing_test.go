@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,15 +76,14 @@ func TestEveryChangeIsConditionalOnTheLockSession(t *testing.T) {
 	})
 }
 
-// delayingRing holds the next transaction that changes a pointer until resume is closed. Its caller may give up before.
+// delayingRing holds each transaction that changes a pointer until it receives from resume. Its caller may give up before.
 type delayingRing struct {
 	pointer.Ring
-	isArmed *atomic.Bool
-	resume  chan struct{}
+	resume chan struct{}
 }
 
 func (r delayingRing) Commit(ctx context.Context, transaction *pointer.Transaction) (commit pointer.Commit, err error) {
-	if len(transaction.Swaps) == 0 || !r.isArmed.CompareAndSwap(true, false) {
+	if len(transaction.Swaps) == 0 {
 		return r.Ring.Commit(ctx, transaction)
 	}
 	done, delayed := make(chan struct{}), *transaction
@@ -113,15 +111,17 @@ func TestChangeWithAnUnknownOutcomeDoesNotCommitAfterItsUnlock(t *testing.T) {
 				createNode(t, peer, "first", newFile)
 				session, err := peer.Locks.TryLock(t.Context(), lockFile, lock)
 				require.NoError(t, err)
-				ring := delayingRing{peer.Tree.Ring, new(atomic.Bool), make(chan struct{})}
+				ring := delayingRing{peer.Tree.Ring, make(chan struct{})}
 				peer.Tree.Ring = ring
-				ring.isArmed.Store(true)
-				if isQueued {
-					go func() {
-						_, err := peer.Create(t.Context(), superuser, newRootEntry("other"), newFile)
-						assert.NoError(t, err)
-					}()
-					time.Sleep(100 * time.Millisecond)
+				if isQueued { // Only the third operation waits in a batch that runs in the background.
+					for _, name := range []string{"second", "third"} {
+						go func() {
+							_, err := peer.Create(t.Context(), superuser, newRootEntry(name), newFile)
+							assert.NoError(t, err)
+						}()
+						time.Sleep(100 * time.Millisecond)
+					}
+					time.AfterFunc(10*time.Millisecond, func() { ring.resume <- struct{}{} })
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 				defer cancel()

@@ -131,13 +131,16 @@ func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset
 }
 
 // isLive reports whether the handle is a logger's, whose changes are published without waiting for a close. A program
-// that only rewrites a file through a descriptor with O_APPEND, or does so under a lock, makes one version.
+// that rewrites a file through a descriptor with O_APPEND at once, after a read or under a lock makes one version.
 func (h *Handle) isLive(writer *process) bool {
 	if h.isLog || (h.intent.Appends && h.rule == namespace.RuleLog) {
 		return true
 	}
 	guards, _ := h.findGuards(writer, byteRange{})
-	return h.hasAppended && !slices.ContainsFunc(guards, func(lock *heldLock) bool { return lock.identity == h.file.GetIdentity() })
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	return h.hasAppended && !h.intent.Reads &&
+		!slices.ContainsFunc(guards, func(lock *heldLock) bool { return lock.identity == h.file.GetIdentity() || len(lock.exclusive) > 0 })
 }
 
 // Truncate sets the size of the file.

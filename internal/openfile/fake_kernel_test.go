@@ -211,6 +211,8 @@ func (k *fakeKernel) HoldsDescriptor(processID uint32, inodeNumber uint64, match
 	return k.holdsDescriptor(processID, inodeNumber, func(d *description) bool { return matches(d.intent, k.getBytes(d.offset)) })
 }
 
+func (*fakeKernel) HasOneThread(uint32) bool { return true }
+
 func (*fakeKernel) UsesBindMount(uint32, string) bool { return false }
 
 func (k *fakeKernel) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {

@@ -42,13 +42,15 @@ func createNode(t *testing.T, peer *namespace.Namespace, name string, node names
 // passiveWorkstation caches nothing. Its processes have no parent, and run until they are stored in exited.
 type passiveWorkstation struct{ exited sync.Map }
 
-func (*passiveWorkstation) InvalidateAttributes(uint64)       {}
-func (*passiveWorkstation) InvalidatePages(uint64, int64)     {}
-func (*passiveWorkstation) ResetPages(uint64, int64)          {}
-func (*passiveWorkstation) StorePages(uint64, int64, []byte)  {}
-func (*passiveWorkstation) NotifyWatches(uint64)              {}
-func (*passiveWorkstation) CanMapDirectHandles() bool         { return true }
-func (*passiveWorkstation) WasKilled(uint32) bool             { return false }
+func (*passiveWorkstation) InvalidateAttributes(uint64)      {}
+func (*passiveWorkstation) InvalidatePages(uint64, int64)    {}
+func (*passiveWorkstation) ResetPages(uint64, int64)         {}
+func (*passiveWorkstation) StorePages(uint64, int64, []byte) {}
+func (*passiveWorkstation) NotifyWatches(uint64)             {}
+func (*passiveWorkstation) CanMapDirectHandles() bool        { return true }
+func (*passiveWorkstation) WasKilled(uint32) bool            { return false }
+func (*passiveWorkstation) HasOneThread(uint32) bool         { return true }
+
 func (*passiveWorkstation) UsesBindMount(uint32, string) bool { return false }
 
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }

@@ -57,6 +57,8 @@ type System interface {
 	IsFork(processID uint32) bool
 	// ListSharedMappings returns the inode numbers of the files that the process maps shared. It may wait for their writes.
 	ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error)
+	// HasOneThread reports whether the thread is the only one of its process, or is exiting. It does not block.
+	HasOneThread(threadID uint32) bool
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
 	// offset match.
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool

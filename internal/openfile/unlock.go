@@ -9,8 +9,9 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// A lock ends, or becomes shared, only after the writes that it has guarded are saved, in whichever file they are. The
-// next holder would otherwise read what they replace.
+// A lock ends, or becomes shared, only after the writes that it has guarded are saved. The next holder would otherwise read
+// what they replace. Those are the holder's appends and its writes to the locked file. Its other writes count only if it has
+// one thread or is exiting, because another thread may be halfway through an unrelated file.
 
 // recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
 // publishes no writes of its holders' children, and a shared lock guards only its own file.
@@ -58,7 +59,8 @@ func visitGuardedFiles(files []*File, visit func(*File) error) (err error) {
 func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released byteRange) error {
 	t.writeBackMappings(held, held.locker.id)
 	files, holderIDs := t.listGuardedFiles(held, released)
-	return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, holderIDs) })
+	sequentialIDs := slices.DeleteFunc(slices.Clone(holderIDs), func(processID uint32) bool { return !t.System.HasOneThread(processID) })
+	return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, holderIDs, sequentialIDs) })
 }
 
 // saveAppendsUnderLock commits the appends if one of the given processes has made any.
@@ -81,9 +83,18 @@ func containsAny(values, candidates []uint32) bool {
 	return slices.ContainsFunc(candidates, func(candidate uint32) bool { return slices.Contains(values, candidate) })
 }
 
-// saveWritesUnderLock publishes what the given processes have written to the File while they held the lock.
-func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs []uint32) error {
+// saveWritesUnderLock publishes what the given processes have written to the File under the lock. sequentialIDs are those
+// of them that have one thread.
+func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs, sequentialIDs []uint32) error {
 	err := f.saveAppendsUnderLock(ctx, held, processIDs)
+	if f.GetIdentity() != held.identity {
+		f.table.mu.Lock()
+		isDatabase := len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
+		f.table.mu.Unlock()
+		if processIDs = sequentialIDs; isDatabase { // Its locks guard only its journal, which saveSQLiteCommit publishes.
+			return err
+		}
+	}
 	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(processIDs, opener.id) })
 	for _, changes := range slices.Clone(f.changeSets) {
 		if !changes.isAbandoned && slices.Contains(changes.guards, held) && (changes == mapped || containsAny(changes.writerIDs, processIDs)) {
@@ -93,26 +104,22 @@ func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processI
 	return err
 }
 
-// prepareLocksForClose precedes a close, which ends the closer's record locks and may be the last of a description that
-// has locks of its own. The caller holds no mutex.
-func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOwnerID uint64) (err error) {
-	t, own := h.file.table, h.file.findLock(lockOwner{id: lockOwnerID})
-	for _, held := range h.findAssignedLocks() {
-		t.mu.Lock()
+// prepareLocksForClose precedes a close, which ends the closer's record locks. The description's own locks end only at its
+// release, because this may be the close of a duplicate. The caller holds no mutex.
+func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOwnerID uint64) error {
+	t := h.file.table
+	t.mu.Lock()
+	for _, held := range h.file.group.locks {
 		isHolder := slices.ContainsFunc(held.holders, func(holder *process) bool { return holder.id == caller.ProcessID })
-		isOfDescription := isHolder && held.owner != lockOwner{id: lockOwnerID}
-		if isOfDescription && !held.isOfDescription && !held.isEnded {
+		if held.handle == h && isHolder && held.owner != (lockOwner{id: lockOwnerID}) && !held.isOfDescription {
 			held.isOfDescription, held.examined, t.inheritedLocks = true, map[*process]bool{}, append(t.inheritedLocks, held)
 		}
-		t.mu.Unlock()
-		if isOfDescription {
-			err = cmp.Or(err, h.finishGuardedWrites(ctx, caller, held))
-		}
 	}
-	if own != nil {
-		err = cmp.Or(err, h.finishGuardedWrites(ctx, caller, own))
+	t.mu.Unlock()
+	if own := h.file.findLock(lockOwner{id: lockOwnerID}); own != nil {
+		return h.finishGuardedWrites(ctx, caller, own)
 	}
-	return err
+	return nil
 }
 
 // finishGuardedWrites saves what a closing process has written under held. A killed process's writes are withheld
@@ -121,8 +128,17 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 	t := h.file.table
 	t.writeBackMappings(held, caller.ProcessID)
 	files, _ := t.listGuardedFiles(held, byteRange{0, endOfFile})
-	if len(files) == 0 || !t.System.WasKilled(caller.ThreadID) {
-		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, []uint32{caller.ProcessID}) })
+	if len(files) == 0 {
+		return nil
+	}
+	if !t.System.WasKilled(caller.ThreadID) {
+		var sequentialIDs []uint32
+		if t.System.HasOneThread(caller.ThreadID) {
+			sequentialIDs = []uint32{caller.ProcessID}
+		}
+		return visitGuardedFiles(files, func(f *File) error {
+			return f.saveWritesUnderLock(ctx, held, []uint32{caller.ProcessID}, sequentialIDs)
+		})
 	}
 	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
 		for _, changes := range f.findWrittenChanges(caller.ProcessID) {

@@ -30,6 +30,7 @@ var pathArguments = map[int][]pathIndexes{
 
 var (
 	statCalls     = []int{unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2}
+	renameCalls   = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 	creatingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}
 )
 
@@ -38,7 +39,7 @@ type PathCall struct {
 	// Paths is empty for any other call, and for one that is unknown.
 	Paths []Path
 	// IsStat reports a call that only reads the attributes at its path. IsCreation reports one that fails if its last path exists.
-	IsStat, IsCreation bool
+	IsStat, IsCreation, IsRename bool
 }
 
 // Path is an argument of a PathCall.
@@ -73,6 +74,7 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 		call.Paths = append(call.Paths, Path{string(text), Descriptor{path: getPath(threadID, start)}})
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)
+	call.IsRename = slices.Contains(renameCalls, number)
 	return call
 }
 

@@ -45,6 +45,12 @@ func ReadStatus(threadID uint32) (Status, error) {
 	return status, nil
 }
 
+// HasOneThread reports whether the thread is the only one of its process, or is exiting. It does not block.
+func HasOneThread(threadID uint32) bool {
+	status, err := readFile(threadID, "status")
+	return err == nil && (parseField(status, "Threads", 10) == 1 || findField(status, "VmSize") == "")
+}
+
 // ReadRunTime returns the CPU time of a thread, if it is running or waits for a CPU and the kernel reports that time. It
 // does not block.
 func ReadRunTime(threadID uint32) (runTime time.Duration, isRunnable bool) {

@@ -25,8 +25,6 @@ var entryOnlyCalls = []int{
 	unix.SYS_READLINKAT, unix.SYS_OPENAT2,
 }
 
-var renameCalls = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
-
 // openFlagArguments has the index of the flags of each call that opens a path.
 var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
 
@@ -51,15 +49,15 @@ func parseSystemCall(systemCall string) (number int, arguments [6]uint64, err er
 type WriteCall struct {
 	// Text is the result of ReadSystemCall.
 	Text string
-	// Length is the number of bytes that the call asks to write, or zero if that is unknown.
+	// Length is the number of bytes that the kernel will write, or zero if that is unknown.
 	Length     int64
 	IsVectored bool
 	// Flags is the last argument of pwritev2.
 	Flags uint64
 }
 
-// ReadWriteCall describes the write in which the thread waits for the mount. It can block like ReadOrigin.
-func ReadWriteCall(threadID uint32) WriteCall {
+// ReadWriteCall describes the write at offset in which the thread waits for the mount. It can block like ReadOrigin.
+func ReadWriteCall(threadID uint32, offset int64) WriteCall {
 	call := WriteCall{Text: ReadSystemCall(threadID)}
 	number, arguments, err := parseSystemCall(call.Text)
 	if err != nil {
@@ -73,6 +71,10 @@ func ReadWriteCall(threadID uint32) WriteCall {
 		fallthrough
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV:
 		call.Length, call.IsVectored = readVectorLength(threadID, uintptr(arguments[1]), int(min(arguments[2], maxSegmentCount))), true
+	}
+	var limit unix.Rlimit
+	if unix.Prlimit(int(threadID), unix.RLIMIT_FSIZE, nil, &limit) == nil && limit.Cur > uint64(offset) {
+		call.Length = int64(min(uint64(call.Length), limit.Cur-uint64(offset)))
 	}
 	return call
 }
@@ -101,12 +103,6 @@ func HasLeftSystemCall(threadID uint32, systemCall string) bool {
 		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)
 	}
 	return text != systemCall && text != runningText
-}
-
-// IsInRename reports whether the thread waits in a rename, if its system call is known. It can block like ReadOrigin.
-func IsInRename(threadID uint32) (isRename, isKnown bool) {
-	number, _, err := parseSystemCall(ReadSystemCall(threadID))
-	return err == nil && slices.Contains(renameCalls, number), err == nil
 }
 
 // MayAnswerFromEntry reports whether the thread's system call may return a result for a directory without asking for

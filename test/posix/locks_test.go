@@ -172,12 +172,16 @@ for index, (take, end) in enumerate([
     files = {f"/new{index}": "TRUNCATE", f"/appended{index}": "os.O_WRONLY | os.O_CREAT | os.O_APPEND", f"/{index}.log": "TRUNCATE"}
     for name, flags in files.items(): holder.run(f"os.write(os.open(A + '{name}', {flags}), b'guarded')")
     holder.run(end)
+    subprocess.run(["flock", "--shared", B + "/lock", "true"], check=True)
     for name in files: assert_content(B + name, b"guarded")
     holder.kill()`,
-		"saves no writes of a child, a killed holder or a shared holder": `
+		"saves no writes of a child, or of a holder that is killed, shared or has several threads": `
 for mode, steps in [
     ("LOCK_EX", "child = Process().run(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
     ("LOCK_EX", "exec(WRITE)"),
+    ("LOCK_EX", "fcntl.flock(lock, fcntl.LOCK_EX); fcntl.lockf(lock, fcntl.LOCK_UN); exec(WRITE); os.close(os.dup(lock))"),
+    ("LOCK_EX", "import threading; threading.Thread(target=signal.pause).start(); exec(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
+    ("LOCK_EX", "import threading; threading.Thread(target=signal.pause).start(); exec(WRITE); os.close(lock)"),
     ("LOCK_SH", "exec(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
 ]:
     save_file(A + "/f", b"old")

@@ -67,7 +67,9 @@ assert libc.mprotect(ctypes.c_void_p(address + (2 << 20)), 1 << 20, 0) == 0
 d = os.open(A + "/f", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 assert libc.write(d, ctypes.c_void_p(address), 3 << 20) == 2 << 20
 os.fsync(d)
-assert os.stat(B + "/f").st_size == 2 << 20`,
+assert os.stat(B + "/f").st_size == 2 << 20
+assert libc.write(d, ctypes.c_void_p(address), 3 << 20) == 2 << 20
+wait_until(lambda: os.stat(B + "/f").st_size == 4 << 20)`,
 		"truncation follows the pending appends of another user": `
 logger = Process(user_id=2001).run("d = os.open(A + '/f', os.O_WRONLY | os.O_CREAT | os.O_APPEND); os.write(d, b'line')")
 subprocess.run(["truncate", "-s", "2", A + "/f"], check=True)
