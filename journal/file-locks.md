@@ -87,7 +87,7 @@ Requests that cannot wait ignore blocked waiters, since POSIX allows `EAGAIN` on
 starve a writer, as on Linux.
 
 Deadlock detection follows the waiters on one file across the cluster, and across files on one peer. A cycle over both
-several files and several peers would need a listing of all queues for each wait, and is not detected.
+several files and several peers needs a listing of all queues, so [only a periodic check](bugs/deadlock-across-files-never-ends.md) finds it.
 
 ## Checks
 

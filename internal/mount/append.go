@@ -65,7 +65,11 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 		if err := handle.Write(r, p.caller, append(p.data, data...), p.offset, openfile.WriteAppending); err != nil {
 			return err
 		}
-		state.partial.Store(nil)
+		if state.partial.Store(nil); handle.Caching != openfile.BypassPages {
+			// A READ between the requests has cached zeros for the earlier ones. The kernel locks only pages of this request.
+			r.fs.startExitMonitor()
+			r.fs.kernel.InodeNotify(r.inode.nodeID, p.offset, int64(len(p.data)))
+		}
 		return r.syncAfterWrite(handle, input)
 	}
 	r.writePartialAppendLocked()

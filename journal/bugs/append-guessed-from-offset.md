@@ -13,7 +13,7 @@ truncating open zeroes it after the reply, without the inode lock. One mismatch 
 `ESTALE` came from a base that was taken before the pending appends were committed.
 
 The model is gone. `O_APPEND` decides, unless `/proc` shows a `pwritev2` with `RWF_NOAPPEND`. A logger's truncation to 0 commits at
-once, and its other changes commit before its next append. A logger is a descriptor of a log name, or one that has appended and whose
-process has not locked the file; so lock, truncate, write on `"a+"` is still one version. An open commits another user's pending appends first.
+once, and its other changes commit before its next append. A logger is a descriptor of a log name, or a write-only one that has appended
+outside a lock; so lock, truncate, write on `"a+"` is still one version. An open commits another user's pending appends first.
 
 Cost: `RWF_NOAPPEND` is not seen through io_uring, or where the peer may not read `/proc/TID/syscall`. The write is then an append.

@@ -15,6 +15,9 @@ Every descriptor that is opened to append now bypasses the page cache. The mount
 joins its requests before the buffer sees them (internal/mount/append.go). That also covers `O_APPEND` set by `F_SETFL`. Postponing the
 timer after a full request was rejected: readers, closes and `O_SYNC` commit too, and `dd bs=1M` would never be committed.
 
+The first attempt joined a longer call in pieces and ignored `RLIMIT_FSIZE`, so its last piece never filled; and a reader cached zeros between the
+requests of a cached append. Longer calls now pass through, a call that ends early is passed on by a timer, and those pages are dropped.
+
 Cost: an append of 256 bytes or more reads `/proc`; one of 1,000 bytes took 71 µs instead of 41, in one run on a busy machine. Reads through
 `"a+"` are not cached by the kernel, and before Linux 6.6 a shared mapping of such a descriptor fails with `ENODEV`. A call is still
 split beyond 128 MiB, the limit of unsaved memory, and where its length is hidden: io_uring, or a peer without the right to trace the caller.

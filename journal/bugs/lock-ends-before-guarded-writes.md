@@ -10,9 +10,13 @@ rolled back a committed transaction after a kill. An `flock` that ended by `clos
 
 An unlock saved only the locked file, and a release only its own descriptor.
 
-Each lock now lists the files that its holder writes while it has an exclusive range. An unlock, a downgrade, a close and a release save
-them first, in the order of their last writes (internal/openfile/unlock.go). A killed holder's writes are withheld before the lock ends. Appends that
-cannot be committed then are listed as a conflict, because they would commit inside the next holder's lock. The writes of children, those under
-a shared lock and those under SQLite's WAL locks stay out: each would publish a half-written scene.
+Each lock now lists the files that its holder writes while it has an exclusive range. An unlock, a downgrade and the close or release that
+ends it save them first, in the order of their last writes (internal/openfile/unlock.go). Appends that cannot be committed then are listed as a
+conflict, because they would commit inside the next holder's lock.
 
-Cost: an unlock publishes any file that its process has written under that lock, also an unfinished one, and takes a commit for each.
+The first attempt saved every such file, also at the close of a duplicate. The random fault test then read a torn version: one thread had ended
+a lock while another was halfway through an unrelated file. Other files are now saved only for a process that has one thread or is exiting, and never by
+SQLite's locks. The writes of children and those under a shared lock stay out too.
+
+Cost: an unlock by a single-threaded process publishes any file that it has written under that lock, also an unfinished one. A process with
+several threads must still close or sync other files before it unlocks.

@@ -10,7 +10,7 @@ Workstations that claimed jobs with `rename("waiting/N", "running/N")` both won 
 The kernel looks up source and target in turn. If the other rename committed in between, both names had one inode, and `vfs_rename`
 returned 0 without a request.
 
-When a thread in a rename finds the identity of its previous lookup under another name, and no one version of the tree has both
+When a thread finds the identity of its previous lookup under another name, its system call renames the one name to the other, and no one version of the tree has both
 names, the lookup returns an inode of its own. The kernel then sends RENAME, and the ring decides. The same holds for a directory that the kernel has cached
 under a sibling name. Answering `ESTALE` instead would use up the call's one repetition, so that is only the fallback where `/proc` hides the call.
 

@@ -1,0 +1,12 @@
+# A lock on an outdated descriptor and a local reader of the old version cannot both succeed
+
+- **Status:** no fix exists
+- **Rank:** 3
+- **Found by:** an independent tester (a model)
+- **Test:** `TestKnownIssuesOfTheMount` in test/posix
+
+One process has an old version open, and another locks its own descriptor of that version. The lock fails with `ESTALE` after 10 s, or a reader that can write does.
+
+The lock must show the current version, and the reader keep its own. Both descriptors have one kernel inode, so one size and one page cache, and a descriptor cannot change its inode.
+An inode for each open would end the sharing of mappings and unsaved writes on one workstation. Bypassing the page cache does not cover mappings or `fstat`.
+An error is better than a mix of versions, and opening the file again succeeds.

@@ -1,0 +1,59 @@
+package posix
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/node"
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testenv"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+// expectScriptFailure runs script, which asserts the right result, after processPrelude.
+func expectScriptFailure(t *testing.T, c testshell.Case, knownIssue, script string) {
+	testenv.RequirePrograms(t, "python3")
+	command := c.WithVariable("SCRIPT", pythonPrelude+processPrelude+script).NewCommand(`exec python3 -c "$SCRIPT"`)
+	testenv.ExpectFailure(t, knownIssue, 2*testcluster.Timeout, func(context.Context) error {
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssuesOfTheMount(t *testing.T) {
+	cases := map[string]func(*testing.T, testshell.Case){}
+	for knownIssue, script := range map[string]string{
+		"lock-and-reader-share-pages": `
+save_file(B + "/f", b"old")
+reader = Process().run("d = os.open(A + '/f', os.O_RDONLY)")
+descriptor = os.open(A + "/f", os.O_RDWR)
+save_file(B + "/f", b"new")
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+assert os.read(descriptor, 3) == b"new"
+reader.run("assert os.read(d, 3) == b'old'")`,
+		"getcwd-lags-behind-a-move": `
+os.mkdir(A + "/old"); os.chdir(A + "/old"); os.rename(B + "/old", B + "/new")
+assert os.getcwd() == A + "/new", os.getcwd()`,
+	} {
+		cases[knownIssue] = func(t *testing.T, c testshell.Case) { expectScriptFailure(t, c, knownIssue, script) }
+	}
+	testshell.RunCases(t, cases)
+}
+
+func TestFailedMkdirKeepsTheWorkingDirectory(t *testing.T) {
+	cluster, c := startCluster(t, configurePeers(func(config *node.PeerConfig) { config.Timeout = node.Duration(3 * time.Second) }))
+	c.MustRun(`until mkdir -p $A/work; do sleep 0.1; done`)
+	c.Shell = c.WithVariable("CLUSTER", cluster.Directory)
+	defer cluster.Resume("ring1", "ring2", "ring3")
+	expectScriptFailure(t, c, "getcwd-lags-behind-a-move", `
+os.chdir(A + "/work")
+for node in json.load(open(os.environ["CLUSTER"] + "/cluster.json"))["nodes"]:
+    if node["name"].startswith("ring"): os.kill(node["pid"], signal.SIGSTOP)
+time.sleep(0.5) # The leases expire.
+assert_errno(errno.EIO, os.mkdir, A + "/work")
+assert os.getcwd() == A + "/work"`)
+}
