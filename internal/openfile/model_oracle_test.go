@@ -685,7 +685,7 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 	case stepOpen:
 		return own == d && strings.HasSuffix(d.name, ".log")
 	case stepChange: // A logger's changes are live.
-		return own == d && (strings.HasSuffix(d.name, ".log") || d.intent.Appends)
+		return own == d && (strings.HasSuffix(d.name, ".log") || (d.intent.Appends && !d.intent.Reads))
 	case stepClose:
 		// /proc does not tell a duplicate from another description of the file that has the same flags.
 		hasSibling := slices.ContainsFunc(p.descriptors, func(other *description) bool {
@@ -872,9 +872,6 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 	assert.NoError(o.t, err)
 	listed := map[writeID]bool{}
 	for _, conflict := range conflicts {
-		if conflict.Version.IsZero() {
-			continue // The cluster had no space for its content.
-		}
 		if conflict.Version.IsZero() && o.hasFaults { // The cluster had no space for the content.
 			for write, record := range o.writes {
 				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name {

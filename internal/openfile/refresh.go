@@ -19,7 +19,9 @@ import (
 const (
 	// unlockedReaderTimeout is how long a lock waits for the readers that keep its file at an old version.
 	unlockedReaderTimeout = 10 * time.Second
-	readerPollInterval    = 2 * time.Millisecond
+	// idleReaderDelay is how long it waits for those that have reached the end of the file.
+	idleReaderDelay    = time.Second
+	readerPollInterval = 2 * time.Millisecond
 	// databaseOpenPeriod is how long after its open an SQLite connection may read the header without a lock.
 	databaseOpenPeriod = time.Second
 )
@@ -235,13 +237,17 @@ func (r *LockRequest) waitForUnlockedReaders(ctx context.Context) error {
 	isReader := func(other *Handle) bool {
 		return other.opener != r.handle.opener && other.opener != r.locker && other.onlyReadsLocked() && !other.hasLostVersion
 	}
+	var finished []*Handle
 	isActive := func(other *Handle) bool {
-		return isReader(other) && (!r.isIdleConnection(other) || time.Since(other.openTime) <= databaseOpenPeriod)
+		return isReader(other) && !slices.Contains(finished, other) && (!r.isIdleConnection(other) || time.Since(other.openTime) <= databaseOpenPeriod)
 	}
 	isMapped := sync.OnceValue(r.hasUnlockedMapping)
-	for timeout := time.After(unlockedReaderTimeout); f.hasHandle(isActive) || (f.hasHandle(isReader) && isMapped()); {
+	timeout, idleTimeout := time.After(unlockedReaderTimeout), time.After(idleReaderDelay)
+	for f.hasHandle(isActive) || (f.hasHandle(isReader) && isMapped()) {
 		select {
 		case <-time.After(readerPollInterval):
+		case <-idleTimeout:
+			finished = f.listFinishedReaders()
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout:
@@ -249,6 +255,17 @@ func (r *LockRequest) waitForUnlockedReaders(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listFinishedReaders returns the handles whose openers have read to the end, like a viewer or tail, and so copy no more.
+func (f *File) listFinishedReaders() []*Handle {
+	state, _ := f.getView()
+	hasOffset := func(handle *Handle, isAtEnd bool) bool {
+		return f.table.System.HoldsDescriptor(handle.opener.id, state.InodeNumber, func(intent Intent, offset int64) bool {
+			return !intent.Writes && (offset >= state.Size) == isAtEnd
+		})
+	}
+	return slices.DeleteFunc(f.getHandles(), func(handle *Handle) bool { return !hasOffset(handle, true) || hasOffset(handle, false) })
 }
 
 // hasUnlockedMapping reports whether a process maps the file that neither writes nor locks it.

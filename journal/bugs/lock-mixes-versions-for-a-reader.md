@@ -13,6 +13,6 @@ locked were exempt.
 A lock now waits for every read-only descriptor of another process that has never locked, and fails after 10 s. The other readable descriptors
 get `ESTALE` from `read` and `copy_file_range` until they lock, unless all new saves are their own user's on this workstation. Waiting for those too
 would fail any group of workers that open a file long before they lock it; their mappings and `sendfile` share the moved pages. An idle SQLite connection,
-recognized by `O_NOFOLLOW` and the locked byte, is waited for only in its first second.
+recognized by `O_NOFOLLOW` and the locked byte, is waited for only in its first second, and a reader at the end of the file, like a viewer or `tail -f`, for one second.
 
-Cost: a lock on an outdated descriptor fails beside an idle reader, where that reader failed before.
+Cost: a lock on an outdated descriptor fails beside a reader that stays before the end of the file, where that reader failed before.
