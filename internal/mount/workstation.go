@@ -65,6 +65,10 @@ func (workstation) ListSharedMappings(processID uint32) ([]uint64, error) {
 	return process.ListSharedMappings(processID)
 }
 
+func (workstation) IsMappedWritable(inodeNumber uint64) bool {
+	return process.IsMappedWritable(inodeNumber)
+}
+
 func (workstation) HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(openfile.Intent, int64) bool) bool {
 	return process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
 		return matches(decodeOpenFlags(descriptor.Flags), descriptor.Offset)

@@ -29,7 +29,12 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if !h.isWritable() && f.findLock(lockOwner{id: lockOwnerID}) == nil {
 		return logErr
 	}
-	isMapper := h.isClosedByMapper(caller)
+	isMapper, hasSurvivingMapper := h.isClosedByMapper(caller), false
+	if _, wasMapped := f.getMappedInodeNumber(); wasMapped && t.System.WasKilled(caller.ThreadID) {
+		hasSurvivingMapper = f.findSurvivingMapper()
+	} else if wasMapped {
+		f.resolveMappedOrigin()
+	}
 	if isExclusive, unlock := f.group.editMu.lockOrShare(); !isExclusive {
 		isBystander, failure := !isMapper && h.isBystander(caller.ProcessID, lockOwnerID), h.failure
 		if unlock(); isBystander {
@@ -46,8 +51,8 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	if h.changes != nil && (hasWritten || (isOpener && len(h.changes.writerIDs) == 0)) {
 		acknowledged = appendMissing(acknowledged, h.changes)
 	}
-	if isMapper && f.findMappedChanges() != nil {
-		acknowledged = appendMissing(acknowledged, f.findMappedChanges())
+	if mapped := f.findMappedChanges(); isMapper && mapped != nil {
+		acknowledged = appendMissing(acknowledged, mapped)
 	}
 	if lock != nil {
 		acknowledged = appendMissing(acknowledged, f.findWrittenChanges(caller.ProcessID)...)
@@ -60,8 +65,8 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	h.wasClosed = true
 	t.mu.Unlock()
 
-	if h.wasOpenerKilled = h.wasOpenerKilled || (isKilled && isOpener); isMapper && !isKilled {
-		h.claimMappedChanges()
+	if h.wasOpenerKilled = h.wasOpenerKilled || (isKilled && isOpener); isMapper && !isKilled && h.claimMappedChanges() == nil {
+		acknowledged = deleteValue(acknowledged, f.findMappedChanges())
 	}
 	if hasWritten && !isKilled {
 		acknowledged = f.addEarlierTruncations(acknowledged, caller.ProcessID)
@@ -75,7 +80,7 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 	}
 	for _, changes := range acknowledged {
 		if isKilled {
-			h.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil)
+			h.recordWriterDeath(ctx, changes, caller.ProcessID, lock != nil, hasSurvivingMapper)
 		} else {
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
@@ -181,16 +186,21 @@ func (h *Handle) hasOtherOwner(changes *changeSet, processID uint32) bool {
 }
 
 // recordWriterDeath keeps changes from being published, unless another process has written beside the dead one or continues
-// after it. One that only wrote before it, as a shell prints a header, has left the rest to it. The next holder of a lock
-// must not see the changes.
-func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, processID uint32, heldLock bool) {
-	f, dead, isContinued := h.file, changes.liveWriters[processID], false
+// after it. One that only wrote before it, as a shell prints a header, has left the rest to it, and its own children have
+// only helped it. The next holder of a lock must not see the changes.
+func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, processID uint32, heldLock, hasSurvivingMapper bool) {
+	f, dead, isContinued := h.file, changes.liveWriters[processID], changes.hasMappedWrites && hasSurvivingMapper
 	delete(changes.liveWriters, processID)
+	f.table.mu.Lock()
 	for _, live := range changes.liveWriters {
-		isContinued = isContinued || live.last > dead.first
+		isContinued = isContinued || (live.last > dead.first && (dead.writer == nil || !live.writer.isOrDescendsFrom(dead.writer)))
 	}
+	f.table.mu.Unlock()
 	switch {
+	case !heldLock && changes.hasLiveConnection(processID):
+		_ = f.saveUnlessAbandoned(ctx, changes) // A failure is listed, and the other handles of the set report it.
 	case isContinued, h.hasOtherOwner(changes, processID):
+		f.abandonKilledMappings()
 	case heldLock:
 		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 	default:
@@ -236,6 +246,8 @@ func (f *File) saveOwnWrites(ctx context.Context, processID uint32, others ...*c
 // Sync is fsync or msync. It publishes the writes through the handle, and the caller's through any other.
 func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 	f := h.file
+	h.detectMapping(caller.ProcessID)
+	f.resolveMappedOrigin()
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
 	synced := append(h.findJointChanges(h.opener.id), h.changes)
@@ -251,6 +263,7 @@ func (h *Handle) Sync(ctx context.Context, caller Caller) error {
 // list of conflicts.
 func (h *Handle) Release(ctx context.Context) error {
 	t, editMu := h.file.table, &h.file.group.editMu
+	h.file.resolveMappedOrigin()
 	for _, lock := range h.findAssignedLocks() {
 		_ = t.saveGuardedWrites(ctx, lock, byteRange{0, endOfFile}) // Each failure is logged and listed.
 	}

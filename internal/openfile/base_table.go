@@ -24,6 +24,8 @@ type base struct {
 	isUnconfirmed bool
 	// isUnread reports that it has not read one byte of this content, so that the older content is all that it can have.
 	isUnread bool
+	// isAssumed reports that it has only opened the file read-write, and may never have read any version.
+	isAssumed bool
 	// isInherited reports that the path led to another directory when the process read it.
 	isInherited bool
 	// mayBeOwnDirectory reports that the process's user has since moved a directory through this mount.
@@ -54,6 +56,7 @@ const (
 	entryUnconfirmed
 	entryProtected // from eviction by other entries
 	entryUnread
+	entryAssumed
 )
 
 func hashKey(kind byte, identity id.Identity, text string) uint64 {
@@ -118,7 +121,8 @@ func (t *baseTable) getContent(identity id.Identity) base {
 	entry := t.find(getContentKey(identity))
 	return base{
 		Base:          namespace.Base{Identity: entry.Identity, ContentSequence: entry.ContentSequence},
-		isUnconfirmed: entry.Flags&entryUnconfirmed != 0, isUnread: entry.Flags&entryUnread != 0, reloadCount: entry.ReloadCount,
+		isUnconfirmed: entry.Flags&entryUnconfirmed != 0, isUnread: entry.Flags&entryUnread != 0,
+		isAssumed: entry.Flags&entryAssumed != 0, reloadCount: entry.ReloadCount,
 	}
 }
 
@@ -156,6 +160,9 @@ func (t *baseTable) storeContent(known base, flags uint8) {
 	key := getContentKey(known.Identity)
 	if flags |= t.find(key).Flags & entryProtected; known.isUnconfirmed {
 		flags |= entryUnconfirmed
+	}
+	if known.isAssumed {
+		flags |= entryAssumed
 	}
 	if known.isUnread {
 		flags |= entryUnread

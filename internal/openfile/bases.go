@@ -180,6 +180,7 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 		}
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
 	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
-		bases.set(name, base{Base: opened, isUnconfirmed: known.isUnconfirmed, isUnread: known.isUnread && node.Root.Content.Size > 0}, isScene)
+		isUnconfirmed := known.isUnconfirmed || o.opener.followsRefusedMoveLocked(opened)
+		bases.set(name, base{Base: opened, isUnconfirmed: isUnconfirmed, isAssumed: known.isAssumed, isUnread: known.isUnread && node.Root.Content.Size > 0}, isScene)
 	}
 }

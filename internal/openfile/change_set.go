@@ -64,15 +64,18 @@ type changeSet struct {
 	isSuperseded bool
 }
 
-type writeSpan struct{ first, last int }
+type writeSpan struct {
+	writer      *process
+	first, last int
+}
 
-func (c *changeSet) recordWriter(processID uint32) {
+func (c *changeSet) recordWriter(writer *process) {
 	if c.liveWriters == nil {
 		c.liveWriters = map[uint32]writeSpan{}
 	}
 	c.writeCount++
-	c.writerIDs = appendMissing(c.writerIDs, processID)
-	c.liveWriters[processID] = writeSpan{cmp.Or(c.liveWriters[processID].first, c.writeCount), c.writeCount}
+	c.writerIDs = appendMissing(c.writerIDs, writer.id)
+	c.liveWriters[writer.id] = writeSpan{writer, cmp.Or(c.liveWriters[writer.id].first, c.writeCount), c.writeCount}
 }
 
 // isWhole reports that the changes replace every byte of the file.

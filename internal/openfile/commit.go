@@ -75,7 +75,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	guardedFiles := getLockedFiles(s.guards, f.GetIdentity())
 	isOwn := func(handle *Handle) bool {
 		// Processes that hold locks on the same file and share pages see each other's writes.
-		return handle == s.handle || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
+		return (handle == s.handle && (handle.isMapped || s.changes == nil || handle.changes == s.changes)) || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
 			(handle.file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles))
 	}
 	for _, file := range f.group.files {

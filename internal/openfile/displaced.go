@@ -45,6 +45,21 @@ func (c entryChange) setDisplaced(name Name, displaced *displacedVersion) {
 	}
 }
 
+// setAncestorsDisplacedLocked is setDisplaced for the caller's ancestors that have not read removed, since a script has a
+// child move a file aside.
+func (c entryChange) setAncestorsDisplacedLocked(used *usedName, removed namespace.Base) {
+	if removed == absentBase || used.rule == namespace.RuleDescriptorOnly {
+		return
+	}
+	for ancestor := c.parent; ancestor != nil; ancestor = ancestor.parent {
+		if known := ancestor.bases.get(used.Name); known.isKnown() && known.Base != absentBase && (known.Base != removed || known.isUnconfirmed) {
+			for _, key := range used.getDisplacedKeys() {
+				ancestor.bases.setMarker(key, namespace.Base{Identity: removed.Identity, ContentSequence: uint64(used.index)}, true)
+			}
+		}
+	}
+}
+
 // setDisplacedDirectory is setDisplaced for node if that is a directory, and the caller has read any file.
 func (c entryChange) setDisplacedDirectory(name Name, node tree.Node) {
 	c.table.mu.Lock()
@@ -77,7 +92,7 @@ func (c entryChange) listDisplaced(ctx context.Context, name Name, check func() 
 	case err != nil || !node.Exists():
 	case node.IsDirectory():
 		err = c.listUnreadFiles(ctx, snapshot, node, name.Path)
-	case !c.hasReadContent(node):
+	case node.Root.Content.Size > 0 && !c.hasReadContent(node):
 		err = c.table.recordOverwrite(ctx, c.credentials, name, &displacedVersion{node, snapshot.GetIndex()})
 	}
 	if kind := errkind.Of(err); err != nil && kind != errkind.Expired && kind != errkind.NotFound {

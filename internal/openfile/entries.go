@@ -31,6 +31,8 @@ type usedName struct {
 	expected namespace.Base
 	// unread is the version that is about to leave the name, if the caller may not have read it.
 	unread *displacedVersion
+	// index is the newest commit that the peer knew before the operation.
+	index id.CommitIndex
 }
 
 func (n *usedName) getEntry() namespace.Entry {
@@ -46,7 +48,7 @@ func (t *Table) beginEntryChange(ctx context.Context, caller Caller) (c entryCha
 }
 
 func (c entryChange) useName(name Name) *usedName {
-	used := &usedName{Name: name, rule: c.rules.Classify(name.Name)}
+	used := &usedName{Name: name, rule: c.rules.Classify(name.Name), index: c.table.tree.Ring.GetObservedIndex()}
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
 	if used.known = c.bases.get(name); used.rule != namespace.RuleDescriptorOnly {
@@ -391,6 +393,7 @@ func (c entryChange) recordRemoval(used *usedName, removed namespace.Base) {
 	c.setDisplaced(used.Name, used.unread)
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
+	c.setAncestorsDisplacedLocked(used, removed)
 	c.table.advanceNameBasesLocked(c.author, used.Name, used.rule, removed, absentBase)
 	if used.known.isKnown() {
 		c.bases.set(used.Name, base{Base: absentBase}, used.rule == namespace.RuleScene)

@@ -87,7 +87,7 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 		sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities,
 	}, cause)
 	for _, handle := range f.getHandles() {
-		if handle.changes == changes || (changes.hasMappedWrites && handle.isReadWrite() && handle.failure == nil) {
+		if handle.changes == changes || (changes.hasMappedWrites && !changes.isAbandoned && handle.isReadWrite() && handle.failure == nil) {
 			handle.failure = cause
 		}
 	}

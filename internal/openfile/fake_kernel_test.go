@@ -198,6 +198,19 @@ func (k *fakeKernel) ListSharedMappings(processID uint32) (inodeNumbers []uint64
 	return inodeNumbers, nil
 }
 
+func (k *fakeKernel) IsMappedWritable(inodeNumber uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, p := range k.processes {
+		if !p.isKilled && slices.ContainsFunc(p.descriptors, func(d *description) bool {
+			return d.inode.state.InodeNumber == inodeNumber && slices.Contains(d.inode.mappings, d)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (k *fakeKernel) holdsDescriptor(processID uint32, inodeNumber uint64, matches func(*description) bool) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -97,7 +97,8 @@ type openState struct {
 	// statCount counts the attribute requests that no read has caused.
 	statCount int
 	// wasMapped reports that the kernel has written back a page of a mapping.
-	wasMapped bool
+	wasMapped    bool
+	mappedOrigin mappedWritesOrigin
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
 

@@ -74,6 +74,8 @@ type Handle struct {
 	// wasClosed reports a close, which may have been the last, with no write since.
 	wasClosed bool
 	usesLocks bool
+	// isMapped reports that the handle is known to have, or to have had, a shared mapping.
+	isMapped bool
 	// hasLostVersion reports that the pages of this reader have moved to another version.
 	hasLostVersion bool
 	// isDiscarding reports that the opener's own user has removed the file, so that writes are never saved.

@@ -56,6 +56,7 @@ func (*passiveWorkstation) UsesBindMount(uint32, string) bool { return false }
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }
 
 func (*passiveWorkstation) WatchExit(uint32) ExitWatch                  { return new(fakeProcess) }
+func (*passiveWorkstation) IsMappedWritable(uint64) bool                { return false }
 func (*passiveWorkstation) IsFork(uint32) bool                          { return false }
 func (*passiveWorkstation) ListSharedMappings(uint32) ([]uint64, error) { return nil, nil }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -40,12 +41,18 @@ func (h *Handle) writeMapped(ctx context.Context, data []byte, offset int64) {
 	}
 }
 
-// watchMappers keeps the exit status of the openers that have closed their descriptors. Only a release follows their death,
+// watchMappers precedes each page. It keeps the exit status of the openers that have closed their descriptors. Only a release follows their death,
 // when they may be gone from /proc. A killed opener is still there while its exit writes its pages back.
 func (h *Handle) watchMappers() {
-	t := h.file.table
+	f, t := h.file, h.file.table
+	isFirstPage, origin := f.findMappedChanges() == nil, originAnyOpener
+	if isFirstPage && h.hasOtherMapper() && !h.isWALFile(nil) && t.System.WasKilled(h.opener.id) {
+		origin = originCurrentMappers
+	}
 	t.mu.Lock()
-	h.file.wasMapped = true
+	if f.wasMapped, h.isMapped = true, true; isFirstPage || f.mappedOrigin == originKilledMappers {
+		f.mappedOrigin = origin
+	}
 	closed := slices.DeleteFunc(slices.Clone(h.file.handles), func(other *Handle) bool { return !other.isReadWrite() || !other.wasClosed })
 	t.mu.Unlock()
 	for _, other := range closed {
@@ -88,8 +95,8 @@ func (h *Handle) hasOtherMapper() bool {
 	return h.hasOtherMapperLocked()
 }
 
-// prepareMappedChanges returns the set for a page that arrives through the handle. While only its opener can have written
-// the page, that is the handle's own set, so that sizing a file and filling its mapping make one version.
+// prepareMappedChanges returns the set for a page that arrives through the handle. Sizing or emptying a file and filling its
+// mapping make one version. Other writes share a set with the pages only while nobody else can have written those.
 func (h *Handle) prepareMappedChanges(ctx context.Context) (changes *changeSet, err error) {
 	f := h.file
 	if err := f.settleAppends(ctx); err != nil {
@@ -98,7 +105,7 @@ func (h *Handle) prepareMappedChanges(ctx context.Context) (changes *changeSet, 
 	shown := namespace.GetBase(f.getNode())
 	switch changes = f.findMappedChanges(); {
 	case changes != nil:
-	case h.changes != nil && !h.hasOtherMapper():
+	case h.changes != nil && (h.changes.isWhole() || len(h.changes.written) == 0 || !h.hasOtherMapper()):
 		changes = h.changes
 	default:
 		if changes, err = f.addChangeSet(ctx, h); err != nil {
@@ -130,10 +137,18 @@ func (f *File) findMappedGuards() (guards []*heldLock) {
 }
 
 // claimMappedChanges returns the File's mapped writes, if it has any, for an acknowledgement through the read-write handle.
-// They become the opener's, unless they share a set with writes whose author is known.
+// They become the opener's only if it is known to map the file, because a save advances its author's bases. Abandoned ones
+// concern no other handle.
 func (h *Handle) claimMappedChanges() *changeSet {
+	h.file.abandonKilledMappings()
 	changes := h.file.findMappedChanges()
-	if changes != nil && changes.handle.changes != changes && changes.handle.failure == nil && h.failure == nil {
+	if !h.file.hasHandle(func(other *Handle) bool { return other == h && h.isMapped }) {
+		if changes != nil && changes.isAbandoned {
+			return nil
+		}
+		return changes
+	}
+	if changes != nil && !changes.isAbandoned && changes.handle.changes != changes && changes.handle.failure == nil && h.failure == nil {
 		changes.handle, changes.author = h, author{h.opener, h.credentials}
 	}
 	return changes
@@ -155,28 +170,40 @@ func (f *File) claimMappedChanges(matches func(opener *process) bool) *changeSet
 	return mapper.claimMappedChanges()
 }
 
-// isClosedByMapper reports whether the close of caller acknowledges mapped writes. A child that starts a program closes
-// what it has inherited too, and the kernel writes back the parent's pages as it does. The caller holds no mutex, because
-// reading a process's mappings can wait for its writes.
-func (h *Handle) isClosedByMapper(caller Caller) bool {
-	f, t := h.file, h.file.table
-	if !h.isReadWrite() || caller.ProcessID == h.opener.id {
-		return h.isReadWrite()
+// abandonKilledMappings marks the mapped writes as abandoned if only killed processes can have made them.
+func (f *File) abandonKilledMappings() {
+	f.table.mu.Lock()
+	isOfKilled := f.mappedOrigin == originKilledMappers
+	f.table.mu.Unlock()
+	if changes := f.findMappedChanges(); isOfKilled && changes != nil && len(changes.liveWriters) == 0 && !changes.isAbandoned &&
+		!changes.hasLiveConnection(changes.handle.opener.id) {
+		changes.isAbandoned = true
+		f.updateView(tree.Node{}, f.isDiverged())
 	}
-	t.mu.Lock()
-	wasMapped, inodeNumber := f.wasMapped, f.inodeNumber
-	t.mu.Unlock()
-	if !wasMapped || !t.System.IsFork(caller.ProcessID) || t.System.WasKilled(caller.ThreadID) {
-		return false
-	}
-	mapped, err := t.System.ListSharedMappings(caller.ProcessID)
-	return err == nil && !slices.Contains(mapped, inodeNumber)
+}
+
+// hasLiveConnection reports that the changes are to a database whose connections share a mapped lock file, as LMDB's do, and
+// that a process other than deadID has one. That file tells it of the changes, so they must outlive their writer.
+func (c *changeSet) hasLiveConnection(deadID uint32) bool {
+	f := c.handle.file
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	return slices.ContainsFunc(c.guards, func(guard *heldLock) bool {
+		lockFile := guard.handle.file
+		if guard.owner.isFlock || lockFile.group == f.group || lockFile.openState == nil || !lockFile.wasMapped {
+			return false
+		}
+		return f.hasHandleLocked(func(other *Handle) bool {
+			return other.opener.id != deadID && other.opener.holdsLockOnAnyLocked([]id.Identity{guard.identity})
+		})
+	})
 }
 
 // releaseMappedChanges saves what the handle's last mapping has left. If its opener was killed, it leaves that to the other
 // mappers, who may have written it.
 func (h *Handle) releaseMappedChanges(ctx context.Context) error {
 	f := h.file
+	f.abandonKilledMappings()
 	changes := f.findMappedChanges()
 	if changes == nil || (!h.isReadWrite() && h.changes != changes && changes.handle != h) {
 		return nil
@@ -239,6 +266,9 @@ func (t *Table) writeBackMappings(held *heldLock, processID uint32) {
 	mapped, err := t.System.ListSharedMappings(processID)
 	for handle, inodeNumber := range inodeNumbers {
 		if (err != nil || slices.Contains(mapped, inodeNumber)) && !handle.isWALFile(nil) {
+			t.mu.Lock()
+			handle.isMapped = handle.isMapped || err == nil
+			t.mu.Unlock()
 			t.Kernel.InvalidatePages(handle.file.ID, 0)
 		}
 	}

@@ -84,8 +84,8 @@ type writeRecord struct {
 
 	time time.Time
 	step int
-	// claimant has acknowledged a mapped write, and counts as its author because the kernel names none.
-	claimant *fakeProcess
+	// mappers had a mapping when a mapped write was published. Any may count as its author, because the kernel names none.
+	mappers []*fakeProcess
 
 	// isUnacknowledged reports that the call which published the write failed with an unknown outcome.
 	hasFailed, isSuperseded, isUnacknowledged bool
@@ -115,7 +115,7 @@ type descriptionRecord struct {
 	openStep int
 	// unreadWrites were protected from the opener at the open.
 	unreadWrites           []writeID
-	hasReadName, hasLocked bool
+	hasReadName, wasMapped bool
 
 	// These describe the changes that are not published yet.
 	writers                        []*fakeProcess
@@ -373,7 +373,7 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 		shown := o.writes[d.inode.pages[index]] // An append may be at another index than its writer expected.
 		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index || earlier == shown })
 	}
-	d.file.failedPeers = nil
+	d.file.failedPeers, d.wasMapped = nil, d.wasMapped || isMapped
 	isLog := strings.HasSuffix(d.name, ".log")
 	record := &writeRecord{time: time.Now(), step: o.stepIndex, writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && (!d.intent.Reads || d.intent.Truncates))}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
@@ -427,7 +427,7 @@ func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
 	// A process that wrote while the killed one was a writer too has not left the file to it.
 	if firstStep, hasWritten := d.firstWriteSteps[killed]; hasWritten {
 		for live, lastStep := range d.lastWriteSteps {
-			if live != killed && !live.isKilled && lastStep > firstStep {
+			if !live.isOrDescendsFrom(killed) && !live.isKilled && lastStep > firstStep {
 				return
 			}
 		}
@@ -498,7 +498,6 @@ func (o *oracle) updateLocks(s *step, d *descriptionRecord) {
 	for _, write := range d.file.getPages() {
 		o.getKnowledge(s.process).lockedWrites[write] = true
 	}
-	d.hasLocked = true
 	for _, other := range o.descriptions {
 		// A process that takes locks expects its pages to move.
 		if other.inode == d.inode && (s.process.isOrDescendsFrom(other.opener) || slices.ContainsFunc(o.locks, func(held *lockRecord) bool { return held.description == other })) {
@@ -518,8 +517,8 @@ func (o *oracle) recordRead(p *fakeProcess, through *description, index int, wri
 		return
 	}
 	o.getKnowledge(p).writes[write] = true
-	for _, other := range o.descriptions {
-		if other.inode == d.inode && other.hasLocked { // The reader may be a child of the locker.
+	for _, held := range o.locks {
+		if other := held.description; other.inode == d.inode && p.isSameUser(other.opener) { // The reader may be a child of the locker.
 			o.getKnowledge(other.opener).writes[write] = true
 		}
 	}
@@ -747,10 +746,10 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 		}
 		if !slices.Contains(previous, write) {
 			o.checkPublishedWrite(write, index, savers)
-			if own := o.descriptions[s.description]; record.isMapped && own != nil {
-				record.claimant = own.opener
-			} else if record.isMapped {
-				record.claimant = s.process
+			for _, other := range o.descriptions {
+				if record.isMapped && other.inode == d.inode && other.wasMapped {
+					record.mappers = append(record.mappers, other.opener)
+				}
 			}
 			record.isUnacknowledged = errkind.Of(s.err) == errkind.OutcomeUnknown
 		}
@@ -837,7 +836,7 @@ func (o *oracle) mayOverwrite(d *descriptionRecord, write writeID) bool {
 }
 
 func (r *writeRecord) isClaimedFor(p *fakeProcess, name string) bool {
-	return r.claimant != nil && !p.isSomeoneElse(r.claimant, name)
+	return slices.ContainsFunc(r.mappers, func(mapper *fakeProcess) bool { return !p.isSomeoneElse(mapper, name) })
 }
 
 // needsAccounting is false for a write that a local disk would not have kept either.

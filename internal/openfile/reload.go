@@ -28,7 +28,7 @@ const (
 type reload struct {
 	node tree.Node
 	read rangeSet
-	// isLocked reports that the handle has taken a lock, under which the reads of other processes count too.
+	// isLocked reports that the handle has taken a lock, under which the reads of the user's other processes count too.
 	isLocked bool
 }
 
@@ -53,6 +53,11 @@ func (c entryChange) recordRefusedMove(used *usedName, refusal error) {
 	}
 }
 
+// followsRefusedMoveLocked reports whether the process is about to overwrite in place what it could not move to a backup.
+func (p *process) followsRefusedMoveLocked(opened namespace.Base) bool {
+	return p.lastRefusedMove.base == opened && time.Since(p.lastRefusedMove.time) < backupWindow
+}
+
 // beginReloadLocked returns the base of a process that opens node for reading, and had the base known.
 func (o *opening) beginReloadLocked(known base, node tree.Node) base {
 	t, next, size := o.file.table, base{Base: namespace.GetBase(node)}, node.Root.Content.Size
@@ -62,14 +67,10 @@ func (o *opening) beginReloadLocked(known base, node tree.Node) base {
 		isForeign := !t.isOwnVersion(o.credentials, node)
 		hasOlder := known.isKnown() && known.Base != absentBase
 		next.isUnconfirmed = hasOlder || (isForeign && (known.isKnown() || known.isUnconfirmed))
-		next.isUnread = known.isUnread || (hasOlder && isForeign)
+		next.isUnread = known.isUnread || (hasOlder && isForeign && !known.isAssumed)
+		next.isAssumed = o.intent.Writes && (!hasOlder || known.isAssumed)
 	}
-	refused := o.opener.lastRefusedMove
-	isBackup := refused.base == next.Base && time.Since(refused.time) < backupWindow
-	if isBackup {
-		o.opener.lastRefusedMove = refusedMove{}
-	}
-	if next.isUnconfirmed = next.isUnconfirmed && size > 0; !next.isUnconfirmed || next.reloadCount >= maxReloadCount || isBackup {
+	if next.isUnconfirmed = next.isUnconfirmed && size > 0; !next.isUnconfirmed || next.reloadCount >= maxReloadCount {
 		next.isUnread = false // Its reads are not observed.
 		return next
 	}
@@ -133,14 +134,23 @@ func (h *Handle) recordRead(offset, length int64) {
 		if other.reload == nil {
 			continue
 		}
-		if known := other.opener.bases.getContent(other.reload.node.Identity); known.isUnread && (other == h || other.Caching != BypassPages) {
+		if known := other.opener.bases.getContent(other.reload.node.Identity); known.isUnread {
 			known.isUnread, known.reloadCount = false, known.reloadCount+1
 			other.opener.bases.setContent(known)
 		}
-		if other == h || other.reload.isLocked {
+		if other == h || (other.reload.isLocked && other.credentials.UID == h.credentials.UID && other.holdsLockLocked()) {
 			other.advanceReloadLocked(offset, offset+length)
 		}
 	}
+}
+
+func (h *Handle) holdsLockLocked() bool {
+	for _, lock := range h.file.group.locks {
+		if lock.handle == h {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Handle) advanceReloadLocked(start, end int64) {
@@ -202,7 +212,7 @@ func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.opener.bases.setContent(base{Base: changes.base})
+	h.opener.bases.setContent(base{Base: changes.base, isAssumed: known.isAssumed})
 	return nil
 }
 

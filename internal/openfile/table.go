@@ -59,6 +59,8 @@ type System interface {
 	ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error)
 	// HasOneThread reports whether the thread is the only one of its process, or is exiting. It does not block.
 	HasOneThread(threadID uint32) bool
+	// IsMappedWritable reports whether any process has a writable shared mapping of inodeNumber. It may wait likewise.
+	IsMappedWritable(inodeNumber uint64) bool
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and
 	// offset match.
 	HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(intent Intent, offset int64) bool) bool

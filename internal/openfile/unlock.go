@@ -143,7 +143,7 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
 		for _, changes := range f.findWrittenChanges(caller.ProcessID) {
 			if !changes.handle.isWALFile(nil) {
-				changes.handle.recordWriterDeath(ctx, changes, caller.ProcessID, false)
+				changes.handle.recordWriterDeath(ctx, changes, caller.ProcessID, false, changes.hasMappedWrites) // Its own close decides on a mapping.
 			}
 		}
 		return f.saveAppendsUnderLock(ctx, held, []uint32{caller.ProcessID})

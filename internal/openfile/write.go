@@ -174,7 +174,7 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil {
-		changes.recordWriter(change.writer.id)
+		changes.recordWriter(change.writer)
 	}
 	changes.isAbandoned = changes.isAbandoned && change.writer == nil && !change.isMapped
 	f.recordModification(h.credentials)

@@ -1,6 +1,8 @@
 package process
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,15 +29,28 @@ func IsFork(processID uint32) bool {
 }
 
 // ListSharedMappings returns the inode numbers of the files that the process maps with MAP_SHARED, on any file system. It can
-// block while another of its threads unmaps a file.
-func ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error) {
+// block while another of its threads unmaps a file, and fails for a process that is exiting.
+func ListSharedMappings(processID uint32) ([]uint64, error) { return listMappings(processID, false) }
+
+// IsMappedWritable reports whether any process has a writable shared mapping of a file with inodeNumber.
+func IsMappedWritable(inodeNumber uint64) bool {
+	return slices.ContainsFunc(ListIDs(), func(processID uint32) bool {
+		mapped, _ := listMappings(processID, true)
+		return slices.Contains(mapped, inodeNumber)
+	})
+}
+
+func listMappings(processID uint32, mustBeWritable bool) (inodeNumbers []uint64, err error) {
 	if isReplaced, err := isInExecve(processID); err != nil || isReplaced {
 		return nil, err
 	}
 	text, err := readFile(processID, "maps")
+	if err == nil && text == "" {
+		return nil, fmt.Errorf("process %d has no memory", processID)
+	}
 	for line := range strings.Lines(text) {
 		// The fields are the addresses, permissions, offset, device, inode number and path.
-		if fields := strings.Fields(line); len(fields) > 4 && strings.HasSuffix(fields[1], "s") {
+		if fields := strings.Fields(line); len(fields) > 4 && strings.HasSuffix(fields[1], "s") && (!mustBeWritable || strings.Contains(fields[1], "w")) {
 			inodeNumber, _ := strconv.ParseUint(fields[4], 10, 64)
 			inodeNumbers = append(inodeNumbers, inodeNumber)
 		}

@@ -10,7 +10,8 @@
 
 **Cause.** The death of any process that could acknowledge a change set abandoned it.
 
-**Fix.** A death abandons a set only if no other handle can acknowledge it, and no live process has written since the dead one's first write. Asking only for the last
+**Fix.** A death abandons a set only if no other handle can acknowledge it, and no live process other than its own descendants has written since the dead one's first write.
+Counting descendants, as the first version did, published a killed job's torn output when its helper exited. Asking only for the last
 writer would still lose the output of a job whose helper prints progress until it is terminated. Keeping every set with a live writer would publish
 `{ echo header; crashing_command; } > file`. Closing a removed file reports no death.
 

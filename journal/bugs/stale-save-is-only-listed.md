@@ -11,10 +11,11 @@
 
 **Fix.** Unlinking or renaming away a file that someone else has saved since the process read it is refused. Logs, empty files, SQLite's side files under its lock, and a name
 that the process has removed before are exempt, because programs remove those without reading them; their reuse is listed. A version that was opened and not read at all
-makes a truncating save or a rename stale. Emacs answers a refused rename by copying the file to another disk, which would count as a reload, so the first
-open within 5 s of that refusal confirms nothing.
+makes a truncating save or a rename stale. Emacs answers a refused rename by copying the file to another disk, which would count as a reload, so an overwrite
+in place within 5 s of that refusal is listed, also if the program has merged.
 
-Refusing every write after an unread open was rejected: workers that only write their tiles through `r+` would fail for ever. What is still only listed is in
+Refusing every write after an unread open was rejected: workers that only write their tiles through `r+` would fail for ever. So did, in the first
+version of this fix, a status writer that only ever opens its file read-write; its rewrite is now listed. What is still only listed is in
 [read-is-taken-for-a-reload](read-is-taken-for-a-reload.md).
 
-**Cost.** A process that has read a file must read it again before it can remove a colleague's newer version. A new process, such as `rm`, always can.
+**Cost.** A process that has read a file must read it again before it can remove a colleague's newer version. That includes `shutil.rmtree` of a directory whose status file it has read. A new process, such as `rm`, always can.
