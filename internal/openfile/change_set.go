@@ -56,6 +56,8 @@ type changeSet struct {
 	// isStrict reports that written has bytes of the view which nobody has changed. The set is then stale after any save
 	// that the view does not show.
 	isStrict bool
+	// hasOwnContent reports a change since the last truncation to 0, other than those that the set has followed.
+	hasOwnContent bool
 	// isWALFile is Handle.isWALFile.
 	isWALFile bool
 	// ignoresBase marks the restart of a log by a process that has not read it.

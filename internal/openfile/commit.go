@@ -98,7 +98,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 			}
 			if slices.ContainsFunc(file.handles, func(handle *Handle) bool { return handle.changes == changes && isOwn(handle) }) {
 				changes.base = next
-				changes.isSuperseded = changes.isSuperseded || (file != f && changes.isOnlyTruncation() && s.isReplacing())
+				changes.isSuperseded = changes.isSuperseded || changes.isSupersededByLocked(s)
 			} else if changes.hasMappedWrites && changes.isStrict && len(changes.writerIDs) == 0 {
 				// The mapping shows the save. What its handle writes from now on is checked against that handle's base.
 				if changes.base = next; changes.handle.changes == changes {

@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -284,7 +285,7 @@ func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutda
 	}
 	current, err := c.examineName(ctx, used)
 	isStale := errkind.Of(err) == errkind.Stale
-	hasContent := current != nil && current.node.Root.Content.Size > 0 && !c.isUsedBySQLite(used.Name)
+	hasContent := current != nil && current.node.Root.Content.Size > 0 && !c.isUsedBySQLite(used.Name) && !c.isWriting(used, current.node)
 	// A log is removed by those who follow it, and a name that the caller has removed before may be a queue.
 	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase) {
 		err = nil
@@ -293,6 +294,15 @@ func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutda
 		used.unread = current
 	}
 	return err
+}
+
+// isWriting reports that the caller has current open for writing, although it has last read another file under the name.
+func (c entryChange) isWriting(used *usedName, current tree.Node) bool {
+	return used.known.Identity != current.Identity && slices.ContainsFunc(c.table.listOpenFiles(current.Identity), func(file *File) bool {
+		return file.hasHandle(func(handle *Handle) bool {
+			return handle.opener == c.process && handle.isWritable() && !handle.intent.Appends && file.contentSequence == current.Root.ContentSequence
+		})
+	})
 }
 
 // examineReplacement refuses a stale save onto used, and lists a version that it may overwrite unread.

@@ -114,8 +114,8 @@ type descriptionRecord struct {
 	opener   *fakeProcess
 	openStep int
 	// unreadWrites were protected from the opener at the open.
-	unreadWrites           []writeID
-	hasReadName, wasMapped bool
+	unreadWrites                       []writeID
+	hasReadName, hasWritten, wasMapped bool
 
 	// These describe the changes that are not published yet.
 	writers                        []*fakeProcess
@@ -126,6 +126,8 @@ type descriptionRecord struct {
 	ownLocks []*lockRecord
 	// isReplacing reports a truncation to zero, after which a save publishes only the description's own content.
 	isReplacing bool
+	// hasLiveWriteback reports a page that was written back before any death, which an opener may have unmapped since.
+	hasLiveWriteback bool
 	// hasMissedSave reports a save through another inode since the open.
 	hasMissedSave bool
 	// hasRival reports that another such description has been saved since the open.
@@ -373,7 +375,7 @@ func (o *oracle) recordWrite(p *fakeProcess, through *description, index int, is
 		shown := o.writes[d.inode.pages[index]] // An append may be at another index than its writer expected.
 		o.supersedeWrites(p, d, func(earlier *writeRecord) bool { return earlier.index == index || earlier == shown })
 	}
-	d.file.failedPeers, d.wasMapped = nil, d.wasMapped || isMapped
+	d.file.failedPeers, d.hasWritten, d.wasMapped = nil, true, d.wasMapped || isMapped
 	isLog := strings.HasSuffix(d.name, ".log")
 	record := &writeRecord{time: time.Now(), step: o.stepIndex, writer: p, description: d, index: index, isMapped: isMapped, isDirty: isMapped, mayBeAppend: d.intent.Appends || (isLog && (!d.intent.Reads || d.intent.Truncates))}
 	if !isMapped && (!record.mayBeAppend || !isLog) {
@@ -395,6 +397,9 @@ func (o *oracle) recordWriteback(write writeID, through *description) {
 		if o.mayMap(held.holder, d) && (held.lock.Type == filelock.Exclusive || held.description.file == d.file) {
 			d.ownLocks = appendMissing(d.ownLocks, held)
 		}
+	}
+	for _, other := range o.descriptions {
+		other.hasLiveWriteback = other.hasLiveWriteback || (other.inode == d.inode && !d.opener.isKilled)
 	}
 	// The peer learns of the write only now.
 	o.supersedeWrites(record.writer, d, func(earlier *writeRecord) bool {
@@ -420,7 +425,8 @@ func (o *oracle) recordTruncation(p *fakeProcess, d *descriptionRecord, size int
 func (o *oracle) recordDeath(killed *fakeProcess, d *descriptionRecord) {
 	isWriter := slices.Contains(d.writers, killed) || (killed == d.opener && (d.hasMappedWrites || len(d.writers) == 0))
 	for _, other := range o.descriptions {
-		if other.inode == d.inode && other.opener != killed && other != d && other.intent.Writes && o.sharesChanges(other.opener, other, d) {
+		isIdle := d.hasMappedWrites && len(d.lockedFiles) == 0 && !d.hasLiveWriteback && !other.wasMapped
+		if other.inode == d.inode && other.opener != killed && other != d && other.intent.Writes && !isIdle && o.sharesChanges(other.opener, other, d) {
 			return
 		}
 	}
@@ -767,7 +773,7 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 			o.reportViolation("silent overwrite", "the writer of #%d has not read w%d", savers[0].id, write)
 		} else if record := o.writes[write]; !record.isSuperseded && !record.isUnacknowledged && !slices.ContainsFunc(savers, func(d *descriptionRecord) bool {
 			// Of two saves of the whole file, the one that is acknowledged last wins.
-			isLastOfTwo := d.isReplacing && (record.description.isReplacing || d.hasRival)
+			isLastOfTwo := d.isReplacing && (record.description.isReplacing || d.hasRival) && (d.hasWritten || max(d.lastChangeStep, d.openStep) > record.step)
 			mayHaveOverwritten := record.mayBeAppend && d.lastChangeStep > record.step // The offset of an append is not known.
 			return isLastOfTwo || mayHaveOverwritten || !d.opener.isSameUser(record.writer) || record.isMapped || d.hasMappedWrites
 		}) {

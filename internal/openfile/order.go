@@ -61,6 +61,14 @@ func (c *changeSet) isReplacing() bool {
 	return c.isWhole() || c.handle.isReplacing() || c.handle.hasTruncatedToZero
 }
 
+// isSupersededByLocked reports that the set only empties the file, which s has replaced since. A set that follows s is not.
+func (c *changeSet) isSupersededByLocked(s save) bool {
+	if !c.isWhole() || c.hasOwnContent || !s.isReplacing() {
+		return false
+	}
+	return c.handle.file != s.handle.file || (s.changes.lastSequence >= c.lastSequence && !s.author.isOrDescendsFrom(c.handle.opener))
+}
+
 // mustFollow reports whether the set must keep the changes that s has just published as saved. Otherwise it is stale, or
 // it and s each replace the whole file.
 func (c *changeSet) mustFollow(s save, saved tree.Node) bool {

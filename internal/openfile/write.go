@@ -94,7 +94,11 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 	return h.modify(ctx, edit{
 		writer: writer, affected: byteRange{min(offset, state.Size), end},
 		apply: func(editor *version.FileEditor) error {
-			if err := editor.ZeroRange(ctx, offset, end-offset); err != nil || end <= editor.Size() {
+			start := offset
+			if editor != h.file.editor {
+				start = min(offset, state.Size) // The set's own copy may have bytes that another set has cut off.
+			}
+			if err := editor.ZeroRange(ctx, start, end-start); err != nil || end <= editor.Size() {
 				return err
 			}
 			return editor.Truncate(ctx, end)
@@ -170,7 +174,8 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if err := changes.limitRanges(sets); err != nil {
 		return f.failChanges(ctx, changes, err, tree.Node{})
 	}
-	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && change.affected == byteRange{0, endOfFile})
+	changes.hasOwnContent = change.affected != byteRange{0, endOfFile}
+	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && !changes.hasOwnContent)
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil {
