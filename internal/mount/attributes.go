@@ -91,6 +91,9 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 		if err == nil {
 			r.replyWithAttributes(state, out)
 		}
+		if state.HasProvisionalTimes && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			out.SetTimeout(0) // The writer's fstat has to reach the peer.
+		}
 		return err
 	})
 }

@@ -27,7 +27,7 @@ type fileAttributes struct {
 }
 
 func (a *fileAttributes) getLookupTimeout(state openfile.State) time.Duration {
-	if accessTime := a.directAccessTime.Load(); state.ChecksEachRead || accessTime != 0 && time.Since(time.Unix(0, accessTime)) < directAccessPeriod {
+	if accessTime := a.directAccessTime.Load(); state.ChecksEachRead || state.HasProvisionalTimes || accessTime != 0 && time.Since(time.Unix(0, accessTime)) < directAccessPeriod {
 		return 0
 	}
 	return lookupAttributeTimeout

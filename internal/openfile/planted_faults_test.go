@@ -60,7 +60,7 @@ var plantedFaults = []plantedFault{
 		{"acknowledge.go", "return changes.isAbandoned || changes.author", "if $planted { return false }; $0"},
 	}},
 	{"the close of a killed writer publishes", "publication for a killed writer", 13, []patch{
-		{"acknowledge.go", "t.System.WasKilled(caller.ThreadID)", "$0 && !$planted"},
+		{"acknowledge.go", "len(acknowledged) > 0 && t.System.WasKilled(caller.ThreadID)", "$0 && !$planted"},
 	}},
 	{"a failed save is renamed over a good file", "failed save renamed", 38, []patch{
 		{"entries.go", "if !hasFailed ||", "$0 $planted ||"},

@@ -208,7 +208,7 @@ for last_call in "pass", "os.ftruncate(d, 9)", "os.fchmod(d, 0o644)", "subproces
     write_file(B + "/target", b"built"); os.close(d)
     assert os.stat(A + "/f").st_mtime_ns == os.stat(B + "/f").st_mtime_ns > os.stat(B + "/target").st_mtime_ns, last_call`,
 		"time that the writer has seen": `
-for last_call in "pass", "os.ftruncate(d, 9)":
+for last_call in "pass", "os.ftruncate(d, 9)", "subprocess.run(['test', '-s', A + '/f'], check=True)":
     for target in "d", "A + '/f'":
         d = os.open(A + "/f", TRUNCATE); os.write(d, b"new"); exec(last_call)
         seen = os.stat(eval(target)); os.close(d)
