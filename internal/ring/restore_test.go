@@ -282,3 +282,31 @@ func TestRestoreLeavesAUsersSnapshotWithTheBackupsName(t *testing.T) {
 		require.Equal(f.t, pinned, records[0].PinnedIndex)
 	})
 }
+
+func TestRestoredRingWithSavesOutlastsOldMembersThatStartFirst(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		t.Run(fmt.Sprint("flushed ", isFlushed), func(t *testing.T) {
+			runWithRing(t, ringtest.Options{}, func(f *fixture) {
+				f.incrementCounter()
+				backup, restored := f.takeBackup(), f.Members[0]
+				for _, member := range f.Members {
+					member.Kill()
+				}
+				require.NoError(f.t, f.restoreAlone(restored, backup))
+				restored.Start()
+				if f.commitInCurrentEpoch(1, 2); isFlushed {
+					f.takeBackup()
+				}
+				restored.Kill()
+				for _, member := range f.Members[1:] {
+					member.Start()
+				}
+				time.Sleep(5 * time.Second)
+				restored.Start()
+				time.Sleep(5 * time.Second)
+				f.client = f.NewClient(nil)
+				f.commitInCurrentEpoch(2, 3)
+			})
+		})
+	}
+}

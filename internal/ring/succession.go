@@ -4,21 +4,24 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 // A restore or recovery forms a new ring, which peers prefer. The old one must not serve beside it. So the command
-// refuses while an old member runs, the new ring yields if the old one has a leader at its start, and otherwise an old
+// refuses while an old member runs, the new ring yields if the old one has a leader before its first save, and otherwise an old
 // member yields once it meets the new ring.
 
 const (
@@ -68,11 +71,12 @@ func checkMembersStopped(config Config, previous *ringpb.Membership) error {
 	return nil
 }
 
-// checkPredecessorStopped fails if this member is a restored ring by itself, and the ring that it would replace is serving.
+// checkPredecessorStopped fails if this member is a restored ring by itself that has committed no save, and the ring that it
+// would replace is serving.
 // The verdict lasts, or the member would take over at that ring's next election.
 func (r *replica) checkPredecessorStopped() error {
 	membership := r.store.GetMembership()
-	if membership.RestoredIndex == 0 || len(membership.Members) > 1 {
+	if membership.RestoredIndex == 0 || len(membership.Members) > 1 || r.mayHaveSaves(id.CommitIndex(membership.RestoredIndex)) {
 		return nil
 	}
 	for address, found := range probeAddresses(r.lifetime, r.config.Transport, r.config.listInitialAddresses()) {
@@ -82,6 +86,27 @@ func (r *replica) checkPredecessorStopped() error {
 		}
 	}
 	return nil
+}
+
+// mayHaveSaves reports whether the state, or the log that is not applied yet, changes a pointer after restoredIndex.
+func (r *replica) mayHaveSaves(restoredIndex id.CommitIndex) bool {
+	var entries []*raftpb.Entry
+	if appliedIndex, lastIndex := r.store.GetSummary().Applied.Index, r.log.GetLast().Index; appliedIndex < lastIndex {
+		entries, _ = r.log.Entries.Entries(appliedIndex+1, lastIndex+1, math.MaxUint64) // alignLog has made the log continue the state
+	}
+	for _, entry := range entries {
+		var decoded ringpb.Entry
+		if entry.GetType() != raftpb.EntryNormal || decoded.UnmarshalVTUnsafe(entry.Data) != nil {
+			continue
+		}
+		for _, encoded := range decoded.Batches {
+			batch, _ := ringpb.DecodeBatch(encoded) // The leader has validated it.
+			if slices.ContainsFunc(batch.GetTransactions(), func(transaction *ringpb.Transaction) bool { return len(transaction.Swaps) > 0 }) {
+				return true
+			}
+		}
+	}
+	return r.store.HasSwapAfter(restoredIndex)
 }
 
 // watchForSuccessor probes the members that a leader, or a member without one, does not hear from.

@@ -19,5 +19,8 @@ probe only their current membership, and a restored ring of one stops for good i
 kept serving, so a restarted peer could commit to them. A peer now saves the newest restored ring in `addresses.json`, and ignores older ones. Having the new ring tell the old
 addresses was rejected, because any trial of a backup could then stop the real ring.
 
+That second fix made a restored ring yield at any later restart, and so give up its acknowledged saves. It now yields only until its first save
+(`TestRestoredRingWithSavesOutlastsOldMembersThatStartFirst`).
+
 Cost: one probe of each silent member every 500 ms. A backup can no longer be tried on a machine that reaches the running ring. Old members that do not know the new address
 keep running until they are revoked, and a peer that has never met the new ring can still use them.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -72,4 +73,16 @@ func (s *Store) PinBackupTree() {
 		s.records.put(record)
 		s.pending.recordKeys[pointer.BackupSnapshotKey] = struct{}{}
 	}
+}
+
+// HasSwapAfter reports whether a commit after index has changed a pointer. It may read every pointer.
+func (s *Store) HasSwapAfter(index id.CommitIndex) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for shard := range s.pointers {
+		if slices.ContainsFunc(s.pointers[shard].slots, func(row historyRow) bool { return row.Index > index }) {
+			return true
+		}
+	}
+	return false
 }
