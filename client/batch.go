@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -38,7 +39,8 @@ type batchSender struct {
 type openBatch struct {
 	*batchSender
 	*handle
-	entries []transfer.Entry
+	entries             []transfer.Entry
+	outdatedDirectories []uint32
 }
 
 // resolveBase fixes the commit index of a WHEN such as "now" before the scan, and for all batches.
@@ -95,7 +97,7 @@ func (s *batchSender) sendBatch(ctx context.Context, entries []transfer.Entry) (
 		if err != nil {
 			return nil, err
 		}
-		batch := &openBatch{s, opened, entries}
+		batch := &openBatch{s, opened, entries, response.OutdatedDirectories}
 		batch.recordResult(response.Result)
 		if err = batch.sendFiles(ctx, response.NeededIndexes); err == nil {
 			return batch, nil
@@ -143,19 +145,24 @@ func (b *openBatch) commitOnce(ctx context.Context) error {
 	}
 	b.recordResult(&result)
 	b.openDirectories = result.OpenDirectories
-	hasFiles := map[string]bool{}
+	modes := map[string]map[string]uint32{} // by directory and name
 	for _, entry := range b.entries {
-		if entry.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-			hasFiles[path.Dir(entry.Path)] = true
+		if directory := path.Dir(entry.Path); entry.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+			if modes[directory] == nil {
+				modes[directory] = map[string]uint32{}
+			}
+			modes[directory][string(entry.Name)] = entry.Mode &^ syscall.S_IFMT
 		}
 		if entry.HasDroppedXattrs {
 			b.recorder.addResult(TransferResult{DroppedXattrCount: 1})
 		}
 	}
 	for index, entry := range b.entries {
-		if base := result.Bases[uint32(index)]; hasFiles[path.Clean(entry.Path)] && (result.CommitIndex != 0 || base != nil) {
+		saved := transfer.SavedDirectory{Result: &result, Base: result.Bases[uint32(index)], Modes: modes[path.Clean(entry.Path)]}
+		if saved.Modes != nil && (result.CommitIndex != 0 || saved.Base != nil) {
+			saved.HasOutdatedAttributes = slices.Contains(b.outdatedDirectories, uint32(index))
 			// Without the record, a later publish of changed files is refused.
-			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, CommitIndex(result.CommitIndex), base)
+			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, saved)
 		}
 	}
 	return nil

@@ -194,12 +194,17 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 			a.keepFile(current, template)
 		}
 	default:
+		a.noteReplacement(current)
 		_, err = a.createNode(ctx, target, revokeSetID(template, entry.Template))
 	}
 	if err == nil {
 		a.result.WrittenCount++
 	}
 	return err
+}
+
+func (a *application) noteReplacement(replaced tree.Node) {
+	a.result.ReplacesLink = a.result.ReplacesLink || replaced.Exists() && replaced.Root.LinkCount > 1
 }
 
 // keepFile records that the existing file current holds the entry with template.
@@ -250,6 +255,7 @@ func (a *application) putLink(ctx context.Context, target namespace.Location, en
 	if !a.mayLink(source.Root) {
 		return errkind.NotPermitted.Errorf("it is a hard link to %q, which only its owner, or a user who may read and write it, can link", entry.LinkPath)
 	}
+	a.noteReplacement(current)
 	if err := a.change.Link(ctx, target, source); err != nil {
 		return err
 	}

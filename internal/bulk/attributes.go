@@ -114,7 +114,7 @@ func (a *application) isUnchanged(ctx context.Context, parent tree.Node, templat
 // planDirectoryEdit returns the function that sets the attributes of directory, or nil if they stay.
 func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, directory tree.Node, isNew bool) func(*version.Root) {
 	template, isIncomplete := entry.Template, entry.IsIncomplete
-	wasIncomplete := slices.ContainsFunc(directory.Root.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == namespace.IncompleteXattrName })
+	wasIncomplete := hasIncompleteMark(directory.Root)
 	switch {
 	case !a.Credentials.IsOwnerOrRoot(directory.Root), wasIncomplete && isIncomplete:
 	case isNew || wasIncomplete:
@@ -133,4 +133,8 @@ func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, director
 		return func(root *version.Root) { a.setPermissions(root, parent, template) }
 	}
 	return nil
+}
+
+func hasIncompleteMark(directory *version.Root) bool {
+	return slices.ContainsFunc(directory.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == namespace.IncompleteXattrName })
 }

@@ -102,6 +102,8 @@ type Result struct {
 	OpenDirectories []id.Identity
 	// CoveredDirectories has, by entry index, the directories in which Compare found no other names than the batch's.
 	CoveredDirectories map[int]id.Identity
+	// ReplacesLink is set if a file with several names has lost one.
+	ReplacesLink bool
 }
 
 // destination is the deepest existing directory on a batch's path, and the names that lead from it to that path.
@@ -146,6 +148,9 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 	var target destination
 	err := b.Namespace.Tree.Read(ctx, func(snapshot *tree.Snapshot) (err error) {
 		target, err = b.resolveDestination(ctx, snapshot, b.Path)
+		if errors.Is(err, errkind.NotDirectory) && b.SourceIndex != 0 { // A restore may replace a file by a directory.
+			target, err = b.resolveDestination(ctx, snapshot, strings.TrimRight(b.Path, "/"))
+		}
 		return err
 	})
 	if err != nil {

@@ -29,6 +29,8 @@ type Comparison struct {
 	// Existing has the node at the name of each entry, and Directories the closest existing directory above it.
 	Existing    []tree.Node
 	Directories []id.Identity
+	// OutdatedDirectories has the entries with a file whose attributes have changed in the tree since it was fetched.
+	OutdatedDirectories map[int]bool
 }
 
 // comparer holds the state of one Compare.
@@ -39,6 +41,7 @@ type comparer struct {
 	parentIndexes []int
 	// baseDirectories has, with BaseIndex, the directory that the name of each entry had in that tree.
 	baseDirectories []tree.Node
+	pastDirectories map[pastKey]pastDirectory
 	// isForeign caches the results of dropForeignFetchIndex.
 	isForeign map[id.CommitIndex]bool
 }
@@ -56,7 +59,8 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Pol
 	}
 	count := len(b.Entries)
 	c := &comparer{Batch: b, Policy: policy, parentIndexes: parentIndexes, isForeign: map[id.CommitIndex]bool{}, baseDirectories: make([]tree.Node, count),
-		Comparison: Comparison{Result{Refusals: map[int]error{}}, make([]tree.Node, count), make([]id.Identity, count)}}
+		Comparison:      Comparison{Result{Refusals: map[int]error{}}, make([]tree.Node, count), make([]id.Identity, count), map[int]bool{}},
+		pastDirectories: map[pastKey]pastDirectory{}}
 	c.Existing[0], c.Directories[0] = target.node, target.directory.Identity
 	if err := cmp.Or(b.compareEntry(&b.Entries[0], target.directory, target.node), c.resolveBaseDirectory(ctx)); err != nil {
 		return Comparison{}, fmt.Errorf("%q: %w", b.getPath(0), err)
@@ -101,7 +105,7 @@ func (c *comparer) compareChild(ctx context.Context, index int) error {
 	if err := c.dropForeignFetchIndex(ctx, &origin); err != nil {
 		return err
 	}
-	return c.checkOrigin(ctx, entry, origin, parent, existing)
+	return c.checkOrigin(ctx, index, origin)
 }
 
 var errDestinationDiffers = errkind.Exists.Errorf("the destination exists, and differs in type, content or modification time")

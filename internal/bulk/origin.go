@@ -30,6 +30,10 @@ type Origin struct {
 	FetchedMode *uint32
 	// OwnCommits saved files of the same local directory, and EarlierExports were exported into it. Both are oldest first.
 	OwnCommits, EarlierExports []uint64
+	// ExactCommits are those of OwnCommits that gave no version to any other file.
+	ExactCommits []uint64
+	// HasOutdatedAttributes is set if a local file may lack attributes that an own commit has kept.
+	HasOutdatedAttributes bool
 	// ExportTime is the local time of the last export.
 	ExportTime time.Time
 }
@@ -40,7 +44,7 @@ func (o Origin) hasSeen(node tree.Node) bool {
 		return true
 	}
 	// A commit also gives a version to a file that only loses one of its names, and whose content it does not write.
-	return slices.Contains(o.OwnCommits, uint64(index)) && node.Root.ContentSequence == node.Root.Sequence
+	return slices.Contains(o.ExactCommits, uint64(index)) || slices.Contains(o.OwnCommits, uint64(index)) && node.Root.ContentSequence == node.Root.Sequence
 }
 
 // listSeenIndexes returns the trees in which the author may have seen a file, with the last ownCommitCount own commits.
@@ -69,8 +73,9 @@ func (c *comparer) dropForeignFetchIndex(ctx context.Context, origin *Origin) er
 
 var errDeleted = errkind.Stale.Errorf("stale update refused: it was deleted or renamed in the tree after the local copy was fetched")
 
-// checkOrigin refuses entry if existing, which it replaces in directory, has content that its author has not seen.
-func (c *comparer) checkOrigin(ctx context.Context, entry *Entry, origin Origin, directory, existing tree.Node) error {
+// checkOrigin refuses the entry at entryIndex if the file that it replaces has content that its author has not seen.
+func (c *comparer) checkOrigin(ctx context.Context, entryIndex int, origin Origin) error {
+	entry, directory, existing := &c.Entries[entryIndex], c.Existing[c.parentIndexes[entryIndex]], c.Existing[entryIndex]
 	switch {
 	case existing.IsDirectory() || !directory.Exists():
 		return nil
@@ -78,17 +83,20 @@ func (c *comparer) checkOrigin(ctx context.Context, entry *Entry, origin Origin,
 		return c.checkNotDeleted(ctx, entry, origin, directory)
 	case origin.hasSeen(existing):
 		entry.kept = findKeptAttributes(c.Credentials, entry.Template, existing.Root, origin.FetchedMode)
-		return nil
+		return c.keepOutdatedAttributes(ctx, entry, origin, directory, existing)
 	}
 	// Only the attributes may have changed. That cannot be established once the earlier tree has expired.
 	for _, index := range slices.Backward(origin.listSeenIndexes(maxCheckedOwnCommits)) {
-		earlier, err := lookupAt(ctx, c.Namespace.Tree.At(id.CommitIndex(index)), directory.Identity, entry.Name)
+		earlier, err := c.lookupAt(ctx, id.CommitIndex(index), directory.Identity, entry.Name)
 		if err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) {
 			return err
 		}
 		if earlier.Exists() && origin.hasSeen(earlier) && namespace.GetBase(earlier) == namespace.GetBase(existing) {
 			entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.FetchedMode)
-			return nil
+			if !earlier.Root.HasSameAttributes(existing.Root) {
+				c.OutdatedDirectories[c.parentIndexes[entryIndex]] = true
+			}
+			return c.keepOutdatedAttributes(ctx, entry, origin, directory, existing)
 		}
 	}
 	cause := "after the local copy was fetched"
@@ -96,6 +104,24 @@ func (c *comparer) checkOrigin(ctx context.Context, entry *Entry, origin Origin,
 		cause = "and the local directory has no record of that version"
 	}
 	return c.refuseUnseen(entry, existing, origin.FetchedMode, cause)
+}
+
+// keepOutdatedAttributes also keeps the attributes that are as they were fetched, or all if that tree has expired.
+func (c *comparer) keepOutdatedAttributes(ctx context.Context, entry *Entry, origin Origin, directory, existing tree.Node) error {
+	if !origin.HasOutdatedAttributes || existing.Pointer.Index <= origin.FetchIndex || entry.Template.Kind != existing.Root.Kind {
+		return nil
+	}
+	fetched, err := c.lookupAt(ctx, origin.FetchIndex, directory.Identity, entry.Name)
+	switch {
+	case errors.Is(err, errkind.Expired):
+		entry.kept = keptAttributes{mode: true, owner: true, group: true, seenXattrs: entry.Template}
+	case fetched.Exists() && fetched.Root.Kind == existing.Root.Kind:
+		also := findKeptAttributes(c.Credentials, entry.Template, fetched.Root, nil)
+		entry.kept = keptAttributes{entry.kept.mode || also.mode, entry.kept.owner || also.owner, entry.kept.group || also.group, also.seenXattrs}
+	case !errors.Is(err, errkind.NotFound):
+		return err
+	}
+	return nil
 }
 
 // refuseUnseen accepts entry only if it would change nothing but the times of existing.
@@ -115,20 +141,20 @@ func (c *comparer) checkNotDeleted(ctx context.Context, entry *Entry, origin Ori
 		return nil
 	case origin.FetchIndex == 0:
 		// An import may itself have created the directory, in an earlier batch.
-		if !c.SkipsRefusals && origin.IsReplaced && (origin.HasName || precedesExport) {
+		if !hasIncompleteMark(directory.Root) && origin.IsReplaced && (origin.HasName || precedesExport) {
 			return errDeleted
 		}
 		return nil
 	case origin.HasName:
 		return errDeleted
 	}
-	for position, index := range slices.Concat(origin.listSeenIndexes(1), origin.EarlierExports) {
+	for position, index := range slices.Concat(origin.listSeenIndexes(len(origin.OwnCommits)), origin.EarlierExports) {
 		if directory.Pointer.Index <= id.CommitIndex(index) {
 			continue
 		}
-		earlier, err := lookupAt(ctx, c.Namespace.Tree.At(id.CommitIndex(index)), directory.Identity, entry.Name)
+		earlier, err := c.lookupAt(ctx, id.CommitIndex(index), directory.Identity, entry.Name)
 		switch {
-		case earlier.Exists() && origin.hasSeen(earlier),
+		case earlier.Exists() && origin.hasSeen(earlier), earlier.IsPurged(),
 			errors.Is(err, errkind.Expired) && position == 0 && precedesExport:
 			return errDeleted
 		case err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound):
@@ -155,13 +181,37 @@ func (a *application) checkKeptContent(ctx context.Context, target namespace.Loc
 	return nil
 }
 
-func lookupAt(ctx context.Context, snapshot *tree.Snapshot, directory id.Identity, name string) (tree.Node, error) {
-	if snapshot.GetIndex() == 0 {
+type pastKey struct {
+	index     id.CommitIndex
+	directory id.Identity
+}
+
+type pastDirectory struct {
+	tree.Node
+	err error
+}
+
+// lookupAt asks the ring only once about a directory whose tree has expired. The result says whether the file was purged.
+func (c *comparer) lookupAt(ctx context.Context, index id.CommitIndex, directory id.Identity, name string) (tree.Node, error) {
+	if index == 0 {
 		return tree.Node{}, nil
 	}
-	node, err := snapshot.Load(ctx, directory)
-	if err != nil {
-		return tree.Node{}, err
+	snapshot := c.Namespace.Tree.At(index)
+	past, isLoaded := c.pastDirectories[pastKey{index, directory}]
+	if !isLoaded {
+		past.Node, past.err = snapshot.Load(ctx, directory)
+		c.pastDirectories[pastKey{index, directory}] = past
 	}
-	return snapshot.Lookup(ctx, node, name)
+	if past.err != nil {
+		return tree.Node{}, past.err
+	}
+	node, err := snapshot.Lookup(ctx, past.Node, name)
+	if err != nil || node.Exists() || !past.IsDirectory() {
+		return node, err
+	}
+	_, isListed, err := c.Namespace.Tree.Versions.LookupEntry(ctx, past.Root.Content, name)
+	if isListed {
+		node.Pointer = pointer.Purged
+	}
+	return node, tree.ClassifyBlockError(err)
 }

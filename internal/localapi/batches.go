@@ -101,6 +101,9 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		return nil, err
 	}
 	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(comparison.Result)}, int64(0)
+	for index := range comparison.OutdatedDirectories {
+		response.OutdatedDirectories = append(response.OutdatedDirectories, uint32(index))
+	}
 	newByteCounts := map[id.Identity]*atomic.Int64{}
 	for index, entry := range batch.Entries {
 		if entry.Action == bulk.Put && entry.Template.Kind == version.KindFile && entry.LinkPath == "" {

@@ -90,6 +90,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	if err != nil {
 		return nil, err
 	}
+	observedIndex := s.Namespace.Tree.Ring.GetObservedIndex()
 	location, err := s.resolveTarget(ctx, caller, target, namespace.AccessRead)
 	if err != nil {
 		return nil, err
@@ -101,6 +102,9 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node)}
 	if location.Parent.Exists() {
 		response.Base = newFileBase(location.Parent, string(target.GetPath()), location.Name, node)
+		if len(target.GetWhen()) == 0 { // The version was current then too, and a later index loses less when bases merge.
+			response.Base.CommitIndex = max(response.Base.CommitIndex, uint64(observedIndex))
+		}
 	}
 	if request.NeedsExtents {
 		if response.Extents, err = findExtents(ctx, s.Namespace.Tree.Versions, node.Root.Content); err != nil {

@@ -67,12 +67,19 @@ func listDirectoryPaths(request *localapipb.OpenBatchRequest) map[int]string {
 
 // newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
 func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[int]string) func(int, id.Identity, string) bulk.Origin {
+	exactCommits := map[int][]uint64{}
+	for index, entry := range request.Entries {
+		if entry.FetchRecord != nil {
+			exactCommits[index] = entry.FetchRecord.ListExactCommits()
+		}
+	}
 	return func(directoryIndex int, directory id.Identity, name string) bulk.Origin {
 		record := request.Entries[directoryIndex].FetchRecord
 		if record == nil {
 			return bulk.Origin{}
 		}
-		origin := bulk.Origin{OwnCommits: record.OwnCommits, EarlierExports: record.EarlierExports}
+		origin := bulk.Origin{OwnCommits: record.OwnCommits, EarlierExports: record.EarlierExports,
+			ExactCommits: exactCommits[directoryIndex], HasOutdatedAttributes: record.HasOutdatedAttributes}
 		if record.ExportUnixNano != 0 {
 			origin.ExportTime = time.Unix(0, record.ExportUnixNano)
 		}
@@ -89,6 +96,7 @@ func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[in
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {
 	message := &localapipb.BatchResult{CommitIndex: uint64(result.Index), WrittenCount: result.WrittenCount, RemovedCount: result.RemovedCount, UnchangedCount: result.UnchangedCount}
+	message.ReplacesLink = result.ReplacesLink
 	for _, directory := range result.OpenDirectories {
 		message.OpenDirectories = append(message.OpenDirectories, directory[:])
 	}

@@ -186,6 +186,8 @@ func (t Table) TranslatePaths(workingDirectory string, arguments []string) (tree
 		switch {
 		case isInMount && mount.SocketPath == "":
 			return nil, "", NewUsageError("PATH %q is on another file system, which is mounted over a part of the tree", argument)
+		case isInMount && hasDescriptorLink(localPath):
+			return nil, "", NewUsageError("PATH %q leads through a link in /proc, whose text can be outdated; give the path itself", argument)
 		case isInMount && socketPath != "" && socketPath != mount.SocketPath:
 			return nil, "", NewUsageError("the paths are in mounts of two peers, %q and %q; use one mount", socketPath, mount.SocketPath)
 		case isInMount:

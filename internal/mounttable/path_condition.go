@@ -67,3 +67,9 @@ func HasDetachedWorkingDirectory() bool {
 		return mount.Major == int(status.Dev_major) && mount.Minor == int(status.Dev_minor)
 	})
 }
+
+// hasDescriptorLink reports whether the absolute localPath starts at the link to a process's working directory or descriptor.
+func hasDescriptorLink(localPath string) bool {
+	names := strings.Split(RemoveRedundantComponents(localPath)+"///", "/")[1:]
+	return names[0] == "dev" && names[1] == "fd" || names[0] == "proc" && (names[2] == "cwd" || names[2] == "fd")
+}

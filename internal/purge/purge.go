@@ -195,6 +195,9 @@ func (p *Purger) removeCurrentNames(ctx context.Context, request Request) (_ *pl
 
 // checkConfirmed fails if found removes more than confirmed, and than what was created at the path since.
 func (p *Purger) checkConfirmed(ctx context.Context, confirmed, found *plan) error {
+	if before, now := confirmed.targets, found.targets; before.path != now.path || before.parent != now.parent && !now.parent.IsZero() {
+		return errkind.Stale.Errorf("the plan was for %q, and the path has led to another directory since", before.path)
+	}
 	errGrown := errkind.Stale.Errorf("%q: something was moved or linked there after the plan was made", found.targets.path)
 	isListed := maps.Clone(confirmed.isCovered)
 	for _, removal := range confirmed.removals {

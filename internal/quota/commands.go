@@ -83,7 +83,7 @@ func (s *Service) SetQuota(ctx context.Context, credentials *namespace.Credentia
 	if limitBytes < 0 {
 		return nil, errkind.Invalid.Errorf("the limit is %d bytes, expected at least 0", limitBytes)
 	}
-	found, err := s.findDirectory(ctx, &namespace.Credentials{}, given)
+	found, err := s.findDirectory(ctx, &namespace.Credentials{PathConditions: credentials.PathConditions}, given)
 	if err == nil {
 		err = s.startAccounting(ctx)
 	}
@@ -113,7 +113,7 @@ func (s *Service) SetQuota(ctx context.Context, credentials *namespace.Credentia
 
 // RemoveQuota removes the quota of a directory. The caller checks that the user is an administrator.
 func (s *Service) RemoveQuota(ctx context.Context, credentials *namespace.Credentials, given string) error {
-	found, findErr := s.findDirectory(ctx, &namespace.Credentials{}, given)
+	found, findErr := s.findDirectory(ctx, &namespace.Credentials{PathConditions: credentials.PathConditions}, given)
 	return s.updateTable(ctx, func(table *policy.Table, edit *policy.Edit) error {
 		quotas := table.ListQuotas()
 		for identity, quota := range quotas {

@@ -126,15 +126,26 @@ func RecordSavedFile(directory string, base *localapipb.FetchBase) error {
 	})
 }
 
-// RecordOwnCommit records that a batch saved files of directory at index, which may be zero. base, which may be nil,
-// is the tree of which the batch had every file.
-func RecordOwnCommit(directory string, index id.CommitIndex, base *localapipb.FetchBase) error {
+// SavedDirectory is what a batch has saved from one local directory.
+type SavedDirectory struct {
+	Result *localapipb.BatchResult
+	// Base, which may be nil, is the tree of which the batch had every file.
+	Base *localapipb.FetchBase
+	// Modes has the permissions of the files by name.
+	Modes                 map[string]uint32
+	HasOutdatedAttributes bool
+}
+
+// RecordOwnCommit records saved in directory.
+func RecordOwnCommit(directory string, saved SavedDirectory) error {
 	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) {
-		if index != 0 {
-			record.AddOwnCommit(index)
+		if index := id.CommitIndex(saved.Result.CommitIndex); index != 0 {
+			record.AddBatchCommit(index, saved.Result.ReplacesLink)
 		}
-		if base != nil {
-			record.AdvanceBase(base)
+		record.ForgetChangedModes(saved.Modes)
+		// Outdated attributes are recognized by the tree of the fetch.
+		if record.HasOutdatedAttributes = record.HasOutdatedAttributes || saved.HasOutdatedAttributes; saved.Base != nil && !record.HasOutdatedAttributes {
+			record.AdvanceBase(saved.Base)
 		}
 	})
 }

@@ -79,7 +79,7 @@ func (r *FetchRecord) shrinkBases() {
 		r.Bases = slices.Delete(r.Bases, position, position+1)
 		return
 	}
-	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex}
+	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex, LocalMode: merged.LocalMode}
 	if whole := r.FindBase(key); whole == nil {
 		r.Bases[position] = key
 	} else {
@@ -123,6 +123,7 @@ func (r *FetchRecord) FinishFetch(base *FetchBase, keptNames []string) {
 		known.NameHash, kept = key.NameHash, append(kept, known)
 	}
 	r.SetBase(base)
+	r.HasOutdatedAttributes = r.HasOutdatedAttributes && len(keptNames) > 0
 	for _, known := range kept {
 		r.appendBase(known)
 	}
@@ -146,4 +147,36 @@ func keepLast(indexes []uint64, count int) []uint64 { return indexes[max(len(ind
 // cause more refusals.
 func (r *FetchRecord) AddOwnCommit(index id.CommitIndex) {
 	r.OwnCommits = keepLast(append(r.OwnCommits, uint64(index)), maxOwnCommits)
+}
+
+// AddBatchCommit is AddOwnCommit for a commit of which the peer has said whether it replaced a name of a hard link.
+func (r *FetchRecord) AddBatchCommit(index id.CommitIndex, replacesLink bool) {
+	r.AddOwnCommit(index)
+	if r.FirstExactCommit = cmp.Or(r.FirstExactCommit, uint64(index)); replacesLink {
+		r.InexactCommits = append(r.InexactCommits, uint64(index))
+	}
+	r.InexactCommits = slices.DeleteFunc(r.InexactCommits, func(inexact uint64) bool { return !slices.Contains(r.OwnCommits, inexact) })
+}
+
+// ListExactCommits returns the own commits whose every version in the directory is that of a local file.
+func (r *FetchRecord) ListExactCommits() []uint64 {
+	return slices.DeleteFunc(slices.Clone(r.OwnCommits), func(index uint64) bool {
+		return r.FirstExactCommit == 0 || index < r.FirstExactCommit || slices.Contains(r.InexactCommits, index)
+	})
+}
+
+// ForgetChangedModes drops the fetched mode of each file that has been saved with another. modes has the local permissions by name.
+func (r *FetchRecord) ForgetChangedModes(modes map[string]uint32) {
+	if !slices.ContainsFunc(r.Bases, func(base *FetchBase) bool { return base.LocalMode != nil }) {
+		return
+	}
+	modesByHash := map[uint64]uint32{}
+	for name, mode := range modes {
+		modesByHash[hashText(name)] = mode
+	}
+	for _, base := range r.Bases {
+		if mode, isSaved := modesByHash[base.NameHash]; isSaved && mode != base.GetLocalMode() {
+			base.LocalMode = nil
+		}
+	}
 }

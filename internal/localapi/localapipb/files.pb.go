@@ -786,14 +786,17 @@ func (x *FetchBase) GetLocalMode() uint32 {
 
 // FetchRecord is stored with a local directory; see docs/formats/fetch-record.md.
 type FetchRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Bases          []*FetchBase           `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`                                                 // oldest first
-	OwnCommits     []uint64               `protobuf:"varint,3,rep,packed,name=own_commits,json=ownCommits,proto3" json:"own_commits,omitempty"`             // the commits that saved files of this directory, oldest first
-	EarlierExports []uint64               `protobuf:"varint,4,rep,packed,name=earlier_exports,json=earlierExports,proto3" json:"earlier_exports,omitempty"` // the commits of the exports before the last one, oldest first
-	ExportUnixNano int64                  `protobuf:"varint,5,opt,name=export_unix_nano,json=exportUnixNano,proto3" json:"export_unix_nano,omitempty"`      // the local time of the last export
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion         uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Bases                 []*FetchBase           `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`                                                                 // oldest first
+	OwnCommits            []uint64               `protobuf:"varint,3,rep,packed,name=own_commits,json=ownCommits,proto3" json:"own_commits,omitempty"`                             // the commits that saved files of this directory, oldest first
+	EarlierExports        []uint64               `protobuf:"varint,4,rep,packed,name=earlier_exports,json=earlierExports,proto3" json:"earlier_exports,omitempty"`                 // the commits of the exports before the last one, oldest first
+	ExportUnixNano        int64                  `protobuf:"varint,5,opt,name=export_unix_nano,json=exportUnixNano,proto3" json:"export_unix_nano,omitempty"`                      // the local time of the last export
+	HasOutdatedAttributes bool                   `protobuf:"varint,6,opt,name=has_outdated_attributes,json=hasOutdatedAttributes,proto3" json:"has_outdated_attributes,omitempty"` // a save from here has kept attributes that changed in the tree after the fetch
+	FirstExactCommit      uint64                 `protobuf:"varint,7,opt,name=first_exact_commit,json=firstExactCommit,proto3" json:"first_exact_commit,omitempty"`                // own commits from this one on gave versions only to this directory's files
+	InexactCommits        []uint64               `protobuf:"varint,8,rep,packed,name=inexact_commits,json=inexactCommits,proto3" json:"inexact_commits,omitempty"`                 // except for these, which replaced a name of a hard link
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FetchRecord) Reset() {
@@ -859,6 +862,27 @@ func (x *FetchRecord) GetExportUnixNano() int64 {
 		return x.ExportUnixNano
 	}
 	return 0
+}
+
+func (x *FetchRecord) GetHasOutdatedAttributes() bool {
+	if x != nil {
+		return x.HasOutdatedAttributes
+	}
+	return false
+}
+
+func (x *FetchRecord) GetFirstExactCommit() uint64 {
+	if x != nil {
+		return x.FirstExactCommit
+	}
+	return 0
+}
+
+func (x *FetchRecord) GetInexactCommits() []uint64 {
+	if x != nil {
+		return x.InexactCommits
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -1771,14 +1795,17 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x04file\x18\x06 \x01(\x06R\x04file\x12\"\n" +
 	"\n" +
 	"local_mode\x18\a \x01(\rH\x00R\tlocalMode\x88\x01\x01B\r\n" +
-	"\v_local_mode\"\xda\x01\n" +
+	"\v_local_mode\"\xe9\x02\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
 	"\vown_commits\x18\x03 \x03(\x04R\n" +
 	"ownCommits\x12'\n" +
 	"\x0fearlier_exports\x18\x04 \x03(\x04R\x0eearlierExports\x12(\n" +
-	"\x10export_unix_nano\x18\x05 \x01(\x03R\x0eexportUnixNano\"o\n" +
+	"\x10export_unix_nano\x18\x05 \x01(\x03R\x0eexportUnixNano\x126\n" +
+	"\x17has_outdated_attributes\x18\x06 \x01(\bR\x15hasOutdatedAttributes\x12,\n" +
+	"\x12first_exact_commit\x18\a \x01(\x04R\x10firstExactCommit\x12'\n" +
+	"\x0finexact_commits\x18\b \x03(\x04R\x0einexactCommits\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +

@@ -810,12 +810,13 @@ func (x *OpenBatchRequest) GetUmask() uint32 {
 }
 
 type OpenBatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	NeededIndexes []uint32               `protobuf:"varint,2,rep,packed,name=needed_indexes,json=neededIndexes,proto3" json:"needed_indexes,omitempty"` // the entries whose content WriteBatch must send
-	Result        *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`                                            // the entries that are settled already
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Handle              uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	NeededIndexes       []uint32               `protobuf:"varint,2,rep,packed,name=needed_indexes,json=neededIndexes,proto3" json:"needed_indexes,omitempty"`                   // the entries whose content WriteBatch must send
+	Result              *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`                                                              // the entries that are settled already
+	OutdatedDirectories []uint32               `protobuf:"varint,4,rep,packed,name=outdated_directories,json=outdatedDirectories,proto3" json:"outdated_directories,omitempty"` // the entries with a file whose attributes changed in the tree after its fetch
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OpenBatchResponse) Reset() {
@@ -865,6 +866,13 @@ func (x *OpenBatchResponse) GetNeededIndexes() []uint32 {
 func (x *OpenBatchResponse) GetResult() *BatchResult {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+func (x *OpenBatchResponse) GetOutdatedDirectories() []uint32 {
+	if x != nil {
+		return x.OutdatedDirectories
 	}
 	return nil
 }
@@ -1058,6 +1066,7 @@ type BatchResult struct {
 	Refusals        []*Refusal             `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	OpenDirectories [][]byte               `protobuf:"bytes,6,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`                                 // the identity of each directory that continues in the next batch, by depth
 	Bases           map[uint32]*FetchBase  `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by entry index: the directories of an atomic batch that have no other names
+	ReplacesLink    bool                   `protobuf:"varint,8,opt,name=replaces_link,json=replacesLink,proto3" json:"replaces_link,omitempty"`                                         // the commit gave a version to a file that only lost a name
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1139,6 +1148,13 @@ func (x *BatchResult) GetBases() map[uint32]*FetchBase {
 		return x.Bases
 	}
 	return nil
+}
+
+func (x *BatchResult) GetReplacesLink() bool {
+	if x != nil {
+		return x.ReplacesLink
+	}
+	return false
 }
 
 type Refusal struct {
@@ -1276,11 +1292,12 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"overwrites\x12\x1b\n" +
 	"\tbase_when\x18\x05 \x01(\fR\bbaseWhen\x12\x19\n" +
 	"\x05umask\x18\x06 \x01(\rH\x00R\x05umask\x88\x01\x01B\b\n" +
-	"\x06_umask\"\x88\x01\n" +
+	"\x06_umask\"\xbb\x01\n" +
 	"\x11OpenBatchResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12%\n" +
 	"\x0eneeded_indexes\x18\x02 \x03(\rR\rneededIndexes\x124\n" +
-	"\x06result\x18\x03 \x01(\v2\x1c.pumalo.localapi.BatchResultR\x06result\"_\n" +
+	"\x06result\x18\x03 \x01(\v2\x1c.pumalo.localapi.BatchResultR\x06result\x121\n" +
+	"\x14outdated_directories\x18\x04 \x03(\rR\x13outdatedDirectories\"_\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x122\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x1a.pumalo.localapi.FileChunkR\x06chunks\"\x94\x01\n" +
@@ -1293,7 +1310,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\"W\n" +
 	"\x12CommitBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12)\n" +
-	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\x99\x03\n" +
+	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\xbe\x03\n" +
 	"\vBatchResult\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rwritten_count\x18\x02 \x01(\x03R\fwrittenCount\x12#\n" +
@@ -1301,7 +1318,8 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\x0funchanged_count\x18\x04 \x01(\x03R\x0eunchangedCount\x124\n" +
 	"\brefusals\x18\x05 \x03(\v2\x18.pumalo.localapi.RefusalR\brefusals\x12)\n" +
 	"\x10open_directories\x18\x06 \x03(\fR\x0fopenDirectories\x12=\n" +
-	"\x05bases\x18\a \x03(\v2'.pumalo.localapi.BatchResult.BasesEntryR\x05bases\x1aT\n" +
+	"\x05bases\x18\a \x03(\v2'.pumalo.localapi.BatchResult.BasesEntryR\x05bases\x12#\n" +
+	"\rreplaces_link\x18\b \x01(\bR\freplacesLink\x1aT\n" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
