@@ -179,8 +179,8 @@ func (m Mount) Rename(oldPath, newPath string) error {
 // MakeDirectories implements FileSystem.
 func (m Mount) MakeDirectories(path string) error { return os.MkdirAll(m.Join(path), fs.ModePerm) }
 
-// RemoveAll implements FileSystem. Pumalo refuses to unlink a scene file that has changed since this process read
-// it, so such a file is opened again first.
+// RemoveAll implements FileSystem. Pumalo refuses to unlink a file that has changed since this process read
+// it, so such a file is read again first.
 func (m Mount) RemoveAll(path string) error {
 	for reopenedPath := ""; ; {
 		err := os.RemoveAll(m.Join(path))
@@ -190,6 +190,7 @@ func (m Mount) RemoveAll(path string) error {
 		}
 		reopenedPath = failure.Path
 		if file, err := os.Open(reopenedPath); err == nil {
+			_, _ = file.Read(make([]byte, 1)) // The next attempt reports a failure.
 			file.Close()
 		}
 	}

@@ -19,6 +19,7 @@ var outageCodes = []string{"EIO", "ENOSPC", "ECONNABORTED", "ENOTCONN", "ErrUnav
 // checkErrors rejects invalid content, and every error that the manual does not name for the call.
 func checkErrors(operations []*history.Operation) (details []string) {
 	removalsByKey := groupByKey(operations, history.Remove)
+	usesByKey := groupByKey(operations, history.Read, history.Swap, history.Rename, history.Write)
 	for _, operation := range operations {
 		code := operation.ErrorCode
 		switch {
@@ -29,6 +30,7 @@ func checkErrors(operations []*history.Operation) (details []string) {
 		case operation.RetainedUntil != 0 && operation.Return >= operation.RetainedUntil && code == "ErrExpired":
 		case slices.Contains(pastReadKinds, operation.Kind) && (isNotFound(operation) || code == "ErrExpired" || code == "EFAULT" || code == "not mounted"): // see checkRetainedReads
 		case code == "ESTALE" && isReplacedTwice(operation, removalsByKey[operation.Key]):
+		case code == "ESTALE" && operation.Method == "mount unlink" && isSavedSinceRead(operation, usesByKey[operation.Key]):
 		default:
 			details = append(details, code+": "+operation.String())
 		}
@@ -53,6 +55,28 @@ func checkErrorsHaveFaults(operations []*history.Operation, faults timeline) (de
 		}
 	}
 	return details
+}
+
+// isSavedSinceRead reports whether another client may have saved the key of removal since its own client last read that
+// through the mount. uses are the reads and saves of the key.
+func isSavedSinceRead(removal *history.Operation, uses []*history.Operation) bool {
+	var lastReadCall time.Duration
+	for _, use := range uses {
+		hasRead := use.Method == "mount read" && use.Outcome == history.Succeeded && use.Value != history.Absent
+		if hasRead && use.Client == removal.Client && use.Return <= removal.Call {
+			lastReadCall = max(lastReadCall, use.Call)
+		}
+	}
+	since := lastReadCall
+	for _, use := range uses { // Of two overlapping calls of one process, either may set its base.
+		if use.Client == removal.Client && use.Return >= lastReadCall {
+			since = min(since, use.Call)
+		}
+	}
+	return slices.ContainsFunc(uses, func(use *history.Operation) bool {
+		mayBeLater := use.Outcome == history.Unknown || (use.Outcome == history.Succeeded && use.Return >= since)
+		return use.IsChange() && use.Client != removal.Client && use.Call <= removal.Return && mayBeLater
+	})
 }
 
 // isReplacedTwice reports whether a directory on the path of read was renamed during it, for the second time in quick

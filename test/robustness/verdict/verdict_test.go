@@ -169,6 +169,10 @@ var violationCases = []struct {
 	{"pinned mount gone without a restart", "P4", []operation{newFault("peer1"), newPinnedMountRead(0, "not mounted")}, 0, newFault("peer2")},
 	{"restore of a retained version refused", "documented errors", []operation{{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: 1}},
 		0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: time.Hour}},
+	{"unlink refused after a read of the current version", "documented errors", []operation{
+		{Kind: history.Write, Value: first, Client: "colleague"}, {Kind: history.Stat, Method: "mount stat", Outcome: history.Failed},
+		{Kind: history.Remove, Method: "mount unlink", Outcome: history.Failed, ErrorCode: "ESTALE"},
+	}, 1, operation{Kind: history.Read, Method: "mount read", Value: first}},
 	{"attribute change refused", "documented errors", []operation{publishFirst}, 0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ESTALE"}},
 	{"refused bytes lost", "refused saves", []operation{newFault("peer1"), {Kind: history.ReadRefused, Expected: first, RetainedUntil: time.Hour}}, 0, newFault("peer2")},
 	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
