@@ -29,10 +29,10 @@ func newMountCommand(env *environment) *cobra.Command {
 		Short: "Mount the tree as of one moment, read-only",
 		Long: `Mount shows the whole tree as it was at WHEN in DIRECTORY, and prints the commit index, with which other
 machines can mount the same tree. --at now pins the current one. The tree never changes, so the kernel caches all
-of it, and it needs no ring majority. Its versions are retained for as long as it is mounted.
+of it, and reading it needs no ring majority. Its versions are retained for as long as it is mounted.
 
 DIRECTORY must be empty and belong to you; it is created if it is missing. The peer serves the mount until
-"pumalo unmount" or until the peer is stopped, and restores it after a crash.`,
+"pumalo unmount" or a reboot, and restores it after a stop or crash.`,
 		Example: "  pumalo mount --at now ~/job-17\n  pumalo mount --at @1234 ~/job-17",
 		Args:    requireArguments(1, 1),
 	}

@@ -28,7 +28,7 @@ func newQuotaCommand(env *environment) *cobra.Command {
 		Use:   "quota",
 		Short: "Limit the space below a directory",
 		Long: `A quota limits what ` + "`pumalo du`" + ` shows for a directory: its current files, and the history and snapshots that they retain.
-A write that does not fit fails with "Disk quota exceeded", for root too. Reads, renames and deletions still work.
+A write that does not fit fails with "Disk quota exceeded", for root too. Reads, deletions and renames inside the directory still work.
 Deleted files count until their history expires, or until ` + "`pumalo purge`" + ` removes it.`,
 		Example: "  pumalo quota set /shows/a 5TB\n  pumalo quota list",
 	}

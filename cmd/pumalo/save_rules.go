@@ -32,7 +32,7 @@ change that for the file names that match a pattern, without regard to case:
                    application holds in memory and saves whole.
   descriptor-only  Looser. A save is refused only if the file changed while it was open for writing. For files
                    on which the last writer should win. It takes precedence.
-  log              Sequential writes are appends, as with >>: they are saved about once a second, and never refused.
+  log              Sequential writes are appends, as with >>: they are saved about once a second, and never stale.
 
 The rules belong to the cluster, and a change reaches every mount within ten seconds. Only root and the user
 that runs the peer may change them.`,
