@@ -64,6 +64,9 @@ func (r *request) isRenaming(source, target dentry) (isRename, isKnown bool) {
 	if path.Base(sourcePath) != source.name || path.Base(targetPath) != target.name {
 		return false, true
 	}
+	if path.Dir(sourcePath) == "." {
+		return call.Paths[0].StartsAt(r.fs.Directory, source.parent.identity.InodeNumber()), true
+	}
 	// With equal names, this may be the source's lookup. That is provably so if its directory has the name of target's alone.
 	sourceParent, t := path.Base(path.Dir(sourcePath)), &r.fs.inodes
 	return source.name != target.name || sourceParent != t.getDentry(target.parent).name || sourceParent == t.getDentry(source.parent).name, true

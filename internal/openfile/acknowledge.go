@@ -265,7 +265,7 @@ func (h *Handle) Release(ctx context.Context) error {
 	t, editMu := h.file.table, &h.file.group.editMu
 	h.file.resolveMappedOrigin()
 	for _, lock := range h.findAssignedLocks() {
-		_ = t.saveGuardedWrites(ctx, lock, byteRange{0, endOfFile}) // Each failure is logged and listed.
+		_ = t.saveGuardedFiles(ctx, lock, byteRange{0, endOfFile}) // Each failure is logged and listed.
 	}
 	if h.isWritable() {
 		editMu.Lock()

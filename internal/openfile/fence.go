@@ -44,6 +44,8 @@ type heldLock struct {
 	// locks to be those of an open file description. They need only Table.mu.
 	guardedFiles    []*File
 	isOfDescription bool
+	// writtenSinceClose are the Files that a holder has written since its last close of the description, under Table.mu.
+	writtenSinceClose []*File
 	// examined has the processes that adoptInheritedLocks has checked. It exists once isOfDescription is set.
 	examined map[*process]bool
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.

@@ -690,7 +690,7 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 	case stepOpen:
 		return own == d && strings.HasSuffix(d.name, ".log")
 	case stepChange: // A logger's changes are live.
-		return own == d && (strings.HasSuffix(d.name, ".log") || (d.intent.Appends && !d.intent.Reads))
+		return own == d && o.isLogger(p, d)
 	case stepClose:
 		// /proc does not tell a duplicate from another description of the file that has the same flags.
 		hasSibling := slices.ContainsFunc(p.descriptors, func(other *description) bool {
@@ -702,6 +702,16 @@ func (o *oracle) isAcknowledgedBy(d *descriptionRecord, s *step) bool {
 		return own == d || slices.Contains(d.writers, p) || o.sharesChanges(cmp.Or(p, own.opener), own, d)
 	}
 	return false
+}
+
+// isLogger reports whether d is of a log, or is write-only and has appended, while p has no exclusive lock.
+func (o *oracle) isLogger(p *fakeProcess, d *descriptionRecord) bool {
+	if strings.HasSuffix(d.name, ".log") {
+		return d.intent.Appends || d.intent.Truncates || !d.intent.Reads
+	}
+	return d.intent.Appends && !d.intent.Reads &&
+		slices.ContainsFunc(o.writes[1:], func(write *writeRecord) bool { return write.description == d && write.publicationStep != 0 }) &&
+		!slices.ContainsFunc(o.locks, func(held *lockRecord) bool { return held.holder == p && held.lock.Type == filelock.Exclusive })
 }
 
 // mayEndLock reports whether s can release or weaken held, or a later lock of its holder on that file.

@@ -16,6 +16,9 @@ import (
 // recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
 // publishes no writes of its holders' children, and a shared lock guards only its own file.
 func (l *heldLock) recordGuardedWriteLocked(f *File, writer *process) {
+	if l.isOfDescription && slices.Contains(l.holders, writer) && !slices.Contains(l.writtenSinceClose, f) {
+		l.writtenSinceClose = append(slices.DeleteFunc(l.writtenSinceClose, func(other *File) bool { return other.openState == nil }), f)
+	}
 	count := len(l.guardedFiles)
 	if (count > 0 && l.guardedFiles[count-1] == f) || (len(l.exclusive) == 0 && l.identity != f.GetIdentity()) || !slices.Contains(l.holders, writer) {
 		return
@@ -58,9 +61,26 @@ func visitGuardedFiles(files []*File, visit func(*File) error) (err error) {
 // saveGuardedWrites precedes the release of the given bytes of held. It saves the files in the order of their last write.
 func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released byteRange) error {
 	t.writeBackMappings(held, held.locker.id)
+	t.mu.Lock()
+	held.writtenSinceClose = nil
+	t.mu.Unlock()
+	return t.saveGuardedFiles(ctx, held, released)
+}
+
+// saveGuardedFiles is saveGuardedWrites for a release, which arrives after its close has returned. It skips the files that
+// were written since, because they may be unfinished.
+func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released byteRange) error {
 	files, holderIDs := t.listGuardedFiles(held, released)
 	sequentialIDs := slices.DeleteFunc(slices.Clone(holderIDs), func(processID uint32) bool { return !t.System.HasOneThread(processID) })
-	return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, holderIDs, sequentialIDs) })
+	return visitGuardedFiles(files, func(f *File) error {
+		t.mu.Lock()
+		isWrittenLater := slices.Contains(held.writtenSinceClose, f)
+		t.mu.Unlock()
+		if isWrittenLater {
+			return f.saveAppendsUnderLock(ctx, held, holderIDs)
+		}
+		return f.saveWritesUnderLock(ctx, held, holderIDs, sequentialIDs)
+	})
 }
 
 // saveAppendsUnderLock commits the appends if one of the given processes has made any.
@@ -108,14 +128,20 @@ func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processI
 // release, because this may be the close of a duplicate. The caller holds no mutex.
 func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOwnerID uint64) error {
 	t := h.file.table
-	t.mu.Lock()
-	for _, held := range h.file.group.locks {
+	for _, held := range h.findAssignedLocks() {
+		t.mu.Lock()
 		isHolder := slices.ContainsFunc(held.holders, func(holder *process) bool { return holder.id == caller.ProcessID })
-		if held.handle == h && isHolder && held.owner != (lockOwner{id: lockOwnerID}) && !held.isOfDescription {
+		t.mu.Unlock()
+		if !isHolder || held.owner == (lockOwner{id: lockOwnerID}) {
+			continue
+		}
+		t.writeBackMappings(held, caller.ProcessID)
+		t.mu.Lock()
+		if held.writtenSinceClose = nil; !held.isOfDescription && !held.isEnded {
 			held.isOfDescription, held.examined, t.inheritedLocks = true, map[*process]bool{}, append(t.inheritedLocks, held)
 		}
+		t.mu.Unlock()
 	}
-	t.mu.Unlock()
 	if own := h.file.findLock(lockOwner{id: lockOwnerID}); own != nil {
 		return h.finishGuardedWrites(ctx, caller, own)
 	}

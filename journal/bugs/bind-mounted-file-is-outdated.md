@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/writes/bind_mounted_file_is_current_while_its_reader_has_it_open`, and `TestOneUserOnOneWorkstationHasALocalDisk` in test/posix for the fixed part
+- **Test:** `TestScenarios/writes/bind_mounted_file_is_current_while_its_reader_has_it_open`
 
 While the caller had a descriptor of a bind-mounted file, `stat` and `cat` by that path gave the old version for any time. `stat` can also be 10 ms old after the file's own path was used.
 

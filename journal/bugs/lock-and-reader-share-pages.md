@@ -9,4 +9,5 @@ One process has an old version open, and another locks its own descriptor of tha
 
 The lock must show the current version, and the reader keep its own. Both descriptors have one kernel inode, so one size and one page cache, and a descriptor cannot change its inode.
 An inode for each open would end the sharing of mappings and unsaved writes on one workstation. Bypassing the page cache does not cover mappings or `fstat`.
-An error is better than a mix of versions, and opening the file again succeeds.
+The lock fails, and not the reader, where that reader has a mapping or is before the end of the file: a mapping and `sendfile` read the pages without a request that
+could fail, so the reader would get a mix of versions, which is worse than an error. Opening the file again succeeds.

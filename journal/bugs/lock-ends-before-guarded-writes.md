@@ -16,7 +16,7 @@ conflict, because they would commit inside the next holder's lock.
 
 The first attempt saved every such file, also at the close of a duplicate. The random fault test then read a torn version: one thread had ended
 a lock while another was halfway through an unrelated file. Other files are now saved only for a process that has one thread or is exiting, and never by
-SQLite's locks. The writes of children and those under a shared lock stay out too.
+SQLite's locks. The writes of children and those under a shared lock stay out too. A release arrives after its close has returned, so it skips a file that was written since.
 
 Cost: an unlock by a single-threaded process publishes any file that it has written under that lock, also an unfinished one. A process with
-several threads must still close or sync other files before it unlocks.
+several threads must [still close or sync other files](unlock-by-threads-saves-no-other-file.md) before it unlocks.
