@@ -1,0 +1,226 @@
+"""Revocation, repeated restores, address changes and accept-loss."""
+import json
+import os
+import shutil
+import signal
+import time
+import tomllib
+
+from harness import expect, expect_equal, read_file, run_shell, save_file, set_cluster_size, wait_until
+from operations import allocate_address, count_intact_files, get_ring_status, import_files, is_ring_healthy, list_names, list_problems, restore_ring, run_ring_command, stop_nodes
+
+REVOCATION_TIMEOUT_SECONDS = 60
+
+
+def delete_read_caches(cluster):
+    for path in cluster.directory.glob("peer*/data/cache"):
+        shutil.rmtree(path)
+
+
+def check_restore_of_newer_backup(cluster, is_older_backup_restored_first):
+    older_path, newer_path = cluster.directory / "older.backup", cluster.directory / "newer.backup"
+    run_ring_command(cluster, "retention", "80s")  # A cycle is then due every 20 s instead of every 12 h.
+    import_files(cluster, 5, path="/old")
+    cluster.run_json("gc")
+    run_ring_command(cluster, "backup", older_path)
+    time.sleep(21)
+    contents = import_files(cluster, 50)
+    run_ring_command(cluster, "backup", newer_path)
+    restore_ring(cluster, older_path if is_older_backup_restored_first else newer_path).check_returncode()
+    if not wait_until(lambda: cluster.run_json("gc", "--last")["epoch"] > 1 << 16, 40):
+        raise RuntimeError("no automatic cycle ran within 40 s of the restore")
+    stop_nodes(cluster, *list_names(cluster, "peer"))
+    delete_read_caches(cluster)
+    restore_ring(cluster, newer_path).check_returncode()
+    intact_count = count_intact_files(cluster, contents)
+    expect(intact_count == len(contents), f"{intact_count} of {len(contents)} files of the newer backup are readable; ls /: {cluster.run_command('ls', '/').stderr}")
+
+
+def test_newer_backup_is_restorable_after_an_older_one_was_restored(cluster):
+    check_restore_of_newer_backup(cluster, True)
+
+
+def control_newer_backup_is_restored_twice(cluster):
+    check_restore_of_newer_backup(cluster, False)
+
+
+def readmit_peer(cluster, name):
+    """Follows "Readmit a revoked one" in docs/administration.md."""
+    stop_nodes(cluster, name)
+    shutil.rmtree(cluster.directory / name / "credentials")
+    cluster.run_command("join", "-", "--name", name, "--config", cluster.directory / name / "node.toml", input=run_ring_command(cluster, "token").stdout).check_returncode()
+    cluster.manage("start", name)
+
+
+def check_revocation_after_restore(cluster, is_key_in_backup):
+    backup_path = cluster.directory / "backup"
+    save_file(cluster.a / "scene", "take 1")
+    if not wait_until(lambda: "peer3" in run_ring_command(cluster, "nodes").stdout, 30):
+        raise RuntimeError("peer3 is not enrolled")
+    run_ring_command(cluster, "backup", backup_path)
+    run_ring_command(cluster, "revoke", "peer3")
+    readmit_peer(cluster, "peer3")
+    if is_key_in_backup:
+        run_ring_command(cluster, "backup", backup_path)
+    restore_ring(cluster, backup_path).check_returncode()
+    run_ring_command(cluster, "revoke", "peer3")
+    time.sleep(REVOCATION_TIMEOUT_SECONDS + 5)
+    result = cluster.run_command("mkdir", "/after-revocation", "--timeout", "5s", peer="peer3")
+    rows = [row["state"] for row in json.loads(run_ring_command(cluster, "nodes", "--json").stdout) if row["name"] == "peer3"]
+    expect(result.returncode != 0, f"peer3 commits 65 s after `ring revoke peer3` exited 0; `ring nodes` lists it as {rows}")
+
+
+def test_revocation_after_a_restore_ends_the_access_of_a_reinstalled_peer(cluster):
+    check_revocation_after_restore(cluster, False)
+
+
+def control_revocation_after_a_restore_that_has_the_new_key(cluster):
+    check_revocation_after_restore(cluster, True)
+
+
+def check_revocations_in_pairs(cluster, delay_seconds):
+    cluster.configure_peers(lambda name: 'repair_grace_period = "2s"\narchive_delay = "1s"')
+    contents = import_files(cluster, 200)
+    if not wait_until(lambda: (status := cluster.run_json("status"))["archive"]["state"] == "active" and not status["unarchived_bytes"] and not status["problems"], 120):
+        raise RuntimeError("the archive is incomplete")
+    for names in (("peer1", "peer10"), ("peer8", "peer9"), ("peer6", "peer7")):
+        for name in names:
+            run_ring_command(cluster, "revoke", name)
+        time.sleep(delay_seconds)
+        if not wait_until(lambda: not list_problems(cluster, "peer2"), 120):
+            raise RuntimeError(f"status still lists {list_problems(cluster, 'peer2')}")
+    time.sleep(REVOCATION_TIMEOUT_SECONDS - delay_seconds)
+    intact_count = count_intact_files(cluster, contents)
+    expect(intact_count == len(contents), f"{intact_count} of {len(contents)} files are readable; status: {list_problems(cluster, 'peer2')}")
+
+
+@set_cluster_size(10, 3)
+def test_revoking_two_peers_after_each_no_problems_loses_no_file(cluster):
+    check_revocations_in_pairs(cluster, 0)
+
+
+@set_cluster_size(10, 3)
+def control_revoking_two_peers_with_a_delay_before_each_status(cluster):
+    check_revocations_in_pairs(cluster, 35)
+
+
+def change_member_address(cluster, name, host_number):
+    """Follows "Replace a disk, or change the address" in docs/administration.md."""
+    stop_nodes(cluster, name)
+    shutil.rmtree(cluster.directory / name / "data")
+    path, old_address, new_address = cluster.directory / name / "node.toml", cluster.get_node(name)["address"], allocate_address(cluster, host_number)
+    path.write_text(path.read_text().replace(f"\naddress = '{old_address}'", f"\naddress = '{new_address}'")
+                    .replace(f"listen_address = '{old_address}'", f"listen_address = '{new_address}'"))
+    cluster.manage("start", name)
+    is_voter = lambda: any(member["address"] == new_address and member["is_in_sync"] for member in get_ring_status(cluster, name)["ring"]["members"])
+    if not wait_until(is_voter, 30):
+        raise RuntimeError(f"{name} is no voter at {new_address}")
+
+
+def check_return_of_rebooted_member(cluster, moved_count):
+    save_file(cluster.a / "scene", "take 1")
+    stop_nodes(cluster, "ring5")
+    config_path = cluster.directory / "ring5/node.toml"
+    shutil.rmtree(tomllib.loads(config_path.read_text())["ring"]["runtime_directory"])  # A reboot empties this tmpfs.
+    for number in range(1, moved_count + 1):
+        change_member_address(cluster, f"ring{number}", 50 + number)
+        time.sleep(3)  # Each member's own client polls the membership every 2 s.
+    config_path.write_text(config_path.read_text().replace("ring_members = [", f"ring_members = [{{name = 'ring1', address = '{cluster.get_node('ring1')['address']}'}},"))
+    cluster.manage("start", "ring5")
+    expect(wait_until(lambda: is_ring_healthy(cluster, 5), 45), f"45 s after its start: {[problem['description'] for problem in get_ring_status(cluster)['problems']]}")
+
+
+@set_cluster_size(5, 5)
+def test_rebooted_member_returns_after_all_others_have_moved(cluster):
+    check_return_of_rebooted_member(cluster, 4)
+
+
+@set_cluster_size(5, 5)
+def control_rebooted_member_returns_after_three_others_have_moved(cluster):
+    check_return_of_rebooted_member(cluster, 3)
+
+
+def check_fsck_after_loss(cluster, is_content_shared):
+    source, directories = cluster.directory / "source", ("shot1", "shot2", "shot3")
+    for index in range(60):
+        shared_content = os.urandom(20_000)
+        for directory in directories:
+            (source / directory).mkdir(parents=True, exist_ok=True)
+            (source / directory / f"texture{index}").write_bytes(shared_content if is_content_shared else os.urandom(20_000))
+    cluster.run_json("import", source, "/shots", peer="peer1")
+    list_holder_sets = lambda path: [frozenset(block["holders"]) for block in cluster.run_json("locate", path)["blocks"]]
+    directory_holders = {holders for path in ("/", "/shots", *[f"/shots/{name}" for name in directories]) for holders in list_holder_sets(path)}
+    data_holders = [list_holder_sets(f"/shots/shot1/texture{index}")[1] for index in range(60)]
+    lost_names = max((holders for holders in data_holders if holders not in directory_holders and len(holders) == 3), key=data_holders.count)
+    cluster.manage("down")
+    delete_read_caches(cluster)
+    for name in lost_names:
+        shutil.rmtree(cluster.directory / name / "data")
+    cluster.manage("start", *list_names(cluster, "ring"), *set(list_names(cluster, "peer")) - lost_names)
+    cluster.manage("start", *lost_names)
+    if not wait_until(lambda: cluster.run_command("peer", "accept-loss").returncode == 0 and not list_problems(cluster), 120):
+        raise RuntimeError(f"status still lists {list_problems(cluster)}")
+    listed_paths = {problem.get("path") for problem in json.loads(cluster.run_command("fsck", "--json").stdout)["problems"]}
+    names = [path.relative_to(source) for path in source.glob("*/*")]
+    unreadable_paths = {f"/shots/{name}" for name in names if cluster.run_command("get", f"/shots/{name}", cluster.directory / "copy").returncode != 0}
+    if not 0 < len(unreadable_paths) < len(names):
+        raise RuntimeError(f"{len(unreadable_paths)} of {len(names)} files are unreadable, expected some")
+    expect(unreadable_paths <= listed_paths, f"fsck omits {len(unreadable_paths - listed_paths)} of {len(unreadable_paths)} unreadable files")
+
+
+def test_fsck_lists_every_file_that_contains_a_lost_block(cluster):
+    check_fsck_after_loss(cluster, True)
+
+
+def control_fsck_lists_files_that_share_no_block(cluster):
+    check_fsck_after_loss(cluster, False)
+
+
+def check_backup_over_another_file(cluster, mode):
+    directory, user_id = cluster.directory / "backups", 1001
+    shutil.copytree(cluster.directory / "ring1/credentials", directory / "credentials")
+    shutil.copy(cluster.directory / "ring1/node.toml", directory)
+    run_shell(f"chown -R {user_id} '{directory}' && echo payroll > '{directory}/other' && chmod {mode} '{directory}/other'").check_returncode()
+    cluster.run_command("ring", "backup", directory / "other", "--config", directory / "node.toml", user=user_id)
+    expect_equal((directory / "other").read_bytes(), b"payroll\n")
+
+
+def test_backup_replaces_no_file_that_it_cannot_read(cluster):
+    check_backup_over_another_file(cluster, 600)
+
+
+def control_backup_replaces_no_readable_file(cluster):
+    check_backup_over_another_file(cluster, 644)
+
+
+def check_recovery_choice(cluster, is_survivor_chosen):
+    members = list_names(cluster, "ring")
+    for take in range(1, 6):
+        save_file(cluster.a / "scene", f"take {take}")
+    stop_nodes(cluster, *members, *list_names(cluster, "peer"), number=signal.SIGKILL)
+    for name in members:
+        shutil.rmtree(tomllib.loads((cluster.directory / name / "node.toml").read_text())["ring"]["runtime_directory"])  # A power cut empties this tmpfs.
+    for name in members[:3]:
+        shutil.rmtree(cluster.directory / name / "data")
+    cluster.manage("start", *members)
+    wait_until(lambda: all(member["commit_index"] for member in get_ring_status(cluster)["ring"]["members"]), 25)
+    status = get_ring_status(cluster)
+    candidates = status["ring"]["members"][3 if is_survivor_chosen else 0:]
+    chosen = max(candidates, key=lambda member: member["commit_index"])["name"]
+    stop_nodes(cluster, *members)
+    if run_ring_command(cluster, "recover", "--accept-data-loss", member=chosen, check=False).returncode != 0:  # A refusal is correct.
+        run_ring_command(cluster, "recover", "--accept-data-loss", member=(chosen := "ring4"))
+    for name in set(members) - {chosen}:
+        shutil.rmtree(cluster.directory / name / "data")
+    cluster.manage("up")
+    expect_equal(read_file(cluster.b / "scene"), "take 5")
+
+
+@set_cluster_size(5, 5)
+def test_recovery_on_the_member_that_status_suggests_keeps_the_survivors_commits(cluster):
+    check_recovery_choice(cluster, False)
+
+
+@set_cluster_size(5, 5)
+def control_recovery_on_a_survivor(cluster):
+    check_recovery_choice(cluster, True)

@@ -1,0 +1,120 @@
+"""Paths with ".." in moved directories, and processes that are mistaken for heirs of a lock."""
+import os
+import subprocess
+import time
+
+from harness import expect_equal, read_file
+
+
+def check_inner_parent(cluster, moves):
+    """The path ../header never leaves the moved directory, so no move may affect it."""
+    cluster.run_script("mkdir -p queued/job/build running/other done; printf header >queued/job/header")
+    builder = cluster.start_process(cluster.a / "queued/job/build")
+    builder.require("os.chdir(path); os.stat('../header')")
+    cluster.run_script(moves)
+    results = []
+    for delay in 0, 6:
+        time.sleep(delay)
+        results.append(builder.call("assert open('../header').read() == 'header'"))
+    expect_equal(results, ["ok", "ok"])
+
+
+def test_inner_parent_after_a_remote_move_and_a_local_mv(cluster):
+    check_inner_parent(cluster, "mv $B/queued/job $B/running/; mv running/job done/")
+
+
+def test_inner_parent_after_a_remote_move_and_a_local_move_of_a_file(cluster):
+    check_inner_parent(cluster, "mv $B/queued/job $B/running/; touch x; mv x running/job/")
+
+
+def control_inner_parent_after_a_remote_move(cluster):
+    check_inner_parent(cluster, "mv $B/queued/job $B/running/")
+
+
+def count_errors_during_local_moves(cluster, move_count):
+    cluster.run_script("mkdir -p queued/job/build running; touch queued/job/header")
+    mover = subprocess.Popen(["python3", "-c", f"""import os, time
+time.sleep(1)
+for _ in range({move_count}): os.rename('queued/job', 'running/job'); os.rename('running/job', 'queued/job')"""], cwd=cluster.a)
+    directory, error_count = os.open(cluster.a / "queued/job/build", os.O_RDONLY), 0
+    while mover.poll() is None:
+        try:
+            os.stat("../header", dir_fd=directory)
+        except OSError:
+            error_count += 1
+    os.close(directory)
+    return error_count
+
+
+def test_inner_parent_during_local_moves(cluster):
+    expect_equal(count_errors_during_local_moves(cluster, 500), 0)
+
+
+def control_inner_parent_without_moves(cluster):
+    expect_equal(count_errors_during_local_moves(cluster, 0), 0)
+
+
+def check_unlock_beside_a_writer(cluster, has_lock_file_open):
+    cluster.run_script("printf old >frame; touch lock")
+    writer, holder = cluster.start_process(cluster.a / "frame"), cluster.start_process(cluster.a / "lock")
+    if has_lock_file_open:
+        writer.require(f"lock = os.open({str(cluster.a / 'lock')!r}, os.O_WRONLY)")
+    # These are the calls of a shell's `exec 9>lock; flock 9`.
+    holder.require("import subprocess; d = os.open(path, os.O_WRONLY); subprocess.run(['flock', str(d)], pass_fds=[d], check=True)")
+    writer.require("d = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(d, b'half')")
+    holder.require("os.close(d)")
+    cluster.run_script("flock $B/lock true")
+    writer.popen.kill()
+    writer.popen.wait()
+    expect_equal(read_file(cluster.b / "frame"), "old")
+
+
+def test_unlock_publishes_nothing_of_another_opener_of_the_lock_file(cluster):
+    check_unlock_beside_a_writer(cluster, True)
+
+
+def control_unlock_publishes_nothing_of_an_unrelated_writer(cluster):
+    check_unlock_beside_a_writer(cluster, False)
+
+
+def check_lost_lock_beside_a_writer(cluster, has_lock_file_open):
+    cluster.run_script("touch lock")
+    writer, holder = cluster.start_process(cluster.a / "frame"), cluster.start_process(cluster.a / "lock")
+    if has_lock_file_open:
+        writer.require(f"lock = os.open({str(cluster.a / 'lock')!r}, os.O_WRONLY)")
+    holder.require("import subprocess; d = os.open(path, os.O_WRONLY); subprocess.run(['flock', str(d)], pass_fds=[d], check=True)")
+    writer.require("with open(path, 'w') as file: file.write('first')")
+    writer.require("if 'lock' in globals(): os.close(lock)")
+    with cluster.pause_nodes("peer1"):
+        subprocess.run(["flock", cluster.b / "lock", "true"], check=True, timeout=60)
+    time.sleep(2)
+    expect_equal(writer.call("with open(path, 'w') as file: file.write('second')"), "ok")
+
+
+def test_lost_lock_does_not_fence_a_former_opener_of_the_lock_file(cluster):
+    check_lost_lock_beside_a_writer(cluster, True)
+
+
+def control_lost_lock_does_not_fence_an_unrelated_writer(cluster):
+    check_lost_lock_beside_a_writer(cluster, False)
+
+
+def check_stale_save_beside_a_lock(cluster, has_lock_file_open):
+    cluster.run_script("printf old >table; touch lock; chmod 666 table lock")
+    editor, holder = (cluster.start_process(cluster.a, user_id) for user_id in (2001, 2002))
+    if has_lock_file_open:
+        editor.require("lock = os.open(path + '/lock', os.O_WRONLY)")
+    editor.require("d = os.open(path + '/table', os.O_RDWR); os.read(d, 9)")
+    holder.require("import subprocess; lock = os.open(path + '/lock', os.O_WRONLY); subprocess.run(['flock', str(lock)], pass_fds=[lock], check=True)")
+    editor.require("open(path + '/notes', 'w').close()")
+    holder.require("d = os.open(path + '/table', os.O_RDWR); os.write(d, b'new'); os.close(d); os.close(lock)")
+    result = editor.call("os.pwrite(d, b'OLD', 0); os.close(d)")
+    expect_equal((result, read_file(cluster.b / "table"), "table" in cluster.run_command("conflicts").stdout), ("ESTALE", "new", True))
+
+
+def test_stale_save_of_another_opener_of_the_lock_file_is_refused(cluster):
+    check_stale_save_beside_a_lock(cluster, True)
+
+
+def control_stale_save_beside_a_lock_is_refused(cluster):
+    check_stale_save_beside_a_lock(cluster, False)

@@ -1,0 +1,120 @@
+"""Purges of conflicts, and today's permissions on past versions."""
+import os
+import subprocess
+import tempfile
+
+from harness import expect, expect_equal, read_file
+
+OWNER, COLLEAGUE = 61001, 61002
+
+
+def check_owner_reads_own_version(cluster, owner_script, colleague_script):
+    cluster.run_script("mkdir -m 777 shot")
+    cluster.run_script("echo mine >shot/notes; $PUMALO snapshot create before", OWNER)
+    version_id = cluster.run_json("stat", "/shot/notes")["version_id"]
+    cluster.run_script(owner_script, OWNER)
+    cluster.run_script("cd shot; " + colleague_script, COLLEAGUE)
+    result = cluster.run_script(f"$PUMALO get --version {version_id} -; $PUMALO restore shot/notes --at before >/dev/null", OWNER, check=False)
+    expect_equal((result.stdout, result.stderr), ("mine\n", ""))
+
+
+def test_owner_restores_a_file_whose_private_replacement_was_deleted(cluster):
+    check_owner_reads_own_version(cluster, ":", "umask 077; echo other >new; mv -f new notes; rm notes")
+
+
+def control_owner_restores_a_file_whose_public_replacement_was_deleted(cluster):
+    check_owner_reads_own_version(cluster, ":", "umask 022; echo other >new; mv -f new notes; rm notes")
+
+
+def test_owner_restores_a_file_whose_replacement_is_in_a_private_trash(cluster):
+    check_owner_reads_own_version(cluster, ":", "sed -i s/mine/edited/ notes; mkdir -m 700 trash; mv notes trash")
+
+
+def check_version_after_name_reuse(cluster, umask):
+    cluster.run_script("mkdir -m 777 shot")
+    cluster.run_script("echo mine >shot/notes", OWNER)
+    version_id = cluster.run_json("stat", "/shot/notes")["version_id"]
+    cluster.run_script("rm shot/notes", OWNER)
+    cluster.run_script(f"umask {umask}; echo unrelated >shot/notes", COLLEAGUE)
+    result = cluster.run_script(f"$PUMALO get --version {version_id} -", OWNER, check=False)
+    expect_equal((result.stdout, result.stderr), ("mine\n", ""))
+
+
+def test_owner_reads_a_deleted_version_after_a_private_file_reuses_its_name(cluster):
+    check_version_after_name_reuse(cluster, "077")
+
+
+def control_owner_reads_a_deleted_version_after_a_public_file_reuses_its_name(cluster):
+    check_version_after_name_reuse(cluster, "022")
+
+
+def check_purge_keeps_conflict(cluster, path, winning_script, later_script):
+    cluster.run_script("mkdir -m 777 shot junk")
+    cluster.run_script(f"umask 0; echo base >{path}; touch junk/other", OWNER)
+    editor = cluster.start_process(cluster.a / path, OWNER)
+    editor.require("descriptor = os.open(path, os.O_RDWR); os.read(descriptor, 99); os.pwrite(descriptor, b'refused work', 0)")
+    cluster.run_script("cd $B; " + winning_script, COLLEAGUE)
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script(later_script, COLLEAGUE)
+    before = cluster.run_json("conflicts")
+    cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
+    expect(cluster.run_json("conflicts") == before, "the purge of /junk removed the conflict of a file that it keeps")
+
+
+def test_purge_keeps_the_conflict_of_a_file_whose_backup_moved_in(cluster):
+    check_purge_keeps_conflict(cluster, "shot/f", "echo winner >shot/f", "mv shot/f shot/f~; echo next >shot/f; mv shot/f~ junk")
+
+
+def control_purge_keeps_the_conflict_of_a_file_whose_backup_stayed(cluster):
+    check_purge_keeps_conflict(cluster, "shot/f", "echo winner >shot/f", "mv shot/f shot/f~; echo next >shot/f")
+
+
+def test_purge_keeps_the_conflict_of_a_file_whose_history_it_keeps(cluster):
+    check_purge_keeps_conflict(cluster, "shot/f", "echo winner >shot/f", "mv shot/f junk")
+
+
+def test_purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out(cluster):
+    check_purge_keeps_conflict(cluster, "junk/f", "echo winner >junk/f", "sed -i s/winner/next/ junk/f; mv junk/f shot")
+
+
+def control_purge_keeps_the_conflict_of_a_file_that_was_saved_in_place_and_moved_out(cluster):
+    check_purge_keeps_conflict(cluster, "junk/f", "echo winner >junk/f", "echo next >junk/f; mv junk/f shot")
+
+
+def check_purge_after_prompt(cluster, script):
+    cluster.run_script("mkdir shot junk; echo draft >junk/f")
+    environment = dict(os.environ, PUMALO_SOCKET=str(cluster.directory / "peer2/peer.sock"))
+    purge = subprocess.Popen([os.environ["PUMALO"], "purge", "/junk/f", "--accept-data-loss"], env=environment,
+                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    output = b""
+    while b"Type yes" not in output and (chunk := purge.stdout.read1()):
+        output += chunk
+    cluster.run_script(script + "; echo new work >shot/final")
+    purge.communicate(b"yes\n", timeout=60)
+    expect_equal(read_file(cluster.a / "shot/final"), "new work\n")
+
+
+def test_purge_keeps_a_file_that_moved_out_and_was_saved_during_its_prompt(cluster):
+    check_purge_after_prompt(cluster, "mv junk/f shot/final")
+
+
+def control_purge_keeps_a_file_that_was_copied_and_saved_during_its_prompt(cluster):
+    check_purge_after_prompt(cluster, "cp junk/f shot/final")
+
+
+def check_listing_of_removed_files(cluster, user_id):
+    cluster.run_script("mkdir -m 777 shot")
+    with tempfile.TemporaryDirectory() as directory:
+        os.chown(directory, OWNER, OWNER)
+        cluster.run_script(f"""mkdir shot/frames; $PUMALO snapshot create empty; (cd {directory}; seq -f frame%g 20000 | xargs touch)
+            $PUMALO import {directory} shot/frames; $PUMALO snapshot create full; $PUMALO restore shot/frames --at empty""", OWNER)
+    result = cluster.run_script("timeout 10 $PUMALO ls shot/frames --at full", user_id, check=False)
+    expect(result.returncode == 0, f"ls exited {result.returncode}: {result.stderr}")
+
+
+def test_owner_lists_many_removed_files_within_ten_seconds(cluster):
+    check_listing_of_removed_files(cluster, OWNER)
+
+
+def control_root_lists_many_removed_files_within_ten_seconds(cluster):
+    check_listing_of_removed_files(cluster, 0)

@@ -1,0 +1,113 @@
+"""Changes that wait through an outage: repeated system calls, and the spool."""
+import signal
+import threading
+import time
+
+from harness import expect, expect_equal, read_file, save_file, wait_until
+
+SILENT_PEERS = ("peer3", "peer4", "peer5")
+
+
+def start_call(process, code):
+    """Returns a function that waits for the result of process.call(code)."""
+    results = []
+    thread = threading.Thread(target=lambda: results.append(process.call(code)))
+    thread.start()
+    return lambda: thread.join() or results[0]
+
+
+def check_rename_through_retargeted_symlink(cluster, has_outage):
+    cluster.run_script("mkdir work v1 v2; echo new >work/f; echo 1 >v1/f; echo 2 >v2/f")
+    link = cluster.directory / "current"
+    link.symlink_to(cluster.a / "v1")
+    process = cluster.start_process(cluster.a / "work/f")
+    with cluster.pause_nodes(*SILENT_PEERS[:3 * has_outage]):
+        wait_for_result = start_call(process, f"os.rename(path, '{link}/f')")
+        time.sleep(2)
+        link.unlink()
+        link.symlink_to(cluster.a / "v2")
+    result = wait_for_result()
+    is_moved = not (cluster.b / "work/f").exists()
+    expect(is_moved == (result == "ok"), f"rename returned {result}, and is_moved is {is_moved}")
+
+
+def test_slow_rename_reports_its_commit(cluster):
+    check_rename_through_retargeted_symlink(cluster, has_outage=True)
+
+
+def control_fast_rename_reports_its_commit(cluster):
+    check_rename_through_retargeted_symlink(cluster, has_outage=False)
+
+
+def check_unlinks_beside_directory_replacement(cluster, paused_names):
+    """Each process unlinks files in order, while another workstation replaces their parent with an equal tree."""
+    process_count, file_count = 8, 40
+    for attempt in range(5):
+        cluster.run_script(f"""mkdir {attempt}; cd {attempt}
+            for directory in {{shot,next}}/{{1..{process_count}}}; do (mkdir -p $directory; touch $directory/{{1..{file_count}}}) & done; wait""")
+        processes = [cluster.start_process(cluster.a / f"{attempt}/shot/{index + 1}") for index in range(process_count)]
+        mover = cluster.start_process(cluster.b / str(attempt))
+        mover.require("import ctypes; os.chdir(path); os.stat('shot'); os.stat('next')")
+        waiters = [start_call(process, f"for name in range({file_count}): os.unlink(f'{{path}}/{{name + 1}}')") for process in processes]
+        time.sleep(0.05)
+        waiters.append(start_call(mover, "assert ctypes.CDLL(None).renameat2(-100, b'shot', -100, b'next', 2) == 0"))
+        time.sleep(0.001 * attempt)
+        with cluster.pause_nodes(*paused_names):
+            time.sleep(1.5)
+        expect_equal({wait_for_result() for wait_for_result in waiters}, {"ok"})
+        remaining_count = len(list((cluster.b / str(attempt)).glob("*/*/*")))
+        call_count = process_count * file_count
+        expect(remaining_count == call_count, f"{call_count} unlink calls removed {2 * call_count - remaining_count} files")
+
+
+def test_unlink_on_paused_peer_removes_one_file(cluster):
+    check_unlinks_beside_directory_replacement(cluster, ["peer1"])
+
+
+def test_unlink_in_ring_outage_removes_one_file(cluster):
+    check_unlinks_beside_directory_replacement(cluster, ["ring1", "ring2", "ring3"])
+
+
+def control_unlink_without_pause_removes_one_file(cluster):
+    check_unlinks_beside_directory_replacement(cluster, [])
+
+
+def check_chmod_of_working_directory(cluster, has_outage):
+    cluster.run_script("mkdir -m 755 d", user_id=1000)
+    process = cluster.start_process(cluster.a / "d", user_id=1000)
+    process.require("os.chdir(path)")
+    with cluster.pause_nodes(*SILENT_PEERS[:3 * has_outage]):
+        wait_for_result = start_call(process, "os.chmod('.', 0o600)")
+        time.sleep(2)
+    expect_equal((wait_for_result(), oct((cluster.b / "d").stat().st_mode & 0o777)), ("ok", "0o600"))
+
+
+def test_slow_chmod_reports_its_commit(cluster):
+    check_chmod_of_working_directory(cluster, has_outage=True)
+
+
+def control_fast_chmod_reports_its_commit(cluster):
+    check_chmod_of_working_directory(cluster, has_outage=False)
+
+
+def check_failed_close_is_listed_after_crash(cluster, open_flag):
+    cluster.configure_peers(lambda _: 'timeout = "6s"')
+    save_file(cluster.a / "f", "old")
+    process = cluster.start_process(cluster.a / "f")
+    process.require(f"descriptor = os.open(path, os.O_WRONLY | os.{open_flag})")
+    cluster.signal_nodes(signal.SIGKILL, *SILENT_PEERS)
+    process.require("os.write(descriptor, b'new')")
+    expect_equal(process.call("os.close(descriptor)"), "EIO")
+    time.sleep(2)
+    cluster.signal_nodes(signal.SIGKILL, "peer1")
+    cluster.manage("start", *SILENT_PEERS, "peer1")
+    is_kept = wait_until(lambda: "Recover:" in cluster.run_command("conflicts").stdout or "new" in read_file(cluster.b / "f"), 30)
+    expect(is_kept, "the bytes of the failed close are neither in the file nor in a conflict")
+
+
+def test_failed_append_is_listed_after_crash(cluster):
+    check_failed_close_is_listed_after_crash(cluster, "O_APPEND")
+
+
+def control_failed_save_is_listed_after_crash(cluster):
+    check_failed_close_is_listed_after_crash(cluster, "O_TRUNC")
