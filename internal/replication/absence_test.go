@@ -153,8 +153,12 @@ func TestMissingBlockIsUnavailableWithoutThePeerRegistry(t *testing.T) {
 
 func TestBlockOnAbsentSubstitutesIsReported(t *testing.T) {
 	for name, endReport := range map[string]func(*testing.T, *cluster, []*testPeer){
-		// The stopped peers may also be all members of the other bucket, so each of them must return.
-		"they return": func(_ *testing.T, c *cluster, stopped []*testPeer) { setFault(c, "killed", stopped, false) },
+		"one returns": func(t *testing.T, c *cluster, stopped []*testPeer) {
+			stopped[0].Start()
+			time.Sleep(10 * time.Minute)
+			require.False(t, getStatus(t, c).HasMissingBlocks)
+			setFault(c, "killed", stopped[1:], false) // They may be all members of the other bucket, which is reported too.
+		},
 		"the loss is accepted": func(t *testing.T, c *cluster, _ []*testPeer) {
 			require.NoError(t, c.ListRunning()[0].Service.AcceptLoss(t.Context()))
 		},

@@ -3,7 +3,7 @@
 - **Status:** no fix exists
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_appendfixes/appends_after_a_truncating_open_are_committed`, `TestScenarios/s1_appendfixes/appends_after_a_first_truncation_are_committed`
+- **Test:** `TestScenarios/guarded_files/appends_after_a_truncating_open_are_committed`, `TestScenarios/guarded_files/appends_after_a_first_truncation_are_committed`
 
 On a name without the log rule, `O_APPEND|O_TRUNC`, or `ftruncate` before the first append, makes the appends part of an unsaved rewrite.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/interleavings/create_over_a_file_with_a_new_group_gives_eexist`, `TestScenarios/s1_clients/stat_succeeds_during_remote_chowns`
+- **Test:** `TestScenarios/interleavings/create_over_a_file_with_a_new_group_gives_eexist`, `TestScenarios/clients/stat_succeeds_during_remote_chowns`
 
 Creating a name that a file with a new group had taken gave `ESTALE` instead of `EEXIST`. Under continuous `chown`, 3 of 24,000 `stat` calls failed.
 

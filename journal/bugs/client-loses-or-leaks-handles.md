@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/open_file_is_retained_after_a_peer_restart`, `TestScenarios/s1_clients/export_waits_through_a_peer_restart`, `TestCanceledOpensLeaveNoHandle` in internal/localapi, `TestTransfersWaitThroughARestartOfThePeer` in test/history
+- **Test:** `TestScenarios/clients/open_file_is_retained_after_a_peer_restart`, `TestScenarios/clients/export_waits_through_a_peer_restart`, `TestCanceledOpensLeaveNoHandle` in internal/localapi, `TestTransfersWaitThroughARestartOfThePeer` in test/history
 
 A handle ends with its connection, and nothing opened another. A canceled request dropped the reply that had its handle.
 

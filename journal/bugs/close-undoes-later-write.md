@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/applications/sqlite_wal_database_stays_valid_after_a_truncating_checkpoint`, `TestScenarios/applications/close_of_the_creator_keeps_tiles_of_worker_processes`, `TestScenarios/writes/close_of_second_descriptor_publishes_no_mix_of_old_and_new`, `TestScenarios/writes/acknowledged_append_survives_two_in_place_writers`, `TestScenarios/writes/acknowledged_append_survives_a_truncating_save_beside_a_reader`, `TestScenarios/writes/write_through_truncating_descriptor_keeps_an_append_that_it_has_read`, `TestScenarios/writes/fallocate_survives_an_earlier_ftruncate_through_another_descriptor`, `TestScenarios/s1_savefixes/close_after_an_earlier_truncation_keeps_a_later_truncating_save`, `TestModel` in internal/openfile
+- **Test:** `TestScenarios/applications/sqlite_wal_database_stays_valid_after_a_truncating_checkpoint`, `TestScenarios/applications/close_of_the_creator_keeps_tiles_of_worker_processes`, `TestScenarios/writes/close_of_second_descriptor_publishes_no_mix_of_old_and_new`, `TestScenarios/writes/acknowledged_append_survives_two_in_place_writers`, `TestScenarios/writes/acknowledged_append_survives_a_truncating_save_beside_a_reader`, `TestScenarios/writes/write_through_truncating_descriptor_keeps_an_append_that_it_has_read`, `TestScenarios/writes/fallocate_survives_an_earlier_ftruncate_through_another_descriptor`, `TestScenarios/mappings/close_after_an_earlier_truncation_keeps_a_later_truncating_save`, `TestModel` in internal/openfile
 
 **How it showed.** A program sized its output, its workers saved their tiles, and its own `close` put the zeros back. After
 `PRAGMA wal_checkpoint(TRUNCATE)`, one connection's `close` emptied the log under the others. A synced append or an

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_histories/past_time_in_a_ring_pause_shows_no_later_save`, `TestCommitTimeCoversAPause` in internal/ring
+- **Test:** `TestScenarios/histories/past_time_in_a_ring_pause_shows_no_later_save`, `TestCommitTimeCoversAPause` in internal/ring
 
 After all members were paused for 7 s, commits had times 3.3 s before their saves began.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/commands/overlapping_exports_leave_no_partial_file`, `TestScenarios/s1_clients/publish_omits_the_temporary_file_of_a_killed_get`
+- **Test:** `TestScenarios/commands/overlapping_exports_leave_no_partial_file`, `TestScenarios/clients/publish_omits_the_temporary_file_of_a_killed_get`
 
 The temporary name followed from the final one, so one export renamed the other's unfinished file. A publish also saved the temporary file of a killed `get`.
 

@@ -3,6 +3,6 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/conflicts_follows_a_symlink`, `TestScenarios/s1_clients/conflicts_lists_a_put_through_a_symlink`
+- **Test:** `TestScenarios/clients/conflicts_follows_a_symlink`, `TestScenarios/clients/conflicts_lists_a_put_through_a_symlink`
 
 The command compared text. The peer now also resolves both paths. Cost: a path search for each conflict.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/copy_by_a_user_keeps_set_id_bits`
+- **Test:** `TestScenarios/clients/copy_by_a_user_keeps_set_id_bits`
 
 **How it showed.** `write`, `fchmod(02755)` and `close` gave mode 0755.
 

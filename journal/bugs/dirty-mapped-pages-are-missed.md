@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/caveats/unlock_saves_mapped_writes`, `TestScenarios/caveats/rename_saves_mapped_writes`, `TestScenarios/applications/sparse_copy_includes_mapped_writes`, `TestScenarios/s1_clients/time_set_after_a_mapped_write_is_kept`
+- **Test:** `TestScenarios/caveats/unlock_saves_mapped_writes`, `TestScenarios/caveats/rename_saves_mapped_writes`, `TestScenarios/applications/sparse_copy_includes_mapped_writes`, `TestScenarios/clients/time_set_after_a_mapped_write_is_kept`
 
 **How it showed.** The next holder of a lock read the old counter. A rename put a file of zeros over a good one. `cp` and `tar --sparse` copied 8 MiB of zeros from a
 file that `cat` read correctly.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_kept/failed_append_is_listed_after_crash`
+- **Test:** `TestScenarios/waiting_changes/failed_append_is_listed_after_crash`
 
 `close` returned `EIO` 5 s before the bytes reached the spool, so a crash of the peer in between left nothing to list.
 

@@ -13,7 +13,7 @@ The block store now probes its disk every 15 s and after each error. While the p
 they would a killed one; it takes no bucket or fragment, and `status` names it. A member that has no space for a block which another member has is *behind*:
 `status` does not count it, and it recruits a replacement. Demoting it at once was rejected, because on a full cluster every member would resign.
 
-A second tester broke the first version three ways (`TestScenarios/s1_storagefixes`). If all holders' disks failed for a while, all resigned and the bucket never returned; now the last stays a member
+A second tester broke the first version three ways (`TestScenarios/disk_failures`). If all holders' disks failed for a while, all resigned and the bucket never returned; now the last stays a member
 (`TestBucketsOutlastAFailureOfEveryDisk`). A disk that passed the probe but failed every real write went unnoticed; repeated write errors now count too, for 5 minutes (`TestPeerWhoseSegmentWritesFailIsReplaced`). And the
 drain of such a peer never ended; it is refused.
 

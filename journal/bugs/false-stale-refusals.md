@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/save_after_a_reload_through_a_new_symlink`, `TestUncertainOverwriteIsListed/backup_that_is_read` in test/posix, `TestEditors` in test/applications
+- **Test:** `TestScenarios/clients/save_after_a_reload_through_a_new_symlink`, `TestUncertainOverwriteIsListed/backup_that_is_read` in test/posix, `TestEditors` in test/applications
 
 **How it showed.** Each save by rename got `ESTALE`, however often the process read the name. A program that moved a file aside, read it there and created it again was
 listed as having overwritten it.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/fsck_lists_every_file_that_contains_a_lost_block`
+- **Test:** `TestScenarios/administration/fsck_lists_every_file_that_contains_a_lost_block`
 
 It omitted 17 of 53 unreadable files, because its walk visits a shared block once.
 

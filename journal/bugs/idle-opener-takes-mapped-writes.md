@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_savefixes/save_is_stale_after_a_read_write_close_beside_another_users_mapping`, `TestScenarios/s1_savefixes/opener_without_a_mapping_does_not_publish_a_killed_mapper`, `TestScenarios/s1_savefixes/mapped_save_beside_an_idle_opener_publishes_no_zeros`, `TestScenarios/s1_savefixes/parent_keeps_mapped_writes_when_its_writing_child_is_terminated`, `TestScenarios/s1_savefixes/close_saves_the_mapped_writes_of_a_program_that_inherited_the_descriptor`, `TestScenarios/s1_savefixes/lmdb_keeps_synced_commits_when_its_writer_is_killed_beside_a_read_only_process`
+- **Test:** `TestScenarios/mappings/save_is_stale_after_a_read_write_close_beside_another_users_mapping`, `TestScenarios/mappings/opener_without_a_mapping_does_not_publish_a_killed_mapper`, `TestScenarios/mappings/mapped_save_beside_an_idle_opener_publishes_no_zeros`, `TestScenarios/mappings/parent_keeps_mapped_writes_when_its_writing_child_is_terminated`, `TestScenarios/mappings/close_saves_the_mapped_writes_of_a_program_that_inherited_the_descriptor`, `TestScenarios/mappings/lmdb_keeps_synced_commits_when_its_writer_is_killed_beside_a_read_only_process`
 
 Most of these came with [the fix for mapped writes](mapped-writes-go-to-the-wrong-owner.md), which took every read-write handle for a mapper and nothing else.
 

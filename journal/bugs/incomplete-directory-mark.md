@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/import_resumes_in_a_read_only_directory`, `TestScenarios/s1_clients/publish_keeps_the_mode_of_a_directory_from_an_interrupted_import`
+- **Test:** `TestScenarios/clients/import_resumes_in_a_read_only_directory`, `TestScenarios/clients/publish_keeps_the_mode_of_a_directory_from_an_interrupted_import`
 
 A directory that a transfer creates has a hidden mark until it gets its permissions. It got them although an entry was left out, and the mark outlived a `chmod`.
 

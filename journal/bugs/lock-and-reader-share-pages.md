@@ -11,3 +11,5 @@ The lock must show the current version, and the reader keep its own. Both descri
 An inode for each open would end the sharing of mappings and unsaved writes on one workstation. Bypassing the page cache does not cover mappings or `fstat`.
 The lock fails, and not the reader, where that reader has a mapping or is before the end of the file: a mapping and `sendfile` read the pages without a request that
 could fail, so the reader would get a mix of versions, which is worse than an error. Opening the file again succeeds.
+
+An independent tester (a model) measured the cost of that choice: beside one idle local reader in mid-file, `flock` of an outdated descriptor fails after 10 s, and an SQLite insert gives "disk I/O error". Both worked on 1b1435e, where the reader could get a mix of versions.

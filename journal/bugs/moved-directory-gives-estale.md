@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_histories/open_by_path_after_remote_moves_beside_local_renames`
+- **Test:** `TestScenarios/histories/open_by_path_after_remote_moves_beside_local_renames`
 
 Beside unrelated local renames, 6 of 240 reads through a moved directory's new path failed.
 

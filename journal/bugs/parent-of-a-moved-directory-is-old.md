@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/parent_of_a_remotely_moved_working_directory`, `TestScenarios/s1_clients/former_parent_moves_into_a_remotely_moved_directory`
+- **Test:** `TestScenarios/clients/parent_of_a_remotely_moved_working_directory`, `TestScenarios/clients/former_parent_moves_into_a_remotely_moved_directory`
 
 In a directory that a colleague had moved from `wip` to `final`, `rm -r ../cache` deleted `wip/cache`.
 

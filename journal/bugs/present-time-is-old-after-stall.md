@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_histories/when_resolves_at_the_end_of_a_ring_pause`
+- **Test:** `TestScenarios/histories/when_resolves_at_the_end_of_a_ring_pause`
 
 When a workstation's clock and the ring's last entry differed by over 2 s and a majority answered, the peer took that entry's time for the present. After a stall it is as old as the stall.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_commandfixes/publish_replaces_its_own_hard_link`, `TestScenarios/s1_commandfixes/publish_replaces_its_own_chmod_after_nine_publishes`, `TestScenarios/s1_commandfixes/publish_after_62_gets`
+- **Test:** `TestScenarios/transfers/publish_replaces_its_own_hard_link`, `TestScenarios/transfers/publish_replaces_its_own_chmod_after_nine_publishes`, `TestScenarios/transfers/publish_after_62_gets`
 
 Both came with the stricter check of fetch records. An own commit counted only for content that it wrote, and merged bases fell to the oldest file's own commit.
 

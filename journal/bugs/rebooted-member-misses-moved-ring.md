@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/rebooted_member_returns_after_all_others_have_moved`
+- **Test:** `TestScenarios/administration/rebooted_member_returns_after_all_others_have_moved`
 
 It stayed `verifying`, and asked for members that were running. It polled only the addresses in its stored membership.
 

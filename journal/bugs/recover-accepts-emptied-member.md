@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/recovery_on_the_member_that_status_suggests_keeps_the_survivors_commits`, `TestRecoveryRefusesAMemberThatHasLostItsLog` in internal/ring, `TestDamageBeforeTheLastWriteMarksTheLog` in internal/ring/raftlog
+- **Test:** `TestScenarios/administration/recovery_on_the_member_that_status_suggests_keeps_the_survivors_commits`, `TestRecoveryRefusesAMemberThatHasLostItsLog` in internal/ring, `TestDamageBeforeTheLastWriteMarksTheLog` in internal/ring/raftlog
 
 Three of five disks were lost, and the emptied members downloaded a survivor's state. All five showed one commit index. Recovery on an emptied one lost the last acknowledged save, which
 was only in the survivors' logs. On a survivor with one flipped bit in its log, it lost 39.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_commandfixes/second_publish_keeps_a_colleagues_attributes`, `TestScenarios/s1_commandfixes/publish_saves_a_chmod_back_to_the_fetched_mode`, `TestScenarios/s1_commandfixes/publish_of_one_attribute_keeps_the_others`
+- **Test:** `TestScenarios/transfers/second_publish_keeps_a_colleagues_attributes`, `TestScenarios/transfers/publish_saves_a_chmod_back_to_the_fetched_mode`, `TestScenarios/transfers/publish_of_one_attribute_keeps_the_others`
 
 These were gaps in the first fix of attributes. A publish advanced the base past a version whose attributes the local copy never got, so they then looked like the user's change. The mode
 that `get` gave stayed in the record for good, and all extended attributes were kept or replaced together.

@@ -3,6 +3,6 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/restore_of_14000_files_in_separate_directories_is_one_transaction`
+- **Test:** `TestScenarios/clients/restore_of_14000_files_in_separate_directories_is_one_transaction`
 
 It counted the directories that only led to a change. It now counts changes, within the limit of 90,000 entries of one transaction.

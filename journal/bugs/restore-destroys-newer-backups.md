@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/newer_backup_is_restorable_after_an_older_one_was_restored`
+- **Test:** `TestScenarios/administration/newer_backup_is_restorable_after_an_older_one_was_restored`
 
 One automatic cycle ran between two restores, and none of 50 files of the newer backup was readable.
 

@@ -11,7 +11,7 @@ holders took up to 12 of 100 files with them.
 The usual number of peers only ever rose. A drain returned at once during a shortage, and a vacant slot was presumed to have its fragments.
 
 The plan now records the draining peers and subtracts each once. A revoked peer loses its slots at once. Each revocation is subtracted too; a first version counted only peers that still had a slot, which missed a
-machine that was revoked over an hour after it died (`TestScenarios/s1_storagefixes/repair_after_dead_peers_were_revoked_late`). Vacant slots count as missing
+machine that was revoked over an hour after it died (`TestScenarios/disk_failures/repair_after_dead_peers_were_revoked_late`). Vacant slots count as missing
 fragments. A drain waits during a shortage, and is refused if no running peer can take the fragments. Capping the count by the enrolled peers was rejected, because machines that are
 enrolled and never run make that cap useless.
 

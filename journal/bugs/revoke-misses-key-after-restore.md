@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/revocation_after_a_restore_ends_the_access_of_a_reinstalled_peer`, `TestRevocationAfterARestoreCoversForgottenKeys` in internal/enrollment
+- **Test:** `TestScenarios/administration/revocation_after_a_restore_ends_the_access_of_a_reinstalled_peer`, `TestRevocationAfterARestoreCoversForgottenKeys` in internal/enrollment
 
 The machine had been reinstalled since the backup, so the restored ring bound its name to the old key. The command revoked that one and released the name, which the new key took
 at its next check-in.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_kept/unlink_in_ring_outage_removes_one_file`, `TestScenarios/s1_kept/slow_rename_reports_its_commit`, `TestScenarios/s1_kept/slow_chmod_reports_its_commit`
+- **Test:** `TestScenarios/waiting_changes/unlink_in_ring_outage_removes_one_file`, `TestScenarios/waiting_changes/slow_rename_reports_its_commit`, `TestScenarios/waiting_changes/slow_chmod_reports_its_commit`
 
 320 `unlink` calls removed up to 328 files while another workstation exchanged their parent during a pause. A `rename` through a retargeted
 symlink moved the file and returned `ENOENT`. No release had this bug.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_clients/sigterm_ends_a_get_with_blocked_output`, `TestScenarios/s1_clients/concurrent_snapshots_keep_the_limit`, `TestScenarios/s1_clients/mv_of_a_symlink_onto_its_target_keeps_the_file`, `TestScenarios/s1_clients/absolute_symlink_with_dot_dot_stays_in_the_past`, `TestIterationOfTheLargestFileEnds` in internal/transfer, `TestOversizedPathIsRefusedBeforeItIsResolved` in internal/mounttable, `TestWriteOfANonMemberClearsSetGroupID` and `TestAnotherUsersSymlinkInAStickyDirectoryIsNotFollowed` in internal/namespace
+- **Test:** `TestScenarios/clients/sigterm_ends_a_get_with_blocked_output`, `TestScenarios/clients/concurrent_snapshots_keep_the_limit`, `TestScenarios/clients/mv_of_a_symlink_onto_its_target_keeps_the_file`, `TestScenarios/clients/absolute_symlink_with_dot_dot_stays_in_the_past`, `TestIterationOfTheLargestFileEnds` in internal/transfer, `TestOversizedPathIsRefusedBeforeItIsResolved` in internal/mounttable, `TestWriteOfANonMemberClearsSetGroupID` and `TestAnotherUsersSymlinkInAStickyDirectoryIsNotFollowed` in internal/namespace
 
 | Fault | Now |
 |---|---|

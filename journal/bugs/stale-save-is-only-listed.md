@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/caveats/stale_save_by_unlink_and_create_is_refused`, `TestScenarios/caveats/stale_save_by_backup_rename_is_refused`, `TestScenarios/caveats/stale_save_after_an_open_without_a_read_is_refused`, `TestScenarios/s1_savefixes/read_write_openers_that_never_read_can_rewrite_a_file_in_turn`, `TestScenarios/s1_savefixes/reload_after_a_refused_rename_gives_no_conflict`, `TestEditorsSaveAfterAnotherChange` in test/applications
+- **Test:** `TestScenarios/caveats/stale_save_by_unlink_and_create_is_refused`, `TestScenarios/caveats/stale_save_by_backup_rename_is_refused`, `TestScenarios/caveats/stale_save_after_an_open_without_a_read_is_refused`, `TestScenarios/mappings/read_write_openers_that_never_read_can_rewrite_a_file_in_turn`, `TestScenarios/mappings/reload_after_a_refused_rename_gives_no_conflict`, `TestEditorsSaveAfterAnotherChange` in test/applications
 
 **How it showed.** The colleague's version was replaced, and appeared in `conflicts`. vim without backups removed the file after its refused open, created it again and gave up.
 

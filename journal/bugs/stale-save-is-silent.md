@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/writes/stale_save_by_exchange_with_the_file_first_is_not_silent`, `TestScenarios/writes/stale_save_after_read_write_open_of_an_empty_file_is_not_silent`, `TestScenarios/writes/stale_save_by_swapping_the_directory_is_not_silent`, `TestScenarios/caveats/stale_save_after_a_lock_without_a_read_is_not_silent`, `TestScenarios/s1_savefixes/stale_save_is_not_silent_when_a_child_moves_the_file_aside`, `TestUncertainOverwriteIsListed` and `TestPeerRestartKeepsBasesAndUnsavedWrites` in test/posix
+- **Test:** `TestScenarios/writes/stale_save_by_exchange_with_the_file_first_is_not_silent`, `TestScenarios/writes/stale_save_after_read_write_open_of_an_empty_file_is_not_silent`, `TestScenarios/writes/stale_save_by_swapping_the_directory_is_not_silent`, `TestScenarios/caveats/stale_save_after_a_lock_without_a_read_is_not_silent`, `TestScenarios/mappings/stale_save_is_not_silent_when_a_child_moves_the_file_aside`, `TestUncertainOverwriteIsListed` and `TestPeerRestartKeepsBasesAndUnsavedWrites` in test/posix
 
 **How it showed.** The save succeeded, the colleague's content was gone, and `conflicts` was empty.
 

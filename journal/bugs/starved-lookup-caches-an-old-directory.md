@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_histories/starved_lookup_does_not_cache_a_replaced_directory`
+- **Test:** `TestScenarios/histories/starved_lookup_does_not_cache_a_replaced_directory`
 
 A process of idle priority got no CPU after the reply to its lookup. 2.5 s after another workstation had replaced the directory, other processes read the old files, in 6 of 8 tries.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_operator/revoking_two_peers_after_each_no_problems_loses_no_file`, `TestFindProblems` in internal/health
+- **Test:** `TestScenarios/administration/revoking_two_peers_after_each_no_problems_loses_no_file`, `TestFindProblems` in internal/health
 
 Peers learn of a revocation at their next check-in, so the revoked ones still answered and counted as holders. Three rounds of "revoke two and wait" ended within a second.
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_appendfixes/next_local_holder_reads_what_it_saves_onto`
+- **Test:** `TestScenarios/guarded_files/next_local_holder_reads_what_it_saves_onto`
 
 Two local processes have `data` open and lock `data.lock`. The holder writes and is killed. The successor reads those bytes through its old descriptor, and its save lacks them.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_commandfixes/second_import_keeps_a_deletion`, `TestScenarios/s1_commandfixes/import_keeps_a_recreated_directory_empty`, `TestScenarios/s1_commandfixes/publish_does_not_recreate_a_purged_file`
+- **Test:** `TestScenarios/transfers/second_import_keeps_a_deletion`, `TestScenarios/transfers/import_keeps_a_recreated_directory_empty`, `TestScenarios/transfers/publish_does_not_recreate_a_purged_file`
 
 The check looked at the last own commit only, excused every import into a replaced directory, and could not see a purged file in the fetched tree.
 

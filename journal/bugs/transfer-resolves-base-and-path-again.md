@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/commands/publish_keeps_a_save_made_during_its_scan`, `TestScenarios/s1_clients/import_with_base_now_keeps_a_later_save`, `TestScenarios/s1_clients/import_stays_in_its_directory_after_a_retargeted_symlink`
+- **Test:** `TestScenarios/commands/publish_keeps_a_save_made_during_its_scan`, `TestScenarios/clients/import_with_base_now_keeps_a_later_save`, `TestScenarios/clients/import_stays_in_its_directory_after_a_retargeted_symlink`
 
 The peer resolved "now", a relative `--base` and the destination anew for each batch, and only after the scan.
 

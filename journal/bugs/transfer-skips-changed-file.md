@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/commands/import_overwrites_a_file_of_equal_size_and_time`, `TestScenarios/commands/publish_keeps_a_save_that_export_skipped`, `TestScenarios/s1_clients/repeated_export_copies_changed_attributes`
+- **Test:** `TestScenarios/commands/import_overwrites_a_file_of_equal_size_and_time`, `TestScenarios/commands/publish_keeps_a_save_that_export_skipped`, `TestScenarios/clients/repeated_export_copies_changed_attributes`
 
 Both took size and time for proof of a copy. The export then advanced its record, so the next publish reverted the save or the `chmod`.
 

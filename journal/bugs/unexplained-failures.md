@@ -1,4 +1,4 @@
-# Three failures were each seen once and never explained: a block that no simulated peer served, a low copy count in `fsck`, and stale answers on machines with skewed clocks
+# Three failures in tests were never explained: a block that no peer served, a low copy count in `fsck`, and stale answers under skewed clocks
 
 - **Status:** open
 - **Rank:** 3

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/s1_appendfixes/unlock_saves_a_guarded_file_of_a_process_with_an_idle_thread`
+- **Test:** `TestScenarios/guarded_files/unlock_saves_a_guarded_file_of_a_process_with_an_idle_thread`
 
 The process locks `counter.lock`, writes `counter`, and unlocks without closing or syncing it. The next holder on another workstation reads the old value, and the later of the two saves gets `ESTALE`.
 

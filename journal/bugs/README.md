@@ -1,0 +1,220 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a silent overwrite or a leak. Rank 3 is any other broken promise.
+
+## Open
+
+| Rank | Bug |
+|---|---|
+| 1 | [A purge of a file also removes a name and a save that the file received during the prompt](purge-removes-a-path-that-moved-during-its-prompt.md) |
+| 1 | [A purge of a directory can destroy the refused saves of files that it keeps](purge-removes-conflicts-of-kept-files.md) |
+| 1 | [In a process with several threads, a lock ends before its writes to another file are saved](unlock-by-threads-saves-no-other-file.md) |
+| 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
+| 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
+| 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
+| 2 | [An owner cannot read their old versions after a colleague's private file has taken the name](private-successor-closes-owners-history.md) |
+| 2 | [After a purge, only its owner keeps the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
+| 2 | [`pumalo mv` and `Rename` replace a version that their caller never read](rename-replaces-unread-version.md) |
+| 2 | [The next local holder of a separate lock file can read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
+| 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
+| 3 | [The commands do not follow a relative symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
+| 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
+| 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
+| 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep takes tens of seconds](history-of-deep-trees-is-slow.md) |
+| 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
+| 3 | [A path with `..` can fail with `ESTALE` after or during a rename of a directory above it](parent-path-is-stale-after-renames.md) |
+| 3 | [An ordinary user's listing or `restore` of thousands of files that one commit removed takes a minute](past-listing-of-removed-files-is-slow.md) |
+| 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
+| 3 | [Three storage tests check looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
+| 3 | [Three failures in tests were never explained: a block that no peer served, a low copy count in `fsck`, and stale answers under skewed clocks](unexplained-failures.md) |
+
+## No fix exists
+
+| Rank | Bug |
+|---|---|
+| 1 | [A program that closes its file while it fails publishes a partial or empty file, and a shell ignores a refused `close`](close-precedes-the-outcome.md) |
+| 1 | [Another process can publish what a mapping or a database connection has written](mapped-writes-have-no-author.md) |
+| 1 | [A program that reads a colleague's newer version and then saves its old content is not refused](read-is-taken-for-a-reload.md) |
+| 1 | [A new block is lost if its three holders fail for good within about two seconds](three-holders-fail-within-seconds.md) |
+| 2 | [Locks on a directory exclude only on one workstation](directory-locks-are-local.md) |
+| 2 | [One user's programs on one workstation overwrite each other, and writes to a file that they removed are discarded](one-user-acts-as-on-a-local-disk.md) |
+| 2 | [A purge leaves names, open files and absent disks, and a new root directory is world-writable](purge-and-root-leave-traces.md) |
+| 2 | [`cp` of an old copy replaces a colleague's save, and a name that was deleted since the read is created again](save-without-a-read-is-unchecked.md) |
+| 3 | [Appends that follow their descriptor's first truncation are not committed until the close](appends-after-a-truncation-wait.md) |
+| 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
+| 3 | [After a power cut, a bare majority of the ring refuses writes until one more member starts](bare-majority-waits-after-power-cut.md) |
+| 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
+| 3 | [A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease](lease-on-stopped-clock.md) |
+| 3 | [A lock on an outdated descriptor and a local reader of the old version cannot both succeed](lock-and-reader-share-pages.md) |
+| 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
+| 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
+| 3 | [A commit is lost if every ring member reboots, two of its three disks were rolled back, and the third stays away](two-rolled-back-ring-disks.md) |
+
+## Fixed
+
+| Rank | Bug |
+|---|---|
+| 1 | [A log stopped being committed after a truncation or a refused write](append-guessed-from-offset.md) |
+| 1 | [One appended record was split by another workstation's, or read at the wrong offset](append-torn-or-misread.md) |
+| 1 | [One flipped bit on the leader made `ring backup` replace a good backup with an unrestorable one, and kept new members from catching up](backup-copies-damaged-table.md) |
+| 1 | [The death of a helper or an idle process discarded a live writer's output](bystanders-death-discards-writes.md) |
+| 1 | [A `close` undid a later write of the same user that was saved already, which could destroy an SQLite database](close-undoes-later-write.md) |
+| 1 | [A colleague's save counted as the user's own, and `import --overwrite` reverted it](colleagues-save-counts-as-own.md) |
+| 1 | [Commands trusted any mount's socket and its replies, and followed symlinks that replaced local directories](commands-trust-sockets-and-local-paths.md) |
+| 1 | [After one damaged segment header, every restart of a ring member deleted its live Raft log](damaged-segment-header-deletes-live-log.md) |
+| 1 | [An unlock or a rename published old bytes, `cp` copied zeros, and `futimens` was undone, while a mapping had dirty pages](dirty-mapped-pages-are-missed.md) |
+| 1 | [Two `O_EXCL` opens of one name both succeeded](exclusive-create-has-two-winners.md) |
+| 1 | [A running peer whose disk had failed or filled still counted as a copy, and `status` said "No problems."](failed-disk-counts-as-a-copy.md) |
+| 1 | [A failed save could corrupt an SQLite database in WAL mode](failed-save-corrupts-sqlite-wal.md) |
+| 1 | [After a failed sync the archive listed fragments that were not on disk, and could lose durable ones](fragments-lost-after-failed-sync.md) |
+| 1 | [With one full peer of six, `status` showed the archive as complete although it did not survive three holders](full-peer-leaves-archive-short.md) |
+| 1 | [A process that mapped nothing became the author of another's mapped writes, and a killed LMDB writer emptied its database](idle-opener-takes-mapped-writes.md) |
+| 1 | [A crash during a log truncation made a ring member reject its intact log](interrupted-truncation-corrupts-log.md) |
+| 1 | [Two workstations held one exclusive lock, or a lock outlived its `close`](late-release-ends-a-newer-lock.md) |
+| 1 | [Every local user could get a copy of the whole program with `CAP_SYS_ADMIN`](launcher-has-too-much-privilege.md) |
+| 1 | [A lock ended before the writes that it guarded were saved](lock-ends-before-guarded-writes.md) |
+| 1 | [`msync` succeeded and saved nothing, and LMDB lost commits, when several processes had a file open](mapped-writes-go-to-the-wrong-owner.md) |
+| 1 | [A new file lost its mode if another workstation created its name, and its content if one removed its directory](new-file-loses-mode-or-content.md) |
+| 1 | [A ring backup that was older than the retention period restored a tree whose root directory was gone](old-backup-names-collected-versions.md) |
+| 1 | [One member with a restored or foreign state took peers away from a healthy majority](one-member-splits-the-ring.md) |
+| 1 | [One peer with another `bucket_bits` made garbage collection delete current files on every peer](other-bucket-bits-delete-current-files.md) |
+| 1 | [`..` led to the old parent after another workstation had moved the working directory](parent-of-a-moved-directory-is-old.md) |
+| 1 | [A confirmed purge, `quota` and a path through `/proc` still acted on another directory](path-still-leads-elsewhere.md) |
+| 1 | [A pinned mount exited 0 although its tree had just expired, and then gave `EIO` for good](pinned-mount-is-never-pinned.md) |
+| 1 | [A write to a preallocated `*.log` landed at the end of the file](preallocated-log-written-at-end.md) |
+| 1 | [`publish` and `import --overwrite` reverted a colleague's save when the local copy had no matching record](publish-without-record-reverts-saves.md) |
+| 1 | [Purging a directory destroyed the snapshots of files outside it that were once linked inside](purge-destroys-history-of-linked-files.md) |
+| 1 | [A purge of an unrelated file destroyed a save in progress on a paused workstation](purge-destroys-open-save.md) |
+| 1 | [A purge removed what its prompt had not shown, and a refused one had already deleted files](purge-exceeds-or-abandons-its-plan.md) |
+| 1 | [A purge destroyed the conflicts of files that had moved out, and left those of a renamed directory](purge-matches-conflicts-by-old-path.md) |
+| 1 | [A purge destroyed the snapshots of a directory that had been renamed away and deleted](purge-reaches-renamed-directory.md) |
+| 1 | [A passing read error deleted an intact last copy for good](read-error-deletes-last-copy.md) |
+| 1 | [`ring recover` accepted a member whose disk was lost, and `ring status` pointed to it](recover-accepts-emptied-member.md) |
+| 1 | [`rm -r` continued in another directory when its path was retargeted](recursive-rm-changes-directory.md) |
+| 1 | [A save that a quota or a full cluster refused at `close` was listed nowhere](refused-save-is-not-listed.md) |
+| 1 | [A relative PATH acted on another directory after a colleague had renamed the working directory](relative-path-acts-on-another-directory.md) |
+| 1 | [A lock file that another workstation had removed still showed one link](removed-lock-file-keeps-a-link.md) |
+| 1 | [Two workstations both succeeded in renaming one source to one target](rename-has-two-winners.md) |
+| 1 | [Restoring an older ring backup destroyed the files of every newer backup](restore-destroys-newer-backups.md) |
+| 1 | [After a ring restore, `@INDEX` of a lost commit showed another tree, and a second restore reused indexes](restore-reuses-commit-indexes.md) |
+| 1 | [Retired peers counted as switched off, which stopped repair and left the archive short while `status` showed it complete](retired-peers-count-as-absent.md) |
+| 1 | [A save of content that was already stored was acknowledged on corrupt copies](save-acknowledged-on-corrupt-copies.md) |
+| 1 | [One slow `unlink` deleted two files, and a slow `rename` or `chmod` committed and then failed](slow-change-is-applied-twice.md) |
+| 1 | [SQLite rolled back a committed transaction after its process was killed](sqlite-commit-is-undone-by-a-kill.md) |
+| 1 | [After a ring restore, a stale save silently overwrote a colleague's new save](stale-save-after-ring-restore.md) |
+| 1 | [A stale save by exchange, under a lock, through a replaced directory or across a restart overwrote a colleague's with no trace](stale-save-is-silent.md) |
+| 1 | [A writer of over 262,144 separate ranges overwrote another process's bytes between them, and many writers took memory without a limit](strided-writes-overwrite-gaps.md) |
+| 1 | [A peer that was suspended during a ring restore kept serving lost versions, and hid later saves](suspended-peer-serves-lost-versions.md) |
+| 1 | [`publish` and `import` replaced saves made while they ran, and an import could continue in another directory](transfer-resolves-base-and-path-again.md) |
+| 1 | [`import` and `export` skipped a changed file of equal size and modification time](transfer-skips-changed-file.md) |
+| 1 | [A file on absent substitutes counted as lost, and `rm -r` removed it as such](unreachable-block-counts-as-lost.md) |
+| 2 | [`ring backup` to a symbolic link replaced the link, and left its target outdated](backup-replaces-symbolic-link.md) |
+| 2 | [`status` listed no problem after the three substitutes that held a block had left](blocks-on-absent-substitutes-are-unreported.md) |
+| 2 | [A change that had failed with an unknown outcome could commit inside the next holder's lock](change-commits-after-its-unlock.md) |
+| 2 | [`symlink` and `stat` failed with `ESTALE` after another workstation changed a file's owner](changed-owner-gives-estale.md) |
+| 2 | [`publish` and `put` saved a source that changed while it was read](changing-source-is-saved.md) |
+| 2 | [A `chmod` reached the files of a pinned mount 30 s late](chmod-reaches-pinned-mount-late.md) |
+| 2 | [After a pause of the ring, `--at TIME` showed saves that began after TIME](commit-time-lags-after-pause.md) |
+| 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
+| 2 | [`cp -p` and `tar -xp` by an ordinary user lost set-user-ID and set-group-ID bits](copy-loses-set-id-bits.md) |
+| 2 | [`stat` showed invented attributes for a directory that was being removed, and old ones for the root](directory-shows-invented-attributes.md) |
+| 2 | [Exact space figures and metrics showed whether a saved guess equals another user's file](exact-space-confirms-a-guess.md) |
+| 2 | [Exit code 4 said that nothing was changed after `rm`, `mv`, `mkdir` or `restore` had changed something](exit-4-after-a-change.md) |
+| 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
+| 2 | [`fsck --read-data` verified the page cache and not the disk](fsck-reads-the-page-cache.md) |
+| 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
+| 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
+| 2 | [`import` made a hard link to another user's private file](import-links-private-file.md) |
+| 2 | [An import finished a read-only directory too early, and a later publish undid a `chmod` of an unfinished one](incomplete-directory-mark.md) |
+| 2 | [A killed process's partial writes to a mapping were published if its parent collected it at once](killed-mapper-is-published.md) |
+| 2 | [Without a ring majority, a peer showed a snapshot that it had seen deleted](lagging-minority-shows-deleted-snapshot.md) |
+| 2 | [`last-known` brought back a file that the same peer had removed from a contended directory](last-known-shows-removed-file.md) |
+| 2 | [Hard links and renamed parents defeated checkouts and quotas](links-defeat-checkouts-and-quotas.md) |
+| 2 | [A reader got half of each version after another local process took a lock](lock-mixes-versions-for-a-reader.md) |
+| 2 | [`log` gave a commit index that restored another version, and past retention a version of another name](log-lists-wrong-commit-or-version.md) |
+| 2 | [The metrics port named directories inside private ones](metrics-name-private-directories.md) |
+| 2 | [`open` of an existing path failed with `ESTALE` after another workstation had moved a directory of it](moved-directory-gives-estale.md) |
+| 2 | [Hard links that moved into a checked-out directory could be changed by others](moved-links-escape-checkout.md) |
+| 2 | [Three empty peers that started first took the cluster for new, and `status` said "No problems." while no file was readable](new-peers-form-a-new-cluster.md) |
+| 2 | [No quota applied more than 4,096 directories deep](no-quota-below-4096-directories.md) |
+| 2 | [An open succeeded just after its directory was moved into a checkout](open-passes-after-move-into-checkout.md) |
+| 2 | [The child of a killed `flock` could save after its lock had expired](orphan-is-not-fenced.md) |
+| 2 | [The past of a file stayed readable after it was made private](past-of-private-file-stays-readable.md) |
+| 2 | [While a ring member replayed its log, a past time was "in the future" and `.pumalo/at/TIME` did not exist](past-time-is-in-the-future.md) |
+| 2 | [At the end of a stall of the ring, "2s ago" named an older tree, and a past time was "in the future"](present-time-is-old-after-stall.md) |
+| 2 | [Editing a local copy changed the groups and modes of files in the tree](publish-changes-permissions.md) |
+| 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
+| 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
+| 2 | [`df` ignored quotas, a deleted file could not be restored under one, and one user's snapshots blocked root's](quota-and-limits-block-the-wrong-calls.md) |
+| 2 | [Other workstations' saves, a crash or a directory that moved in could exceed a quota](quota-exceeded-by-lag.md) |
+| 2 | [A holder that was paused, or on the other side of a partition, said that acknowledged versions do not exist](reachable-holder-denies-missed-saves.md) |
+| 2 | [Refusals and reports revealed paths and sizes in private directories](refusals-reveal-private-paths.md) |
+| 2 | [An append that a checkout or quota refused failed other users' calls, and was committed after the check-in](refused-append-fails-other-users.md) |
+| 2 | [A repeated `publish` reverted a colleague's attributes, or dropped the user's own `chmod`](repeated-publish-changes-attributes.md) |
+| 2 | [`restore` gave linked files the wrong content, or separated them](restore-and-hard-links.md) |
+| 2 | [`restore` of one file recreated its private directory as 0755](restore-opens-private-parent.md) |
+| 2 | [A ring restore readmitted machines that were revoked since the backup, and a repeated `join` forgot the revoked keys](revocations-are-forgotten.md) |
+| 2 | [After a ring restore, `ring revoke NAME` exited 0 and the machine kept its access](revoke-misses-key-after-restore.md) |
+| 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
+| 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
+| 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
+| 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
+| 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
+| 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |
+| 2 | [`status` forgot a block without an intact copy once its holders had restarted](status-forgets-corrupt-block.md) |
+| 2 | [A running task saw later saves and deletes, and a nested task left the outer tree](task-tree-moves.md) |
+| 2 | [A typed or printed time selected another version](time-selects-another-version.md) |
+| 2 | [`import --overwrite` recreated deleted files at its second run or in a replaced directory, and `publish` a purged one](transfer-recreates-deleted-file.md) |
+| 2 | [`stat`, `ls` and `log` showed the version ID of an unreadable file, which confirms a guess of its content](version-id-confirms-guess.md) |
+| 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
+| 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
+| 3 | [One always-on peer that failed at night made up to two thirds of the files unreadable](always-on-peer-fails-at-night.md) |
+| 3 | [Shrinking the ring to one voter could hang `ring backup`](backup-hangs-after-shrinking-to-one-voter.md) |
+| 3 | [Saves that shared a batch failed after 30 s of an outage, although `timeout` was longer](batch-ignores-long-timeout.md) |
+| 3 | [One bind mount of a file, or of a renamed directory, kept every task from starting](bind-mount-stops-tasks.md) |
+| 3 | [A checkout blocked a private subdirectory, and files whose link had been removed](checkout-blocks-too-much.md) |
+| 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
+| 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
+| 3 | [`conflicts PATH` missed conflicts when either path had a symlink](conflicts-path-through-symlink.md) |
+| 3 | [A bucket that was placed while a zone was absent kept its copies in fewer zones](copies-stay-in-too-few-zones.md) |
+| 3 | [An `fcntl` deadlock over several files and workstations waited for ever](deadlock-across-files-never-ends.md) |
+| 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
+| 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
+| 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
+| 3 | [A full local disk damaged the fetch record, and later exports were refused](full-disk-damages-fetch-record.md) |
+| 3 | [A ring member exited when its disk filled during a write of Pebble's manifest, and panicked on other errors of that write](full-disk-ends-ring-member.md) |
+| 3 | [A second reader could use the settings of a mount while `INIT` stored them](fuse-init-race.md) |
+| 3 | [A peer that missed a sweep handed its garbage back, and the recipients could not be drained](garbage-blocks-a-drain.md) |
+| 3 | [Under umask 077, `init` created a configuration directory that the member's user could not read](init-follows-umask.md) |
+| 3 | [A large publish over slow links between ring members stopped all commits until it gave up](large-entry-delays-heartbeats.md) |
+| 3 | [A second publish of over about 5,450 files with few changes always failed](large-publish-exceeds-request-limit.md) |
+| 3 | [A non-blocking lock spun for 30 s and failed beside a busy appender](lock-spins-beside-an-appender.md) |
+| 3 | [A file with lost blocks could not be deleted](lost-file-cannot-be-deleted.md) |
+| 3 | [After an orderly shutdown, four of five members could neither read nor write](majority-waits-after-a-shutdown.md) |
+| 3 | [Pages of the manual contradicted each other](manual-contradicts-itself.md) |
+| 3 | [The manual contradicted itself on power cuts, tolerated failures and revocations](manual-overstates-ring-tolerance.md) |
+| 3 | [Under heavy load, a returning ring member might never catch up](member-never-catches-up.md) |
+| 3 | [One member that restarted at a new address with its data took the whole cluster down at a later election](moved-member-takes-ring-down.md) |
+| 3 | [Writes got `ENOSPC` after space had been freed, while a compaction ran](no-space-during-compaction.md) |
+| 3 | [One user could end the peer with a panic, or take all of its connections and memory](one-user-exhausts-the-peer.md) |
+| 3 | [One open descriptor of a collected version stopped garbage collection and purges for everyone](open-expired-version-stops-collection.md) |
+| 3 | [A 22 s pause of a majority that included the leader expired healthy workstations' locks](paused-leader-expires-locks.md) |
+| 3 | [`TestPlansOfTwoPartitionsMerge` failed 9 of 260 runs](plan-merge-test-fails-at-random.md) |
+| 3 | [`publish` refused the directory's own link or `chmod`, and any file after about 60 `get`s](publish-refuses-its-own-saves.md) |
+| 3 | [A rebooted ring member never returned if all others had moved while it was off](rebooted-member-misses-moved-ring.md) |
+| 3 | [`ring recover` on a disk in a spare machine gave a ring that nobody could join](recover-ignores-configured-address.md) |
+| 3 | [Reads failed with `EACCES` or `EDQUOT` beside appends that a checkout or quota had refused](refused-appends-fail-readers.md) |
+| 3 | [A restore of fewer than 25,000 changes took two transactions](restore-counts-directories.md) |
+| 3 | [`ring restore`, `ring recover` and `init` spun on a full disk](restore-spins-on-full-disk.md) |
+| 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
+| 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
+| 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
+| 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
+| 3 | [Smaller faults of the commands: a blocked `get`, a snapshot limit, `mv` of a symlink, long paths and huge files](small-faults-of-commands.md) |
+| 3 | [A task lost its ignored signals, and a killed task its output](task-loses-signals-and-output.md) |
+| 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
+| 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
+| 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |
+| 3 | [Fault tests passed without their faults, and two had been loosened](weakened-fault-tests.md) |
+| 3 | [Witnesses that returned at new addresses did not unblock a running majority](witnesses-at-new-addresses-block-ring.md) |
