@@ -184,6 +184,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
 | 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
 | 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
+| 3 | [The fault test reported a client's save over its own late put as not linearizable](fault-test-takes-own-put-for-a-colleagues.md) |
 | 3 | [A full local disk damaged the fetch record, and later exports were refused](full-disk-damages-fetch-record.md) |
 | 3 | [A ring member exited when its disk filled during a write of Pebble's manifest, and panicked on other errors of that write](full-disk-ends-ring-member.md) |
 | 3 | [A second reader could use the settings of a mount while `INIT` stored them](fuse-init-race.md) |
