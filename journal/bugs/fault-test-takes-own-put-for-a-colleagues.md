@@ -11,3 +11,6 @@ when the ring returned, and the rename replaced it 0.8 s later. The test had rec
 The test was wrong: except for scenes, the mount [lets a user replace their own saves](one-user-acts-as-on-a-local-disk.md) from that workstation. A client now makes no save through the mount
 of a document that it has put with an unknown outcome. The checker is unchanged, and scenes and other users' saves are judged as before. Recording that save as an unconditional write would have
 excused an overwrite of a colleague's save too.
+
+An independent tester (a model) confirmed that from the run's history and logs, and found the checker as strict. It noted that the client also skips saves of that key that would race a colleague's,
+and that an uncertain save through the mount could cause the same false failure.
