@@ -40,3 +40,6 @@ Sending the request itself to the last useful source would save that, and is not
 CI failed again, in `TestDemo` and in two tests that [gave up after a second](bugs/tests-give-up-after-one-second.md). `go test` now runs four packages at once instead of 32,
 and admits three nodes for each core instead of five. An independent tester (a model) checked the longer timeouts. That of the scripts hid stalls of up to 8 minutes, where the slowest took 13 s,
 so it is 2 minutes again except for SQLite's concurrent inserts. It found the simulator's limit in CPU time and `go test -timeout 60m` as strict as before.
+
+`TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails` then failed in CI, and in 3 of 5 runs of 4e9d703, because no checkout won any of its 100 races. A checkout seems to outlast nearly every
+delay of the rename. The test keeps those rounds and their seed, and adds 40 with longer delays. It passed 56 of 56 runs.

@@ -86,13 +86,15 @@ func TestSaveThatRacesACheckoutCommitsBeforeItOrNever(t *testing.T) {
 func TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, peers []*namespace.Namespace) {
 		random, registry, checkoutCount := rand.New(rand.NewPCG(1, 2)), checkout.New(peers[0]), 0
-		const roundCount = 100
+		// A checkout outlasts nearly every delay of the first rounds, so the later rounds delay the rename further.
+		const shortRoundCount, roundCount = 100, 140
 		for round := range roundCount {
 			paths := []string{fmt.Sprint("/top/", round)}
 			createNode(t, peers[1], paths[0], []namespace.NewNode{newFile, newDirectory}[round%2])
 			source, _ := locate(peers[1], paths[0])
 			target, _ := locate(peers[1], paths[0]+"-moved")
 			delay, renameErrs := time.Duration(random.Int64N(int64(20*time.Millisecond))), make(chan error, 1)
+			delay += time.Duration(max(round-shortRoundCount, 0)) * 2 * time.Millisecond
 			time.AfterFunc(delay, func() {
 				_, err := peers[1].Rename(t.Context(), users[1], source, target, namespace.RenameReplace)
 				renameErrs <- err

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -89,14 +90,22 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	r.systemCall = process.ReadSystemCall(r.caller.Pid)
 	failed, _ := r.fs.failedMoves.GetIfPresent(r.caller.Pid)
 	r.isLastAttempt = failed.systemCall == r.systemCall && time.Since(failed.time) < threadLifetime
-	for !t.renameMu.TryLock() {
-		if !goroutine.Sleep(r, expiryPollInterval) {
-			return
-		}
+	if !t.lockRenames(r) {
+		return
 	}
 	unlockTime := t.lastRenameTime.Add(replyDelay)
 	t.renameMu.Unlock()
 	goroutine.Sleep(r, time.Until(unlockTime))
+}
+
+// lockRenames locks renameMu, or returns false if ctx ends first.
+func (t *inodeTable) lockRenames(ctx context.Context) bool {
+	for !t.renameMu.TryLock() {
+		if !goroutine.Sleep(ctx, expiryPollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // isMovingLocked reports whether the kernel may know the directory under another parent than that of entry.

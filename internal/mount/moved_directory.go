@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ type directoryMove struct {
 }
 
 // followMove makes the kernel's parent of the request's directory that of current, and reports whether it is. If that
-// fails, so does a call that names "..".
+// fails, so does a call whose path leaves the directory through "..".
 func (r *request) followMove(current tree.Node) (hasCurrentParent bool, err error) {
 	fs, parent := r.fs, current.Root.ParentDirectory
 	if fs.inodes.hasParent(r.inode, parent) {
@@ -55,12 +56,61 @@ func (r *request) followMove(current tree.Node) (hasCurrentParent bool, err erro
 	if fs.inodes.hasParent(r.inode, parent) {
 		return true, nil
 	}
-	for _, path := range process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid)).Paths {
-		if slices.Contains(strings.Split(path.Text, "/"), "..") && !strings.HasPrefix(path.Text, "/") {
-			return false, errkind.Stale.Errorf("the directory was moved, and the kernel still has its old parent; enter it again by its new path")
-		}
+	paths := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid)).Paths
+	if slices.ContainsFunc(paths, r.mayLeaveDirectory) && !r.hasParentBetweenRenames() {
+		return false, errkind.Stale.Errorf("the directory was moved, and the kernel still has its old parent; enter it again by its new path")
 	}
 	return false, nil
+}
+
+// mayLeaveDirectory reports whether path is relative and has a ".." that may lead to the parent of the request's directory.
+func (r *request) mayLeaveDirectory(path process.Path) bool {
+	if !slices.Contains(strings.Split(path.Text, "/"), "..") || strings.HasPrefix(path.Text, "/") {
+		return false
+	}
+	inodeNumber, isInMount := path.ReadStartInodeNumber(r.fs.Directory)
+	if !isInMount {
+		return true
+	}
+	depth, isFound := r.fs.inodes.findDepth(r.inode, inodeNumber)
+	return !isFound || !filepath.IsLocal(strings.Repeat("child/", depth)+path.Text)
+}
+
+// findDepth returns how many levels below ancestor the kernel has the current directory with inodeNumber.
+func (t *inodeTable) findDepth(ancestor *inode, inodeNumber uint64) (depth int, isFound bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for level := []*inode{ancestor}; len(level) > 0 && depth < maxDepth; depth++ {
+		if slices.ContainsFunc(level, func(directory *inode) bool { return directory.identity.InodeNumber() == inodeNumber }) {
+			return depth, true
+		}
+		var nextLevel []*inode
+		for _, directory := range level {
+			for _, known := range directory.children {
+				for _, child := range known {
+					if child.kind == currentDirectory {
+						nextLevel = append(nextLevel, child)
+					}
+				}
+			}
+		}
+		level = nextLevel
+	}
+	return 0, false
+}
+
+// hasParentBetweenRenames reads the request's directory again, and reports whether the kernel has its parent. It excludes
+// local renames, which change the tree before the inode table. It returns false if one runs for moveTimeout.
+func (r *request) hasParentBetweenRenames() bool {
+	t := &r.fs.inodes
+	ctx, cancel := context.WithTimeout(r, moveTimeout)
+	defer cancel()
+	if !t.lockRenames(ctx) {
+		return false
+	}
+	defer t.renameMu.Unlock()
+	current, err := r.readCurrentNode()
+	return err == nil && current.Exists() && t.hasParent(r.inode, current.Root.ParentDirectory)
 }
 
 func (t *inodeTable) hasParent(directory *inode, parent id.Identity) bool {

@@ -63,6 +63,7 @@ type Namespace struct {
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
+	removedNames      *removedNameCache
 }
 
 // New returns a Namespace and registers its RPC handlers.
@@ -76,6 +77,7 @@ func New(config Config) *Namespace {
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy = policy.New(config.Tree, config.Metrics)
+	n.removedNames = newRemovedNameCache()
 	n.batches.initialize()
 	n.recalls.running = map[uint64]*recall{}
 	n.openVersions.initialize()

@@ -18,7 +18,8 @@ import (
 //
 //   - those of the current file or directory at that path, if it has the same type
 //   - those of the current version of the same identity, wherever it is now, or of its last version if it was deleted
-//   - for a deleted file, those of the file that a save by rename has put in its place
+//   - for a deleted file, those of the file that a save by rename has put in its place, unless the caller
+//     owns the deleted file and the replacement is another user's
 //   - search permission on the current ancestors of that identity, if it has moved or was found by its version ID
 //
 // See journal/past-permissions.md.
@@ -84,7 +85,8 @@ func (n *Namespace) CheckPastAccess(ctx context.Context, credentials *Credential
 func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials, entries ...*PastEntry) (accesses []PastAccess, err error) {
 	err = n.readNewestTree(ctx, func(ctx context.Context, newest newestTree) error {
 		evaluation := pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
-			accesses: map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}}}
+			accesses:         map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}},
+			directoryChanges: map[directoryCommit]directoryChange{}, nextHolders: map[replacementStep]tree.Node{}}
 		if err := evaluation.evaluateEntries(ctx, entries); err != nil {
 			return err
 		}
@@ -102,6 +104,9 @@ type pastEvaluation struct {
 	newestTree
 	credentials *Credentials
 	accesses    map[*PastEntry]PastAccess
+
+	directoryChanges map[directoryCommit]directoryChange
+	nextHolders      map[replacementStep]tree.Node
 }
 
 // evaluateEntries adds entries and their ancestors to accesses.
@@ -215,11 +220,21 @@ func (e *pastEvaluation) evaluateEntry(ctx context.Context, entry *PastEntry, at
 	if parent.Revoked&AccessExecute != 0 {
 		access.Revoked = allAccess
 	}
-	replacement, err := e.findReplacement(ctx, sameIdentity)
+	replacement, forCaller, err := e.findReplacement(ctx, sameIdentity)
 	if err != nil {
 		return access, err
 	}
-	for _, current := range [...]tree.Node{atPath, sameIdentity, replacement} {
+	restricted, err := e.restrictAccess(ctx, entry, access, sameIdentity, replacement)
+	if err != nil || forCaller.Identity == replacement.Identity {
+		return restricted, err
+	}
+	access.Revoked = restricted.Revoked // It covers all users, because the kernel shares its entries between them.
+	return e.restrictAccess(ctx, entry, access, sameIdentity, forCaller)
+}
+
+// restrictAccess returns access without what access.atPath, sameIdentity and replacement deny.
+func (e *pastEvaluation) restrictAccess(ctx context.Context, entry *PastEntry, access PastAccess, sameIdentity, replacement tree.Node) (PastAccess, error) {
+	for _, current := range [...]tree.Node{access.atPath, sameIdentity, replacement} {
 		if current.Exists() && (!entry.identity.IsZero() || current.IsDirectory()) {
 			access.Granted &= e.getGrantedAccess(current.Root)
 			access.Revoked |= entry.getRevokedAccess(current.Root)

@@ -73,20 +73,20 @@ func (p *process) listLocksLocked() (locks []*heldLock) {
 }
 
 // adoptInheritedLocks makes p, or its oldest such ancestor, a holder of each lock whose description it has and whose holder
-// has closed that. The holder may have exited, and then is nobody's ancestor. The caller holds no mutex.
+// has closed that. The holder may have exited, and then is nobody's ancestor. /proc does not identify a description, so
+// a lock is skipped while its file has another handle with the same flags. The caller holds no mutex.
 func (t *Table) adoptInheritedLocks(p *process) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, held := range slices.Clone(t.inheritedLocks) {
-		if slices.Contains(p.listLocksLocked(), held) {
+		handle := held.handle
+		if slices.Contains(p.listLocksLocked(), held) || handle.isAmbiguousLocked() {
 			continue
 		}
 		var heir *process
 		var examined []*process
-		intent, inodeNumber := held.handle.intent, held.handle.file.inodeNumber
-		matches := func(other Intent, _ int64) bool {
-			return other.Reads == intent.Reads && other.Appends == intent.Appends
-		}
+		inodeNumber := handle.file.inodeNumber
+		matches := func(other Intent, _ int64) bool { return handle.matchesFlags(other) }
 		for candidate := p; candidate != nil && candidate.id != 0 && !held.examined[candidate]; candidate = candidate.parent {
 			t.mu.Unlock()
 			if t.System.HoldsDescriptor(candidate.id, inodeNumber, matches) {
@@ -94,6 +94,9 @@ func (t *Table) adoptInheritedLocks(p *process) {
 			}
 			t.mu.Lock()
 			examined = append(examined, candidate)
+		}
+		if handle.isAmbiguousLocked() {
+			continue // The file was opened while Table.mu was unlocked.
 		}
 		if len(held.examined) >= maxExaminedProcesses {
 			clear(held.examined)
@@ -105,6 +108,18 @@ func (t *Table) adoptInheritedLocks(p *process) {
 			held.addHolderLocked(heir)
 		}
 	}
+}
+
+// matchesFlags reports whether a descriptor with intent may refer to the description of h.
+func (h *Handle) matchesFlags(intent Intent) bool {
+	return intent.Reads == h.intent.Reads && intent.Appends == h.intent.Appends
+}
+
+// isAmbiguousLocked reports whether the descriptors of another handle of the same identity match the flags of h.
+func (h *Handle) isAmbiguousLocked() bool {
+	return slices.ContainsFunc(h.file.group.files, func(f *File) bool {
+		return f.hasHandleLocked(func(other *Handle) bool { return other != h && h.matchesFlags(other.intent) })
+	})
 }
 
 func (l *heldLock) addHolderLocked(holder *process) {

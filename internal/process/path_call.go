@@ -92,7 +92,14 @@ func ListMountPoints(threadID uint32, source, root string) (mountPoints []string
 
 // StartsAt reports whether a relative path starts at inodeNumber, on the file system of mountPoint. It sends no FUSE request.
 func (p Path) StartsAt(mountPoint string, inodeNumber uint64) bool {
+	startNumber, isInMount := p.ReadStartInodeNumber(mountPoint)
+	return isInMount && startNumber == inodeNumber
+}
+
+// ReadStartInodeNumber returns the inode at which a relative path starts, and whether that is on the file system of
+// mountPoint. It sends no FUSE request.
+func (p Path) ReadStartInodeNumber(mountPoint string) (inodeNumber uint64, isInMount bool) {
 	var start unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, p.start.path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &start) == nil && start.Ino == inodeNumber &&
-		p.start.IsOnFileSystemOf(mountPoint)
+	err := unix.Statx(unix.AT_FDCWD, p.start.path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &start)
+	return start.Ino, err == nil && p.start.IsOnFileSystemOf(mountPoint)
 }

@@ -7,14 +7,16 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
+| 1 | [`..` leads to the old parent if a program renames its working directory just after another workstation moved it](parent-is-old-after-own-rename.md) |
+| 1 | [A purge can fail an unrelated save that is in progress on a paused workstation whose disk is over 90% full](purge-beside-a-nearly-full-disk.md) |
 | 1 | [A purge of a file also removes a name and a save that the file received during the prompt](purge-removes-a-path-that-moved-during-its-prompt.md) |
 | 1 | [A purge of a directory can destroy the refused saves of files that it keeps](purge-removes-conflicts-of-kept-files.md) |
 | 1 | [In a process with several threads, a lock ends before its writes to another file are saved](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
+| 2 | [A running task can read a file for up to 30 s after a `chmod` has closed it](chmod-reaches-a-task-late.md) |
 | 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
-| 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
-| 2 | [An owner cannot read their old versions after a colleague's private file has taken the name](private-successor-closes-owners-history.md) |
 | 2 | [After a purge, only its owner keeps the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
+| 2 | [Several fixed bugs remain at extreme sizes, on older kernels, or for files that release 0.2.0 wrote](remaining-cases-of-fixed-bugs.md) |
 | 2 | [`pumalo mv` and `Rename` replace a version that their caller never read](rename-replaces-unread-version.md) |
 | 2 | [The next local holder of a separate lock file can read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
@@ -23,8 +25,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
 | 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep takes tens of seconds](history-of-deep-trees-is-slow.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
-| 3 | [A path with `..` can fail with `ESTALE` after or during a rename of a directory above it](parent-path-is-stale-after-renames.md) |
-| 3 | [An ordinary user's listing or `restore` of thousands of files that one commit removed takes a minute](past-listing-of-removed-files-is-slow.md) |
 | 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
 | 3 | [Three storage tests check looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
 | 3 | [Three failures in tests were never explained: a block that no peer served, a low copy count in `fsck`, and stale answers under skewed clocks](unexplained-failures.md) |
@@ -119,6 +119,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
 | 2 | [`cp -p` and `tar -xp` by an ordinary user lost set-user-ID and set-group-ID bits](copy-loses-set-id-bits.md) |
 | 2 | [`stat` showed invented attributes for a directory that was being removed, and old ones for the root](directory-shows-invented-attributes.md) |
+| 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
 | 2 | [Exact space figures and metrics showed whether a saved guess equals another user's file](exact-space-confirms-a-guess.md) |
 | 2 | [Exit code 4 said that nothing was changed after `rm`, `mv`, `mkdir` or `restore` had changed something](exit-4-after-a-change.md) |
 | 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
@@ -143,6 +144,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [The past of a file stayed readable after it was made private](past-of-private-file-stays-readable.md) |
 | 2 | [While a ring member replayed its log, a past time was "in the future" and `.pumalo/at/TIME` did not exist](past-time-is-in-the-future.md) |
 | 2 | [At the end of a stall of the ring, "2s ago" named an older tree, and a past time was "in the future"](present-time-is-old-after-stall.md) |
+| 2 | [An owner could not read their old versions after a colleague's private file had taken the name](private-successor-closes-owners-history.md) |
 | 2 | [Editing a local copy changed the groups and modes of files in the tree](publish-changes-permissions.md) |
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
@@ -182,6 +184,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
 | 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
 | 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
+| 3 | [The fault test reported a client's save over its own late put as not linearizable](fault-test-takes-own-put-for-a-colleagues.md) |
 | 3 | [A full local disk damaged the fetch record, and later exports were refused](full-disk-damages-fetch-record.md) |
 | 3 | [A ring member exited when its disk filled during a write of Pebble's manifest, and panicked on other errors of that write](full-disk-ends-ring-member.md) |
 | 3 | [A second reader could use the settings of a mount while `INIT` stored them](fuse-init-race.md) |
@@ -199,6 +202,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Writes got `ENOSPC` after space had been freed, while a compaction ran](no-space-during-compaction.md) |
 | 3 | [One user could end the peer with a panic, or take all of its connections and memory](one-user-exhausts-the-peer.md) |
 | 3 | [One open descriptor of a collected version stopped garbage collection and purges for everyone](open-expired-version-stops-collection.md) |
+| 3 | [A path with `..` can fail with `ESTALE` after or during a rename of a directory above it](parent-path-is-stale-after-renames.md) |
+| 3 | [An ordinary user's listing or `restore` of thousands of files that one commit removed took a minute](past-listing-of-removed-files-is-slow.md) |
 | 3 | [A 22 s pause of a majority that included the leader expired healthy workstations' locks](paused-leader-expires-locks.md) |
 | 3 | [`TestPlansOfTwoPartitionsMerge` failed 9 of 260 runs](plan-merge-test-fails-at-random.md) |
 | 3 | [`publish` refused the directory's own link or `chmod`, and any file after about 60 `get`s](publish-refuses-its-own-saves.md) |

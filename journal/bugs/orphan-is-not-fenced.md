@@ -10,7 +10,8 @@
 A process was fenced only by the locks of its ancestors, and an orphan has lost its parent.
 
 Once a holder has closed a description that still has a lock, each process that makes a change is checked once for a descriptor of that
-file, and so are its ancestors. The oldest that has one becomes a holder. The children of a shared `fcntl` holder inherit no lock, and stay unfenced, like
+file, and so are its ancestors. The oldest that has one becomes a holder, unless
+[the descriptor may be of another open](earlier-opener-inherits-a-lock.md). The children of a shared `fcntl` holder inherit no lock, and stay unfenced, like
 appends to logs.
 
 Cost: a read of `/proc` for each writing process while such a lock exists.

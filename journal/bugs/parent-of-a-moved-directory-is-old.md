@@ -10,6 +10,6 @@ In a directory that a colleague had moved from `wip` to `final`, `rm -r ../cache
 The kernel resolves `..` from its own entry, which only a lookup of the new name moves.
 
 It checks the search permission first. When that GETATTR finds another parent, a thread of the peer looks up the new path in its own mount, and the
-GETATTR waits for that (internal/mount/moved_directory.go). If the kernel refuses the move, a relative path with `..` gets `ESTALE`.
+GETATTR waits for that (internal/mount/moved_directory.go). If the kernel refuses the move, a relative path that leaves the directory through `..` gets `ESTALE`.
 
 Cost: the first call in a moved directory lists its ancestors, and waits for at most 2 s.

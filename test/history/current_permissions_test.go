@@ -77,6 +77,43 @@ func TestHistoryFollowsCurrentPermissions(t *testing.T) {
 	}
 }
 
+func TestOwnerAccessToReplacedFile(t *testing.T) {
+	_, root := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	const saveRepeatedly = `for _ in $(seq 40); do sed -i s/x/y/ scene.blend1; done`
+	for name, example := range map[string]struct {
+		ownerScript, colleagueScript, rootScript string
+		isDenied                                 bool
+	}{
+		"private-replacement": {colleagueScript: `umask 077; echo other >new; mv -f new scene.blend1; rm scene.blend1`},
+		"private-trash":       {ownerScript: `sed -i s/x/y/ scene.blend1`, colleagueScript: `sed -i s/x/y/ scene.blend1; mkdir -m 700 trash; mv scene.blend1 trash`},
+		"private-original":    {colleagueScript: `umask 077; echo other >scene.blend`, rootScript: `rm scene.blend1`},
+		"chown":               {ownerScript: `sed -i s/x/y/ scene.blend1`, rootScript: `chown 0 scene.blend1; chmod 600 scene.blend1; rm scene.blend1`, isDenied: true},
+		"chown-after-40":      {ownerScript: saveRepeatedly, rootScript: `chown 0 scene.blend1; chmod 600 scene.blend1`, isDenied: true},
+		"own-file-moved":      {ownerScript: `sed -i s/x/y/ scene.blend1`, rootScript: `mkdir -m 700 vault; mv scene.blend1 vault`, isDenied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root := root.WithTest(t).WithVariable("CASE", name)
+			root.MustRun(`mkdir -m 777 $A/$CASE`)
+			root = root.WithVariable("VERSION", root.WithUser(testshell.OrdinaryUID).MustRun(`cd $A/$CASE; umask 022; echo mine >scene.blend1
+				pumalo snapshot create $CASE >/dev/null; pumalo stat --json scene.blend1 | grep -oE '[0-9a-f]{64}'`))
+			owner, outsider := root.WithUser(testshell.OrdinaryUID), root.WithUser(testshell.OrdinaryUID+2)
+			owner.MustRun(`cd $A/$CASE; ` + example.ownerScript)
+			root.WithUser(testshell.OrdinaryUID + 1).MustRun(`cd $A/$CASE; ` + example.colleagueScript)
+			root.MustRun(`cd $A/$CASE; ` + example.rootScript)
+			root.MustRun(`pumalo mount --at $CASE pinned`)
+			defer root.MustRun(`pumalo unmount pinned`)
+			for _, path := range []string{`$B/.pumalo/versions/$VERSION`, `$B/.pumalo/at/$CASE/$CASE/scene.blend1`, root.Directory + `/pinned/$CASE/scene.blend1`} {
+				if example.isDenied {
+					owner.AssertFailure(`cat `+path, 1, "Permission denied")
+				} else {
+					owner.AssertOutput(`cat `+path, "mine")
+				}
+				outsider.AssertFailure(`cat `+path, 1, "Permission denied") // The owner's lookup must not stay in the kernel's cache.
+			}
+		})
+	}
+}
+
 func TestHistoryStaysReadableForPermittedUsers(t *testing.T) {
 	cluster, root := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
 	root = root.WithVariable("CASE", "review").WithVariable("SCRIPT", "/review/show/shot/script")

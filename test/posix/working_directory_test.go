@@ -57,6 +57,20 @@ os.rename(B + "/shot/work", B + "/other/moved"); os.rename(A + "/other/moved", A
 assert sorted(os.listdir(B)) == ["final", "other", "shot"]`)
 }
 
+// The rename's lookup gives the directory a new inode, so the working directory keeps its old ancestors in the kernel.
+func TestOnlyAPathThatLeavesAMovedDirectoryFails(t *testing.T) {
+	_, c := startCluster(t, testcluster.Options{})
+	runPython(t, c, `
+import subprocess
+os.makedirs(A + "/queued/job/build/objects"); os.mkdir(A + "/queued/sibling"); os.mkdir(A + "/running"); os.mkdir(A + "/done")
+os.chdir(A + "/queued/job/build/objects")
+os.rename(B + "/queued/job", B + "/running/job"); subprocess.run(["mv", A + "/running/job", A + "/done/"], check=True)
+for path in "..", "../..", "../../build/../build/objects":
+    os.stat(path)
+for path in "../../../sibling", "../objects/../../../sibling":
+    assert not os.path.exists(path), path`)
+}
+
 // The rename waits for the lease of the paused peer, which has just walked through the renamed directory.
 func TestWorkingDirectoryFollowsAMoveDuringAnotherRename(t *testing.T) {
 	cluster, c := startCluster(t, testcluster.Options{Peers: 5})

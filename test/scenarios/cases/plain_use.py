@@ -3,7 +3,17 @@ import os
 import subprocess
 import time
 
-from harness import expect_equal, read_file
+from harness import expect, expect_equal, read_file
+
+
+def test_parent_after_a_remote_move_and_its_own_rename(cluster):
+    """The read may use the current parent, or fail."""
+    cluster.run_script("mkdir -p queued/job running done; printf queued >queued/name; printf done >done/name")
+    worker = cluster.start_process(cluster.a)
+    worker.require("os.chdir(path + '/queued/job')")
+    cluster.run_script("mv $B/queued/job $B/running/")
+    worker.require("os.rename(path + '/running/job', path + '/done/job')")
+    expect(worker.call("assert open('../name').read() == 'queued'") != "ok", "../name leads to the first parent")
 
 
 def check_inner_parent(cluster, moves):
