@@ -89,6 +89,9 @@ func TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails(t *testing.T) {
 		// A checkout outlasts nearly every delay of the first rounds, so the later rounds delay the rename further.
 		const shortRoundCount, roundCount = 100, 140
 		for round := range roundCount {
+			if round == shortRoundCount {
+				require.Less(t, checkoutCount, shortRoundCount)
+			}
 			paths := []string{fmt.Sprint("/top/", round)}
 			createNode(t, peers[1], paths[0], []namespace.NewNode{newFile, newDirectory}[round%2])
 			source, _ := locate(peers[1], paths[0])
@@ -111,7 +114,6 @@ func TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails(t *testing.T) {
 			require.NoError(t, err, "round %d", round)
 		}
 		require.Positive(t, checkoutCount)
-		require.Less(t, checkoutCount, roundCount)
 	})
 }
 
