@@ -37,9 +37,14 @@ func runCluster(t *testing.T, clusterOptions options, test func(*testing.T, *clu
 	})
 }
 
+// newRandomBlock returns data that a file stores unchanged: it has no trailing zero to trim and no magic prefix to escape.
 func newRandomBlock(size int) []byte {
 	data := make([]byte, size)
 	rand.Read(data)
+	if size > 0 {
+		data[0] |= 0x80
+		data[size-1] |= 1
+	}
 	return data
 }
 
