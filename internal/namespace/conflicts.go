@@ -65,7 +65,7 @@ type ConflictDraft struct {
 	// SourceIdentities are the files whose purge drops the conflict.
 	SourceIdentities []id.Identity
 	// OpenIndex, if not zero, is a commit index from when the file was opened at its path. A later purge of that path drops
-	// the conflict too, although the ring may never have had the file.
+	// the conflict of a new file, which the ring may never have had.
 	OpenIndex id.CommitIndex
 }
 

@@ -36,7 +36,8 @@ func (n *Namespace) requireUnpurged(ctx context.Context, draft ConflictDraft) (c
 		return condition, nil
 	}
 	isPurged, err := n.hasPurgedSource(ctx, draft)
-	if err == nil && !isPurged && draft.OpenIndex != 0 && draft.OpenIndex < condition.ExpectedRevision {
+	// The path decides only for a new file. The purge of a directory keeps a file that has moved out.
+	if err == nil && !isPurged && draft.Root.Parent.IsZero() && draft.OpenIndex != 0 && draft.OpenIndex < condition.ExpectedRevision {
 		isPurged, err = n.hasPurgedPath(ctx, draft)
 	}
 	if err != nil || !isPurged {

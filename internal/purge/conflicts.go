@@ -2,8 +2,10 @@ package purge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -12,15 +14,16 @@ import (
 	"github.com/pumalo/pumalo/internal/retention"
 )
 
-// planLateConflicts returns the tombstones of the conflicts that were listed after found was built, and before its tombstones committed.
-func (p *Purger) planLateConflicts(ctx context.Context, found *plan) ([]pointer.Tombstone, error) {
+// planLateConflicts returns a plan for the conflicts that were listed after found was built, and before its tombstones committed.
+func (p *Purger) planLateConflicts(ctx context.Context, found *plan) (*plan, error) {
 	b := &planner{Purger: p, plan: *found, snapshot: p.tree.At(id.CommitIndex(found.report.CommitIndex))}
 	b.tombstones = nil
 	err := b.addConflicts(ctx)
-	return b.tombstones, err
+	return &b.plan, err
 }
 
-// addConflicts covers the conflicts that are based on a covered version, and those whose file or directory is now at the path.
+// addConflicts covers the conflicts of the covered files, and those without a file whose directory is now at the path. Their
+// tombstones come first, because a repeated purge cannot find the file of a conflict once that is purged.
 func (b *planner) addConflicts(ctx context.Context) error {
 	listContext, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
@@ -29,77 +32,121 @@ func (b *planner) addConflicts(ctx context.Context) error {
 		return err
 	}
 	locator := conflictLocator{planner: b, lastPaths: map[id.Identity]string{}}
+	if locator.recordedSuccessors, err = b.readSuccessors(listContext); err != nil {
+		return err
+	}
+	var tombstones []pointer.Tombstone
+	b.successors = map[id.Version]id.Identity{}
 	for _, conflict := range conflicts {
 		if b.isJudged[conflict.Version] {
 			continue
 		}
-		if b.isJudged[conflict.Version] = true; !b.isPurged[conflict.Root.Parent] {
-			if isCovered, err := locator.isAtPurgedPath(ctx, conflict); err != nil {
-				return fmt.Errorf("find the file of the conflict at %q: %w", conflict.Path, err)
-			} else if !isCovered {
-				continue
-			}
+		b.isJudged[conflict.Version] = true
+		if isCovered, err := locator.coversConflict(ctx, conflict); err != nil {
+			return fmt.Errorf("find the file of the conflict at %q: %w", conflict.Path, err)
+		} else if !isCovered {
+			continue
 		}
-		b.tombstones = append(b.tombstones, pointer.GetVersionTombstone(conflict.Version), pointer.Tombstone(conflict.Root.Identity))
+		tombstones = append(tombstones, pointer.GetVersionTombstone(conflict.Version), pointer.Tombstone(conflict.Root.Identity))
 		b.report.ByteCount += conflict.Root.Content.GetStoredBytes()
 		if b.report.ConflictCount++; b.isRecent(conflict.Time) {
 			b.report.RecentVersionCount++
 		}
 	}
+	b.tombstones = append(tombstones, b.tombstones...)
 	return nil
 }
 
 // conflictLocator follows the path of a conflict, which is the one of its time, through later renames.
 type conflictLocator struct {
 	*planner
-	lastPaths map[id.Identity]string
+	lastPaths          map[id.Identity]string
+	recordedSuccessors map[string]id.Identity
 }
 
-func (l conflictLocator) isAtPurgedPath(ctx context.Context, conflict namespace.StoredConflict) (bool, error) {
+func (l conflictLocator) coversConflict(ctx context.Context, conflict namespace.StoredConflict) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	// The file is that of the winner or of the base, if their root blocks are still known.
-	for _, related := range []id.Version{conflict.Root.Replaced, conflict.Root.Parent} {
-		if related.IsZero() {
-			continue
-		}
-		if root, err := l.tree.Versions.LoadRoot(ctx, related); err == nil {
-			if isCovered, isKnown, err := l.locateIdentity(ctx, root.Identity, ""); isKnown || err != nil {
-				return isCovered, err
-			}
-		}
+	base := l.findIdentity(ctx, conflict.Root.Parent)
+	if l.targets.filePaths[base] != "" {
+		return true, nil
+	}
+	files := []id.Identity{l.recordedSuccessors[conflict.Version.String()], l.findIdentity(ctx, conflict.Root.Replaced), base}
+	if isCovered, isKnown, err := l.judgeFiles(ctx, conflict, files...); isKnown || err != nil {
+		return isCovered, err
 	}
 	past := l.tree.At(min(conflict.Index, l.snapshot.GetIndex()))
 	for prefix, rest := path.Clean("/"+conflict.Path), ""; prefix != "/"; prefix, rest = path.Dir(prefix), path.Join(path.Base(prefix), rest) {
 		found, err := l.Namespace.ResolveAt(ctx, past, superuser, prefix, rest != "")
 		if kind := errkind.Of(err); kind == errkind.Unavailable || kind == errkind.Canceled {
 			return false, err
-		} else if !found.Node.Exists() {
+		}
+		var isCovered, isKnown bool
+		switch {
+		case found.Node.IsDirectory():
+			isCovered, isKnown, err = l.locateDirectory(ctx, found.Node.Identity, rest)
+		case found.Node.Exists():
+			isCovered, isKnown, err = l.judgeFiles(ctx, conflict, found.Node.Identity)
+		default:
 			continue
 		}
-		if isCovered, isKnown, err := l.locateIdentity(ctx, found.Node.Identity, rest); isKnown || err != nil {
+		if isKnown || err != nil {
 			return isCovered, err
 		}
 	}
 	return l.targets.covers(conflict.Path), nil
 }
 
-// locateIdentity reports whether the purge covers the path rest below identity, wherever that is now or was last.
-func (l conflictLocator) locateIdentity(ctx context.Context, identity id.Identity, rest string) (isCovered, isKnown bool, err error) {
-	if l.isCovered[identity] {
+// findIdentity returns the file of a version, or zero if its root block is no longer known.
+func (l conflictLocator) findIdentity(ctx context.Context, related id.Version) id.Identity {
+	if identity, isPurged := l.purgedVersions[related]; isPurged || related.IsZero() {
+		return identity
+	}
+	root, err := l.tree.Versions.LoadRoot(ctx, related)
+	if err != nil {
+		return id.Identity{}
+	}
+	return root.Identity
+}
+
+// judgeFiles spares conflict if the purge keeps one of files, or a successor of one. isKnown is false if none of them is retained.
+func (l conflictLocator) judgeFiles(ctx context.Context, conflict namespace.StoredConflict, files ...id.Identity) (isCovered, isKnown bool, err error) {
+	for _, file := range files {
+		if file.IsZero() || l.isCovered[file] {
+			continue
+		}
+		pointers, err := l.tree.Ring.ReadHistory(ctx, file, max(conflict.Index, l.snapshot.GetIndex()), 2)
+		if err != nil && !errors.Is(err, errkind.Expired) {
+			return false, false, err
+		}
+		if slices.ContainsFunc(pointers, func(retained pointer.Pointer) bool { return !retained.Version.IsZero() }) {
+			return false, true, nil
+		}
+	}
+	for _, file := range files {
+		if !l.isCovered[file] {
+			continue
+		}
+		if successor := l.subtree.findKeptSuccessor(file, path.Base(conflict.Path)); !successor.IsZero() {
+			l.successors[conflict.Version] = successor
+			return false, true, nil
+		}
+		isCovered = true
+	}
+	return isCovered, isCovered, nil
+}
+
+// locateDirectory reports whether the purge covers the path rest below directory, wherever that is now or was last.
+func (l conflictLocator) locateDirectory(ctx context.Context, directory id.Identity, rest string) (isCovered, isKnown bool, err error) {
+	if l.isCovered[directory] {
 		return true, true, nil
 	}
-	lastPath, isCached := l.lastPaths[identity]
+	lastPath, isCached := l.lastPaths[directory]
 	if !isCached {
-		if lastPath = l.findLastPath(ctx, l.snapshot, identity); ctx.Err() != nil {
+		if lastPath = l.findLastPath(ctx, l.snapshot, directory); ctx.Err() != nil {
 			return false, false, ctx.Err()
 		}
-		l.lastPaths[identity] = lastPath
+		l.lastPaths[directory] = lastPath
 	}
-	if lastPath != "" {
-		return l.targets.covers(path.Join(lastPath, rest)), true, nil
-	}
-	// A file with several names has no one path. If it exists and is not covered, one of them is outside.
-	current, err := l.snapshot.Load(ctx, identity)
-	return false, current.Exists() && !current.IsDirectory() && current.Root.LinkCount > 1, err
+	return lastPath != "" && l.targets.covers(path.Join(lastPath, rest)), lastPath != "", nil
 }

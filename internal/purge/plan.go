@@ -35,8 +35,12 @@ type plan struct {
 	// In removals and tombstones, a directory follows its entries.
 	removals   []location.Name
 	tombstones []pointer.Tombstone
-	isPurged   map[id.Version]bool
-	isCovered  map[id.Identity]bool
+	// purgedVersions has the identity of each covered version.
+	purgedVersions map[id.Version]id.Identity
+	isCovered      map[id.Identity]bool
+	subtree        *subtree
+	// successors has, for each conflict that is spared although its file is covered, the kept file that replaced that.
+	successors map[id.Version]id.Identity
 	// isJudged has the conflicts that the plan has either covered or spared.
 	isJudged map[id.Version]bool
 	// watched has hashes of the files' blocks and inline contents, up to gc.MaxWatchedCount.
@@ -71,7 +75,7 @@ func (p *Purger) pinTree(ctx context.Context) (*tree.Snapshot, error) {
 func (p *Purger) buildPlan(ctx context.Context, snapshot *tree.Snapshot, found targets) (_ *plan, err error) {
 	b := &planner{
 		plan: plan{targets: found, report: &purgepb.Report{CommitIndex: uint64(snapshot.GetIndex())},
-			isPurged: map[id.Version]bool{}, isCovered: map[id.Identity]bool{}, isJudged: map[id.Version]bool{}},
+			purgedVersions: map[id.Version]id.Identity{}, isCovered: map[id.Identity]bool{}, isJudged: map[id.Version]bool{}},
 		Purger: p, snapshot: snapshot, isWatched: map[id.Hash]bool{}, lineages: map[id.Identity]*lineage{},
 	}
 	for _, step := range []func(context.Context) error{b.readClusterState, b.addFiles, b.addSubtree, b.addConflicts, b.addRelatedPaths} {
@@ -162,7 +166,7 @@ func (b *planner) addLineage(l *lineage, formerPath string) {
 		report.Paths = append(report.Paths, []byte(formerPath))
 	}
 	for _, revision := range l.revisions {
-		b.isPurged[revision.Version], b.tombstones = true, append(b.tombstones, pointer.GetVersionTombstone(revision.Version))
+		b.purgedVersions[revision.Version], b.tombstones = l.identity, append(b.tombstones, pointer.GetVersionTombstone(revision.Version))
 		if report.VersionCount++; revision.IsCurrent || b.isRecent(time.Unix(0, revision.Successor.UnixNano)) {
 			report.RecentVersionCount++
 		}

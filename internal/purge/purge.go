@@ -198,6 +198,9 @@ func (p *Purger) checkConfirmed(ctx context.Context, confirmed, found *plan) err
 	if before, now := confirmed.targets, found.targets; before.path != now.path || before.parent != now.parent && !now.parent.IsZero() {
 		return errkind.Stale.Errorf("the plan was for %q, and the path has led to another directory since", before.path)
 	}
+	if err := p.checkConfirmedPaths(ctx, confirmed, found); err != nil {
+		return err
+	}
 	errGrown := errkind.Stale.Errorf("%q: something was moved or linked there after the plan was made", found.targets.path)
 	isListed := maps.Clone(confirmed.isCovered)
 	for _, removal := range confirmed.removals {
@@ -219,6 +222,26 @@ func (p *Purger) checkConfirmed(ctx context.Context, confirmed, found *plan) err
 		}
 	}
 	return nil
+}
+
+// checkConfirmedPaths fails if a file has received another path since confirmed, whether it still has that or was deleted there.
+func (p *Purger) checkConfirmedPaths(ctx context.Context, confirmed, found *plan) error {
+	isConfirmed := map[location.Name]bool{}
+	for _, removal := range confirmed.removals {
+		isConfirmed[location.Name{File: removal.File, Path: removal.Path}] = true
+	}
+	names, snapshot := slices.Clone(found.removals), p.tree.At(id.CommitIndex(found.report.CommitIndex))
+	for file := range found.targets.filePaths {
+		if last := found.subtree.lineages[file]; !last.isAlive() && uint64(last.current.Index) > confirmed.report.CommitIndex {
+			names = append(names, location.Name{File: file, Path: p.findLastPath(ctx, snapshot, file)})
+		}
+	}
+	for _, name := range names {
+		if name.Path != "" && !found.targets.covers(name.Path) && !isConfirmed[location.Name{File: name.File, Path: name.Path}] {
+			return errkind.Stale.Errorf("%q: the file was moved or linked to %q after the plan was made", found.targets.path, name.Path)
+		}
+	}
+	return ctx.Err()
 }
 
 var errChecked = errors.New("the removals were only checked")
@@ -262,7 +285,7 @@ func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, req
 		Detail: fmt.Sprintf("%d versions of %d files and %d directories, %d conflicts, %s", report.VersionCount, report.FileCount, report.DirectoryCount,
 			report.ConflictCount, humanize.IBytes(uint64(report.ByteCount))),
 	})}
-	if err := p.writeTombstones(ctx, hold, found.tombstones, writes...); err != nil {
+	if err := p.writeTombstones(ctx, hold, found, writes...); err != nil {
 		return err
 	}
 	late, err := p.planLateConflicts(ctx, found)
@@ -272,10 +295,12 @@ func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, req
 	return p.writeTombstones(ctx, hold, late)
 }
 
-// writeTombstones commits writes in its first transaction.
-func (p *Purger) writeTombstones(ctx context.Context, hold *retention.Hold, tombstones []pointer.Tombstone, writes ...pointer.RecordWrite,
-) error {
-	for remaining := tombstones; len(remaining) > 0 || len(writes) > 0; writes = nil {
+// writeTombstones commits writes with the first tombstones of found.
+func (p *Purger) writeTombstones(ctx context.Context, hold *retention.Hold, found *plan, writes ...pointer.RecordWrite) error {
+	if err := p.writeSuccessors(ctx, hold, found.successors); err != nil {
+		return err
+	}
+	for remaining := found.tombstones; len(remaining) > 0 || len(writes) > 0; writes = nil {
 		if count := min(len(remaining), tombstonesPerTransaction); count > 0 {
 			writes = append(writes, pointer.RecordWrite{Key: pointer.TombstoneKeyPrefix + id.NewIdentity().String(), Value: pointer.EncodeTombstones(remaining[:count])})
 			remaining = remaining[count:]

@@ -55,11 +55,14 @@ type subtree struct {
 	byIdentity map[id.Identity]*member
 	// In names, a directory follows its entries.
 	names []*insideName
+	// fileNamesByPath has the names of files in the order of their first index. It is built on demand.
+	fileNamesByPath map[string][]*insideName
 }
 
 // addSubtree plans the purge of the directories that have had the path.
 func (b *planner) addSubtree(ctx context.Context) error {
 	s := &subtree{planner: b, byIdentity: map[id.Identity]*member{}}
+	b.subtree = s
 	if err := b.loadLineages(ctx, map[id.Identity]bool{id.RootIdentity: true}); err != nil {
 		return err
 	}

@@ -1,12 +1,17 @@
-# A purge of a directory can destroy the refused saves of files that it keeps
+# A purge of a directory destroyed the refused saves of files that it kept
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_backup_moved_in`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_history_it_keeps`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out`
+- **Test:** `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_backup_moved_in`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_history_it_keeps`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_in_several_ways_and_moved_out`, `TestScenarios/purges/purge_keeps_a_later_refusal_of_a_file_that_moved_out`, `TestScenarios/purges/purge_removes_the_conflict_of_a_file_that_shared_only_a_temporary_name`
 
-The refused bytes may be the only copy of that work, and the plan shows only their count. It takes a file whose backup, or which itself, moved into the purged directory, or one that was saved by rename and moved out.
+The refused bytes may be the only copy of that work. It took a file whose backup, or which itself, moved into the purged directory, or one that was saved by rename and moved out.
 
-`locateIdentity` in internal/purge/conflicts.go goes by the last path of an identity that the plan has kept, and `addConflicts` does not follow a save by rename. The first fix made conflicts follow renames, and missed these.
+[The first fix](purge-matches-conflicts-by-old-path.md) went by the last path of the conflict's file, while the plan keeps every file that has had a path outside. It also did not follow a save by rename.
 
-Not tried yet: spare a conflict whose winner or base the plan keeps.
+A conflict now stays if the plan keeps its base, its winner, or a file that later took their name. The purge destroys the history that shows this succession, so it records the successor in the ring.
+A repeated purge then spares the conflict too, and the successor's own purge removes it. Keeping the replaced files instead would have left purged content behind.
+
+A save that failed after the purge had the same mistake: it was not listed if the file had been opened at a purged path. That rule now applies only to a new file.
+
+Cost: a ring read for each conflict, and a `conflict-successor/` record, which earlier releases ignore. An unrelated file that reuses the name and moves out also keeps the conflict, until its own purge or the conflict's expiry.

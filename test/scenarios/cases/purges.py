@@ -48,17 +48,25 @@ def control_owner_reads_a_deleted_version_after_a_public_file_reuses_its_name(cl
     check_version_after_name_reuse(cluster, "022")
 
 
-def check_purge_keeps_conflict(cluster, path, winning_script, later_script):
+def start_stale_editor(cluster, path, winning_script):
     cluster.run_script("mkdir -m 777 shot junk")
     cluster.run_script(f"umask 0; echo base >{path}; touch junk/other", OWNER)
     editor = cluster.start_process(cluster.a / path, OWNER)
     editor.require("descriptor = os.open(path, os.O_RDWR); os.read(descriptor, 99); os.pwrite(descriptor, b'refused work', 0)")
     cluster.run_script("cd $B; " + winning_script, COLLEAGUE)
-    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    return editor
+
+
+def check_purge_keeps_conflict(cluster, path, winning_script, later_script, last_path="/shot"):
+    expect_equal(start_stale_editor(cluster, path, winning_script).call("os.close(descriptor)"), "ESTALE")
     cluster.run_script(later_script, COLLEAGUE)
     before = cluster.run_json("conflicts")
-    cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
-    expect(cluster.run_json("conflicts") == before, "the purge of /junk removed the conflict of a file that it keeps")
+    for _ in range(2):
+        cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
+        expect(cluster.run_json("conflicts") == before, "the purge of /junk removed the conflict of a file that it keeps")
+    expect_equal(cluster.run_command("get", "--version", before[0]["version_id"]).stdout, "refused work")
+    cluster.run_json("purge", last_path, "--yes", "--accept-data-loss")
+    expect_equal(cluster.run_json("conflicts"), [])
 
 
 def test_purge_keeps_the_conflict_of_a_file_whose_backup_moved_in(cluster):
@@ -75,6 +83,25 @@ def test_purge_keeps_the_conflict_of_a_file_whose_history_it_keeps(cluster):
 
 def test_purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out(cluster):
     check_purge_keeps_conflict(cluster, "junk/f", "echo winner >junk/f", "sed -i s/winner/next/ junk/f; mv junk/f shot")
+
+
+def test_purge_keeps_the_conflict_of_a_file_that_was_saved_in_several_ways_and_moved_out(cluster):
+    saves = "cd junk; mv f f~; echo 2 >f; mv f g; echo 3 >new; mv new g; rm g; echo 4 >g; mv g ../shot/final"
+    check_purge_keeps_conflict(cluster, "junk/f", "sed -i s/base/winner/ junk/f", saves, "/shot/final")
+
+
+def test_purge_keeps_a_later_refusal_of_a_file_that_moved_out(cluster):
+    editor = start_stale_editor(cluster, "junk/f", "mv junk/f shot; echo winner >shot/f")
+    cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    expect_equal([cluster.run_command("get", "--version", conflict["version_id"]).stdout for conflict in cluster.run_json("conflicts")], ["refused work"])
+
+
+def test_purge_removes_the_conflict_of_a_file_that_shared_only_a_temporary_name(cluster):
+    expect_equal(start_stale_editor(cluster, "junk/f", "cd junk; echo winner >new; mv new f").call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script("cd junk; echo unrelated >new; mv new g; mv g ../shot", COLLEAGUE)
+    cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
+    expect_equal(cluster.run_json("conflicts"), [])
 
 
 def control_purge_keeps_the_conflict_of_a_file_that_was_saved_in_place_and_moved_out(cluster):
