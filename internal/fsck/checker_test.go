@@ -300,7 +300,9 @@ func TestBlockOnAbsentSubstitutesIsUnavailableUntilItsLossIsAccepted(t *testing.
 					pointers, _, err := f.tree.Ring.Read(t.Context(), []id.Identity{f.file})
 					require.NoError(t, err)
 					hash, path = id.Hash(pointers[0].Version), ""
-					require.NoError(t, f.Peers[0].Service.ClearCache(t.Context())) // The walk can read a root from the writer's cache.
+					// The walk can read a root from the writer's cache, which gets it with the holders' answers. Those may follow the commit.
+					time.Sleep(time.Second)
+					require.NoError(t, f.Peers[0].Service.ClearCache(t.Context()))
 				}
 				substitute := f.moveToAbsentSubstitute(hash)
 				_, problems := f.runCheck()
