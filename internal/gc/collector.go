@@ -121,6 +121,7 @@ func New(config Config) *Collector {
 func (c *Collector) Start() {
 	c.background.Go((&scheduler{Collector: c}).runCycles)
 	c.background.Go(c.eraser.runCatchUps)
+	c.background.Go(c.runEpochHolds)
 }
 
 // Close stops the scheduler, and abandons a cycle that it is coordinating.

@@ -51,6 +51,7 @@ type cycle struct {
 	// Only blocks stamped before epochLimit are swept.
 	epochLimit    uint32
 	peerAddresses []string
+	peerNames     map[string]bool // of the peers that have replied
 	copyCount     int64
 
 	mu sync.Mutex
@@ -146,6 +147,9 @@ func (c *cycle) markAndSweep(ctx context.Context) (err error) {
 	if c.epochLimit < minEpochLimit {
 		return errUploadNotConfirmed
 	}
+	if err := c.applyEpochHolds(ctx, minEpochLimit); err != nil {
+		return err
+	}
 	if err := c.markRetained(ctx); err != nil {
 		return errkind.Unavailable.Errorf("nothing was deleted, because the mark is incomplete: %w", err)
 	}
@@ -187,14 +191,14 @@ func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	if err != nil {
 		return fmt.Errorf("announce the cycle to the peers: %w", err)
 	}
-	c.epochLimit = maxEpochLimit
+	c.epochLimit, c.peerNames = maxEpochLimit, map[string]bool{}
 	hasReplied := map[overlay.ID]bool{}
 	for _, reply := range result.Replies {
 		var response gcpb.BeginResponse
 		if hasReplied[reply.Contact.ID] || response.UnmarshalVT(reply.Payload) != nil {
 			continue
 		}
-		hasReplied[reply.Contact.ID] = true
+		hasReplied[reply.Contact.ID], c.peerNames[reply.Contact.Name] = true, true
 		c.peerAddresses = append(c.peerAddresses, reply.Contact.Address)
 		c.copyCount += response.GetBlockCount()
 		if response.Subscription != nil {

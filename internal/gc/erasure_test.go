@@ -86,9 +86,11 @@ func (f *fixture) storePurgedBlocks() []id.Hash {
 	return putMarkedBlocks(f.t, upload, purgedMarker, 12)
 }
 
-func (f *fixture) eraseGarbage() {
+func (f *fixture) eraseGarbage() { require.NoError(f.t, f.tryErasure()) }
+
+func (f *fixture) tryErasure() error {
 	collector := f.collectors[0]
-	require.NoError(f.t, retention.RunWithHold(f.t.Context(), f.tree.Ring, func(ctx context.Context, hold *retention.Hold) error {
+	return retention.RunWithHold(f.t.Context(), f.tree.Ring, func(ctx context.Context, hold *retention.Hold) error {
 		if _, err := hold.Renew(ctx, collector.NewErasureDemand()); err != nil {
 			return err
 		}
@@ -98,7 +100,7 @@ func (f *fixture) eraseGarbage() {
 			require.Zero(f.t, erasure.Report.SkippedPeerCount)
 		}
 		return err
-	}))
+	})
 }
 
 func findMarkedFiles(fileSystem vfs.FS, path string) (paths []string) {

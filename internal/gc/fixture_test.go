@@ -62,6 +62,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{t: t}
 		configure := func(_ int, config *replicationtest.PeerConfig) {
 			config.Replication.BucketBits += f.extraBucketBits
+			config.Replication.TemporaryDirectory = "/dev/null/full" // no space for local copies
 			config.Cache.FS, config.Replication.Transport = config.Store.FS, delayingTransport{config.Replication.Transport, &f.delay}
 		}
 		f.Cluster = namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention, Configure: configure})

@@ -7,6 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/clusterstatus"
+	"github.com/pumalo/pumalo/internal/replication/upload"
 	"github.com/pumalo/pumalo/internal/storage"
 )
 
@@ -49,6 +50,9 @@ func (s *Service) NewUpload(epoch id.Epoch) storage.Upload {
 func (s *Service) GetOldestUploadEpoch() (oldest id.Epoch, hasUpload bool) {
 	return s.uploader.GetOldestUploadEpoch()
 }
+
+// GetEpochHolds returns the uploads that have no local copies.
+func (s *Service) GetEpochHolds() *upload.EpochHolds { return &s.uploader.EpochHolds }
 
 // FindHolders calls [replicas.Service.FindHolders].
 func (s *Service) FindHolders(ctx context.Context, hashes []id.Hash) ([][]overlay.Contact, error) {

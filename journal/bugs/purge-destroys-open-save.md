@@ -10,4 +10,4 @@ The collection of a purge sweeps young blocks too, and protects only the uploads
 An upload now keeps its blocks until it is closed: up to 32 MiB for each peer in memory, and the rest in a file without a name in the data directory. It stores them again
 from there. Sweeping only the purged young blocks was rejected: an absent peer would need the list of every purge when it returns.
 
-Cost: a large save is also written to the local page cache and disk, which was not timed. With less than a tenth of that disk free it keeps no copy, and the old failure can occur.
+Cost: a large save is also written to the local page cache and disk, which was not timed. With less than a tenth of that disk free it keeps no copy, and [the erasure waits](purge-beside-a-nearly-full-disk.md).

@@ -31,34 +31,36 @@ type localCopies struct {
 
 type fileRange struct{ offset, length int64 }
 
-// addBlock keeps no copy if neither memory nor disk has space.
-func (c *localCopies) addBlock(uploader *Uploader, hash id.Hash, data []byte) {
+// addBlock reports false if the block needs a copy, and neither memory nor disk has space.
+func (c *localCopies) addBlock(uploader *Uploader, hash id.Hash, data []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, isInFile := c.inFile[hash]; c.isClosed || isInFile || c.inMemory[hash] != nil {
-		return
+		return true
 	}
 	if cost := getBudgetCost(data); uploader.localCopyBudget.TryAcquire(cost) {
 		if c.inMemory == nil {
 			c.inMemory = map[id.Hash][]byte{}
 		}
 		c.inMemory[hash], c.memoryBytes = data, c.memoryBytes+cost
-		return
+		return true
 	}
 	var disk unix.Statfs_t
 	if unix.Statfs(uploader.TemporaryDirectory, &disk) != nil || disk.Bavail < disk.Blocks/minFreeDiskShare {
-		return
+		return false
 	}
 	if c.file == nil {
 		file, err := os.OpenFile(uploader.TemporaryDirectory, unix.O_TMPFILE|os.O_RDWR, 0o600)
 		if err != nil {
-			return
+			return false
 		}
 		c.file, c.inFile = file, map[id.Hash]fileRange{}
 	}
-	if _, err := c.file.WriteAt(data, c.fileBytes); err == nil {
-		c.inFile[hash], c.fileBytes = fileRange{c.fileBytes, int64(len(data))}, c.fileBytes+int64(len(data))
+	if _, err := c.file.WriteAt(data, c.fileBytes); err != nil {
+		return false
 	}
+	c.inFile[hash], c.fileBytes = fileRange{c.fileBytes, int64(len(data))}, c.fileBytes+int64(len(data))
+	return true
 }
 
 // getBlock returns nil unless there is an intact copy.

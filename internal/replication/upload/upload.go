@@ -68,7 +68,9 @@ func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 		return id.Hash{}, errkind.TooLarge.Errorf("block has %d bytes, and the limit is %d", len(data), blockstore.MaxBlockSize)
 	}
 	hash := id.HashBlock(data)
-	u.localCopies.addBlock(u.uploader, hash, data)
+	if !u.localCopies.addBlock(u.uploader, hash, data) && u.uploader.TemporaryDirectory != "" {
+		u.holdEpoch(ctx)
+	}
 	return hash, u.sendBlock(ctx, hash, data, false)
 }
 
@@ -241,4 +243,5 @@ func (u *Upload) Close() {
 		u.firstFailure = errUploadClosed
 	}
 	u.uploader.openUploads.Delete(u)
+	u.uploader.EpochHolds.release(u)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/blockcache"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/replication/alwayson"
@@ -46,6 +47,8 @@ type Config struct {
 // Uploader has the state that a peer's uploads share. It is safe for concurrent use.
 type Uploader struct {
 	Config
+	EpochHolds EpochHolds
+
 	uploadBudget    *semaphore.Weighted // bytes of blocks that are not yet durable
 	uploadingBytes  atomic.Int64        // the part of uploadBudget that is in use
 	localCopyBudget *semaphore.Weighted // bytes of localCopies in memory
@@ -62,6 +65,7 @@ type Uploader struct {
 func New(config Config) *Uploader {
 	return &Uploader{
 		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}, heldLanes: map[*Upload][]laneKey{}},
+		EpochHolds:      EpochHolds{Changed: goroutine.NewSignal(), holds: map[*Upload]*epochHold{}},
 		localCopyBudget: semaphore.NewWeighted(maxLocalCopyMemory),
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
@@ -95,6 +99,7 @@ func (uploader *Uploader) ReconfirmUploads(ctx context.Context, epoch id.Epoch) 
 			confirmations.Go(func() {
 				if upload.Reconfirm(ctx, epoch) != nil && upload.Wait(ctx) != nil && ctx.Err() == nil {
 					uploader.openUploads.Delete(upload) // It has failed for good, so no commit relies on its stamps.
+					uploader.EpochHolds.release(upload)
 				}
 			})
 		}

@@ -1,6 +1,8 @@
 """Permissions, checkouts, quotas and purge, exercised as ordinary users."""
 import json
 import os
+import random
+import signal
 import subprocess
 import time
 
@@ -29,30 +31,60 @@ def list_conflict_paths(cluster):
 
 # A purge of an unrelated file while the writer's peer is paused.
 
-def check_open_file_survives(cluster, paused_names, *command):
-    cluster.run_script("printf junk > junk; printf old > render.exr")
-    writer = cluster.start_process(cluster.c / "render.exr")
-    writer.require("import random; generator = random.Random(1); descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC)")
-    writer.require("for _ in range(100): os.write(descriptor, generator.randbytes(1 << 20))")
-    time.sleep(2)
-    with cluster.pause_nodes(*paused_names):
-        cluster.run_json(*command)
-    time.sleep(1)
-    outcome = writer.call("os.close(descriptor)")
-    expect(outcome == "ok", f"close of an unrelated file gave {outcome}; conflicts lists {list_conflict_paths(cluster)}")
-    expect_equal(len((cluster.b / "render.exr").read_bytes()), 100 << 20)
+def limit_free_disk(cluster, peer, free_mebibytes):
+    """Gives peer a disk of 1 GiB, so that the host's free space does not matter."""
+    cluster.signal_nodes(signal.SIGTERM, peer)
+    data = cluster.directory / peer / "data"
+    run_shell(f"""cp -a {data} {data}.copy; mount -t tmpfs -o size=1G,mode=0700 tmpfs {data}; cp -a {data}.copy/. {data}
+        fallocate -l $(( $(df -k --output=avail {data} | tail -1) - {free_mebibytes << 10} ))K {data}/filler""").check_returncode()
+    cluster.manage("start", peer)
+    return data
+
+
+def check_open_file_survives(cluster, paused_names, run_while_open, free_mebibytes=900):
+    data = limit_free_disk(cluster, "peer3", free_mebibytes)
+    try:
+        cluster.run_script("printf junk > junk; printf old > render.exr")
+        writer = cluster.start_process(cluster.c / "render.exr")
+        writer.require("import random; generator = random.Random(1); descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC)")
+        writer.require("for _ in range(100): os.write(descriptor, generator.randbytes(1 << 20))")
+        time.sleep(2)
+        with cluster.pause_nodes(*paused_names):
+            result = run_while_open(cluster)
+        time.sleep(1)
+        outcome = writer.call("os.close(descriptor)")
+        expect(outcome == "ok", f"close of an unrelated file gave {outcome}; conflicts lists {list_conflict_paths(cluster)}")
+        generator = random.Random(1)
+        expect((cluster.b / "render.exr").read_bytes() == b"".join(generator.randbytes(1 << 20) for _ in range(100)), "the content differs")
+        return result
+    finally:
+        run_shell(f"umount -l {data}")
+
+
+def purge_junk(cluster):
+    cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")
 
 
 def test_purge_keeps_the_open_file_of_a_paused_peer(cluster):
-    check_open_file_survives(cluster, ["peer3"], "purge", "/junk", "--yes", "--accept-data-loss")
+    check_open_file_survives(cluster, ["peer3"], purge_junk)
+
+
+def test_purge_keeps_the_open_file_of_a_paused_peer_with_a_full_disk(cluster):
+    def purge_and_collect(cluster):
+        result = cluster.run_command("purge", "/junk", "--yes", "--accept-data-loss")
+        cluster.run_json("gc")
+        return result
+    result = check_open_file_survives(cluster, ["peer3"], purge_and_collect, free_mebibytes=80)
+    expect(result.returncode == 6 and "peer3 is absent" in result.stderr, f"the purge exited {result.returncode}: {result.stderr}")
+    purge_junk(cluster)
 
 
 def control_gc_keeps_the_open_file_of_a_paused_peer(cluster):
-    check_open_file_survives(cluster, ["peer3"], "gc")
+    check_open_file_survives(cluster, ["peer3"], lambda cluster: cluster.run_json("gc"))
 
 
 def control_purge_keeps_the_open_file_of_a_running_peer(cluster):
-    check_open_file_survives(cluster, [], "purge", "/junk", "--yes", "--accept-data-loss")
+    check_open_file_survives(cluster, [], purge_junk, free_mebibytes=80)
 
 
 # A purge of a directory that was renamed away and later deleted.
