@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -117,6 +118,9 @@ type Operation struct {
 func (o *Operation) IsChange() bool {
 	return o.Kind == Swap || o.Kind == Rename || o.Kind == Write || o.Kind == Remove || o.Kind == Append
 }
+
+// UsesMount reports whether the operation was made by system calls on a mount.
+func (o *Operation) UsesMount() bool { return strings.HasPrefix(o.Method, "mount ") }
 
 func (o *Operation) String() string {
 	return fmt.Sprintf("%s #%d [%.6f, %.6f] %s (%s) %s expected=%d value=%d size=%d index=%d: %s %s", o.Client, o.ID, o.Call.Seconds(),

@@ -3,6 +3,7 @@ package model
 
 import (
 	"fmt"
+	"path"
 
 	"github.com/anishathalye/porcupine"
 
@@ -12,6 +13,8 @@ import (
 type state struct {
 	value history.Value
 	size  int64
+	// uncertainSave is the change that wrote value, if its outcome was unknown and value is unique.
+	uncertainSave *history.Operation
 }
 
 // searchState adds what lets the search skip needless uses of changes with an unknown outcome, whose subsets it would
@@ -71,10 +74,21 @@ func applyOperation(current state, operation *history.Operation) (isLegal bool, 
 		// Two empty files are different versions with one value.
 		return !holds || operation.Expected == history.Empty, current
 	}
-	if holds && operation.IsChange() {
-		return true, state{operation.Value, operation.Size}
+	if !operation.IsChange() || !holds && !mayReplaceOwnSave(operation, current.uncertainSave) {
+		return holds, current
 	}
-	return holds, current
+	next = state{value: operation.Value, size: operation.Size}
+	if operation.Outcome == history.Unknown && operation.Value > history.Empty {
+		next.uncertainSave = operation
+	}
+	return true, next
+}
+
+// mayReplaceOwnSave reports whether change may replace the value of uncertainSave, which committed after the read of
+// change.Expected. On a mount only someone else's save makes a base stale. For a scene, that includes a put of the same process.
+func mayReplaceOwnSave(change, uncertainSave *history.Operation) bool {
+	return uncertainSave != nil && uncertainSave.Client == change.Client && uncertainSave.Call < change.Call &&
+		change.UsesMount() && change.Expected != history.Absent && (uncertainSave.UsesMount() || path.Ext(change.Key) != ".blend")
 }
 
 // Convert returns the input of Register for the operations on one key. A change with an unknown outcome never returns,

@@ -26,7 +26,7 @@ func drawOperation(random *rand.Rand) *history.Operation {
 	kinds := []history.Kind{history.Read, history.Stat, history.Exists, history.Swap, history.Rename, history.Write, history.Remove}
 	operation := &history.Operation{
 		Kind: kinds[random.IntN(len(kinds))], Value: history.Value(random.IntN(valueCount)), Expected: history.Value(random.IntN(valueCount)),
-		Call: time.Duration(random.IntN(20)), Outcome: history.Succeeded,
+		Call: time.Duration(random.IntN(20)), Outcome: history.Succeeded, Method: []string{"mount call", "client call"}[random.IntN(2)],
 	}
 	if operation.Kind == history.Remove {
 		operation.Value = history.Absent

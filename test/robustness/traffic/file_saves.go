@@ -45,8 +45,8 @@ func (w *worker) stepFile(key string, mayReadMount bool, saveInMount func(key st
 	}
 }
 
-func (w *worker) putValue(key string, base history.Value, baseVersionID client.VersionID, value history.Value) *history.Operation {
-	return w.recordChange(history.Swap, "client put", key, base, value, func(operation *history.Operation) error {
+func (w *worker) putValue(key string, base history.Value, baseVersionID client.VersionID, value history.Value) {
+	w.recordChange(history.Swap, "client put", key, base, value, func(operation *history.Operation) error {
 		info, err := w.client.Put(w.ctx, "/"+key, bytes.NewReader(encodeContent(value)), client.PutOptions{Replaces: baseVersionID, Mode: getFileMode(key)})
 		if err == nil {
 			w.recordVersion(operation, info)

@@ -58,15 +58,11 @@ func (w *worker) stepSharedFile(key string) {
 		return
 	}
 	time.Sleep(rand.N(2 * w.Interval))
-	switch _, hasUncertainPut := w.uncertainPutKeys.Load(key); {
+	switch {
 	case drawPercent(16):
-		if w.putValue(key, base, versionID, drawValue(multiBlockSize)).Outcome == history.Unknown {
-			w.uncertainPutKeys.Store(key, true)
-		}
+		w.putValue(key, base, versionID, drawValue(multiBlockSize))
 	case drawPercent(15):
 		w.killWriter(key)
-	case hasUncertainPut && path.Ext(key) != ".blend":
-		// That put may commit after the read of base. The mount lets a user replace their own save, so this would be no swap.
 	default:
 		w.saveSharedFile(key, base, "shared")
 	}

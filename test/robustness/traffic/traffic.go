@@ -68,9 +68,6 @@ type worker struct {
 	openFiles    catalog[openFile]
 	pinnedMounts catalog[pinnedMount]
 	tasks        catalog[task]
-
-	// uncertainPutKeys has the shared files whose put by this client had an unknown outcome.
-	uncertainPutKeys sync.Map
 }
 
 // workload is a loop of steps on the keys in one directory.

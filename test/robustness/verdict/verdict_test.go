@@ -14,13 +14,18 @@ import (
 
 type operation = history.Operation
 
-const first, second, third history.Value = 11, 12, 13
+const first, second, third, fourth history.Value = 11, 12, 13, 14
+
+const sceneKey = "directory/0.blend"
 
 var (
 	create     = operation{Kind: history.Swap, Value: first, Size: 1}
 	replace    = operation{Kind: history.Swap, Expected: first, Value: second, Size: 2}
 	readFirst  = operation{Kind: history.Read, Value: first}
 	readSecond = operation{Kind: history.Read, Value: second}
+
+	lateSave  = operation{Kind: history.Swap, Method: "mount O_TRUNC", Expected: first, Value: second, Outcome: history.Unknown}
+	mountSave = operation{Kind: history.Swap, Method: "mount rename", Expected: first, Value: third}
 
 	appendFirst, appendSecond = operation{Kind: history.Append, Value: first}, operation{Kind: history.Append, Value: second}
 
@@ -51,6 +56,28 @@ func withCall(o operation, call time.Duration) operation {
 func withKey(o operation, key string) operation {
 	o.Key = key
 	return o
+}
+
+func withClient(o operation, client string) operation {
+	o.Client = client
+	return o
+}
+
+func withMethod(o operation, method string) operation {
+	o.Method = method
+	return o
+}
+
+func withSceneKey(sequence []operation) []operation {
+	for index := range sequence {
+		sequence[index].Key = sceneKey
+	}
+	return sequence
+}
+
+// newLateSaveSequence has uncertainSave commit between the read of the base of save, and save.
+func newLateSaveSequence(uncertainSave, save operation) []operation {
+	return []operation{create, uncertainSave, readFirst, withClient(readSecond, "colleague"), save}
 }
 
 // newTaskRead reads in a task that started at startMilliseconds. The operation at index i of a sequence starts at 2i ms, and takes 1 ms.
@@ -109,6 +136,14 @@ var violationCases = []struct {
 	{"read of an older version than before", "linearizable", []operation{create, withLateReturn(replace), readSecond, readSecond}, 3, readFirst},
 	{"lost update", "linearizable", []operation{create, replace, withOutcome(replace, history.Refused)}, 2, replace},
 	{"lost update by rename", "linearizable", []operation{create, {Kind: history.Remove}, {Kind: history.Rename, Expected: first, Value: third}}, 1, replace},
+	{"overwrite of another client's late save", "linearizable", newLateSaveSequence(lateSave, mountSave), 1, withClient(lateSave, "colleague")},
+	{"overwrite of an acknowledged save", "linearizable", newLateSaveSequence(lateSave, mountSave), 1, withLateReturn(withOutcome(lateSave, history.Succeeded))},
+	{"put over its client's late save", "linearizable", newLateSaveSequence(lateSave, mountSave), 4, withMethod(mountSave, "client put")},
+	{"exclusive create over its client's late save", "linearizable", newLateSaveSequence(lateSave, mountSave), 4, operation{Kind: history.Swap, Method: "mount O_EXCL", Value: history.Empty}},
+	{"overwrite of a colleague's save that follows a late save", "linearizable", []operation{create, lateSave, readFirst, readSecond, readSecond, mountSave},
+		4, operation{Kind: history.Swap, Client: "colleague", Expected: second, Value: fourth}},
+	{"overwrite of a late put of a scene", "linearizable", withSceneKey(newLateSaveSequence(lateSave, mountSave)), 1, withKey(withMethod(lateSave, "client put"), sceneKey)},
+	{"overwrite of another client's late put", "linearizable", newLateSaveSequence(withMethod(lateSave, "client put"), mountSave), 1, withClient(withMethod(lateSave, "client put"), "colleague")},
 	{"refusal without a conflict", "linearizable", []operation{create, replace}, 1, withOutcome(replace, history.Refused)},
 	{"second exclusive create", "linearizable", []operation{create, withOutcome(create, history.Refused)}, 1, create},
 	{"failed save that took effect", "linearizable", []operation{create, withOutcome(replace, history.Unknown), readFirst, readSecond}, 1, withOutcome(replace, history.Failed)},
