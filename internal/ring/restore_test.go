@@ -143,6 +143,44 @@ func TestClientThatKnewTheOldRingDoesNotUseTheRestoredOne(t *testing.T) {
 	})
 }
 
+func TestClientFollowsMostNeighborsToARestoredRing(t *testing.T) {
+	for restoredCount, expectedVersion := range map[int]uint64{0: 2, 1: 2, 2: 2, 3: 1, 4: 1} {
+		t.Run(fmt.Sprint(restoredCount, " of 4"), func(t *testing.T) {
+			runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
+				f.incrementCounter()
+				backup, old := f.takeBackup(), f.Members[0]
+				f.incrementCounter()
+				old.Kill()
+				restored := f.AddMember()
+				require.NoError(f.t, f.restoreAlone(restored, backup))
+				restored.Start()
+				time.Sleep(time.Second)
+				old.Start()
+
+				newPeerClient := func(name string, member *ringtest.Member) *ringclient.Client {
+					endpoint := f.Network.NewEndpoint(name, rpc.RolePeer)
+					f.t.Cleanup(func() { _ = endpoint.Close() })
+					client := ringclient.New(ringclient.Config{Transport: endpoint, Addresses: []string{member.Name}})
+					f.t.Cleanup(client.Close)
+					client.ServeMembership()
+					return client
+				}
+				neighbors := []string{"peer1", "peer2", "peer3", "peer4"}
+				for index, name := range neighbors {
+					member := old
+					if index < restoredCount {
+						member = restored
+					}
+					require.NoError(f.t, newPeerClient(name, member).CheckMajority(f.newContext()))
+				}
+				f.client = newPeerClient("returning-peer", old)
+				f.client.PollNeighbors(f.t.Context(), neighbors)
+				require.Equal(f.t, newVersion(expectedVersion), f.readPointer(f.identity).Version)
+			})
+		})
+	}
+}
+
 func TestBackupOfADamagedStateFailsOrIsRestorable(t *testing.T) {
 	for _, pattern := range []string{".sst", "OPTIONS", "MANIFEST"} {
 		for percent := 1; percent < 100; percent += 14 {

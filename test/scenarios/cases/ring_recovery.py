@@ -6,12 +6,12 @@ import signal
 import subprocess
 import time
 
-from harness import expect, read_file, save_file, set_cluster_size
+from harness import expect, read_file, save_file, set_cluster_size, wait_until
 from operations import allocate_address, list_names, run_ring_command, stop_nodes
 
 
 @contextlib.contextmanager
-def run_ring_from_backup(cluster, backup_path):
+def run_ring_from_backup(cluster, backup_path, absent_peer=None):
     """Follows steps 1 to 4 of "Every ring machine is lost" in docs/administration.md. Yields the new member's process."""
     peers, address, config_path = list_names(cluster, "peer"), allocate_address(cluster, 77), cluster.directory / "new/node.toml"
     stop_nodes(cluster, *peers)
@@ -21,6 +21,7 @@ def run_ring_from_backup(cluster, backup_path):
     config_path.write_text(config_path.read_text() + f"runtime_directory = '{config_path.parent}/run'\n")
     process = subprocess.Popen([os.environ["PUMALO"], "ring", "run", "--config", config_path], stderr=subprocess.DEVNULL)
     try:
+        peers = [name for name in peers if name != absent_peer]
         for name in peers:
             path = cluster.directory / name / "node.toml"
             path.write_text(path.read_text().replace("ring_members = [", f"ring_members = [{{name = 'new', address = '{address}'}},"))
@@ -58,6 +59,18 @@ def test_restarted_peer_does_not_return_to_the_replaced_ring(cluster):
 
 def control_restarted_peer_without_the_replaced_ring(cluster):
     check_peer_restart_after_restore(cluster, False)
+
+
+def test_peer_that_missed_a_restore_follows_its_neighbors(cluster):
+    backup_path = cluster.directory / "backup"
+    save_file(cluster.a / "scene", "take 1")
+    run_ring_command(cluster, "backup", backup_path)
+    with run_ring_from_backup(cluster, backup_path, absent_peer="peer3"):
+        save_file(cluster.a / "scene", "take 2")
+        for name in ("peer2", "peer4", "peer5"):  # Each has then met the new ring.
+            cluster.run_json("stat", "/scene", peer=name)
+        cluster.manage("start", *list_names(cluster, "ring"), "peer3")
+        expect(wait_until(lambda: cluster.run_command("get", "/scene", "-", peer="peer3").stdout == "take 2", 90), "peer3 still uses the replaced ring")
 
 
 def restore_ring(cluster, backup_path):
