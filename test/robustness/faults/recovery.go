@@ -97,9 +97,11 @@ func (i *Injector) checkCopies(peer *localcluster.Node) error {
 		return err
 	}
 	defer connection.Close()
+	startTime := time.Now()
 	report, err := connection.Check(i.ctx, client.CheckOptions{ReadData: true})
 	if err == nil && report.ProblemCount > 0 {
-		return fmt.Errorf("fsck reports %d problems, such as %+v", report.ProblemCount, report.Problems[:min(len(report.Problems), 3)])
+		err = fmt.Errorf("fsck reports %d problems, such as %+v", report.ProblemCount, report.Problems[:min(len(report.Problems), 3)])
+		i.Logf("after %.1f s, %.300s", time.Since(startTime).Seconds(), err.Error())
 	}
 	return err
 }
