@@ -49,6 +49,19 @@ func TestCheckClassifiesObservations(t *testing.T) {
 	}
 }
 
+func TestCorrectAnswerIsStaleOnlyOnAClockThatExceedsTheSkew(t *testing.T) {
+	const maxClockSkew, saveEnd = 50 * time.Millisecond, time.Second
+	for readerOffset, staleCount := range map[time.Duration]int{0: 0, maxClockSkew: 0, 55 * time.Millisecond: 1, 69 * time.Millisecond: 1} {
+		var history History
+		var recorder Recorder
+		history.AddSaves("", Save{Start: int64(saveEnd - 20*time.Millisecond), End: int64(saveEnd)})
+		readTime := int64(saveEnd - 4*time.Millisecond + readerOffset) // The read precedes the acknowledgement, so generation 0 is right.
+		history.AddObservations(Observation{Start: readTime, End: readTime})
+		history.Check(&recorder, maxClockSkew)
+		require.Equal(t, staleCount, recorder.Failures[Stale], "reader %s ahead", readerOffset)
+	}
+}
+
 func TestRemoteOverlapIsWrongOnlyWithAtomicSaves(t *testing.T) {
 	var recorder Recorder
 	recorder.AddFailure(RemoteOverlap, "")
