@@ -194,7 +194,7 @@ func (r *run) newCommand(ctx context.Context, name string, peer *localcluster.No
 	arguments = append([]string{name, "--history", r.evidenceDirectory, "--peer", peer.Name, "--socket", peer.Socket, "--mount", peer.Mount}, arguments...)
 	command := exec.CommandContext(ctx, r.program, arguments...)
 	command.Stderr, command.WaitDelay = r.t.Output(), testcluster.Timeout
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGUSR1) }
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

@@ -25,7 +25,7 @@ func main() {
 	root := &cobra.Command{Use: "robustness", Short: "Record traffic on a Pumalo cluster, and check it against the guarantees", SilenceUsage: true}
 	root.AddCommand(
 		&cobra.Command{Use: "clock HOST:PORT", Short: "Serve the reference clock over UDP", Args: cobra.ExactArgs(1), RunE: serveClock},
-		newRecordingCommand("traffic", "Load one peer until SIGINT or SIGTERM", traffic.Run),
+		newRecordingCommand("traffic", "Load one peer until SIGUSR1", traffic.Run),
 		newRecordingCommand("audit", "Read everything that the traffic saved, after it has ended", traffic.Audit),
 		&cobra.Command{Use: "check HISTORY_DIRECTORY...", Short: "Judge the histories of all clients", Args: cobra.MinimumNArgs(1), RunE: checkHistory},
 	)
@@ -70,7 +70,8 @@ func newRecordingCommand(name, description string, run func(context.Context, tra
 		if config.Peer == "" {
 			return errors.New("--peer is empty, expected a name")
 		}
-		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+		// SIGINT and SIGTERM would interrupt a call that waits on the mount, whose error no fault explains.
+		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
 		defer stop()
 		clock := new(history.Clock)
 		if clockAddress != "" {
