@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // attemptUpdate reads the fixture's identity and a record, and after buildDuration replaces one of them.
@@ -82,6 +84,20 @@ func TestSlowWriterCommitsBesideFastOnes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWriterWithAttemptsOfSixSecondsCommitsBesideFastOnes(t *testing.T) {
+	t.Parallel()
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		cluster := ringtest.Start(t, ringtest.Options{})
+		f := &fixture{Cluster: cluster, t: t, client: cluster.NewClient(nil), identity: id.NewIdentity()}
+		defer f.startFastWriters(false, f.NewClient(nil))()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = f.updateWithRetries(ctx, f.client, false, 6*time.Second)
+	})
+	testenv.ExpectFailure(t, "long-publish-starves", time.Minute, func(context.Context) error { return err })
 }
 
 func TestAbandonedReservationEnds(t *testing.T) {

@@ -16,4 +16,4 @@ no outcome, and nodes of an earlier release ignore it.
 Forwarding to a batcher would have needed a protocol each for appends, locks, moves and publishes. Letting the leader infer starvation was rejected: it cannot tell a
 retry from a peer that has turned to the batcher, and would stall the directory for it.
 
-Cost: while a reservation lasts, the transactions that share a batch with a waiting one wait too. A publish whose attempt takes over 5 s can still lose.
+Cost: while a reservation lasts, the transactions that share a batch with a waiting one wait too. A publish whose attempt takes over 5 s [can still lose](long-publish-starves.md).
