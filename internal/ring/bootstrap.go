@@ -159,7 +159,7 @@ func bootstrapRing(config Config, directory *dataDirectory, produceState func(*d
 	if err := directory.receiveState(func() error { return produceState(directory) }); err != nil {
 		return err
 	}
-	opened, err := openStorage(config, directory, nil, nil)
+	opened, err := openStorage(config, directory, nil, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -202,6 +202,28 @@ func TestRandomFaultsKeepPointersLinearizable(t *testing.T) {
 	}
 }
 
+func TestMemberReopensItsStateOnAFullDisk(t *testing.T) {
+	var isFull atomic.Bool
+	fillDisk := func(_ *ringtest.Member, disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isWrite := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+			if isFull.Load() && isWrite && (strings.Contains(operation.Path, "MANIFEST") || strings.Contains(operation.Path, "/log/")) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}
+	runWithRing(t, ringtest.Options{MemberCount: 1, WrapFS: fillDisk}, func(f *fixture) {
+		f.incrementCounter()
+		isFull.Store(true)
+		time.Sleep(10 * time.Second) // An idle leader appends to its log, too.
+		require.Contains(f.t, f.waitForMemberState(f.Members[0], ringpb.StateStarting).Problem, "no space")
+		isFull.Store(false)
+		f.waitUntilHealthy(1)
+		f.incrementCounter()
+	})
+}
+
 func TestMemberOutlastsAFullDiskDuringAManifestWrite(t *testing.T) {
 	var isFull atomic.Bool
 	fillDisk := func(_ *ringtest.Member, disk vfs.FS) vfs.FS {

@@ -81,13 +81,13 @@ type raftStatus struct {
 	membershipChangeIndex  uint64            // of the last such entry that was appended
 }
 
-func openReplica(server *Server) (*replica, error) {
+func openReplica(server *Server, onOpenWait func(error)) (*replica, error) {
 	r := &replica{server: server, config: server.config, metrics: server.metrics, incarnation: witness.NewIncarnation()}
 	r.lifetime, r.stop = context.WithCancelCause(server.lifetime)
 	spool := server.spool.Swap(nil)
 	defer spool.close()
 	var err error
-	if r.storage, err = openStorage(r.config, server.directory, spool, r.stop); err != nil {
+	if r.storage, err = openStorage(r.config, server.directory, spool, r.stop, onOpenWait); err != nil {
 		r.stop(err)
 		return nil, err
 	}

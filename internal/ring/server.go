@@ -77,7 +77,7 @@ func Start(config Config) (*Server, error) {
 	s.witness, s.selector = witness.NewService(config.Name, config.Transport), witness.NewSelector(config.Transport)
 	seal.ServeRegisters(config.Name, config.Transport, config.FS, directory.getPath(registersDirectory))
 	s.registerHandlers()
-	first, err := s.openReplica()
+	first, err := s.openReplica(nil)
 	if err != nil && !errors.Is(err, errNoState) && !errors.Is(err, errSuperseded) {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -101,12 +101,15 @@ func (s *Server) setProblem(format string, arguments ...any) {
 	s.problem.Store(new(fmt.Sprintf(format, arguments...)))
 }
 
-func (s *Server) openReplica() (*replica, error) {
+func (s *Server) reportFullDisk(cause error) { s.setProblem("cannot use its disk: %v", cause) }
+
+// openReplica passes onOpenWait to state.Open.
+func (s *Server) openReplica(onOpenWait func(error)) (*replica, error) {
 	if s.directory.contains(supersededFileName) {
 		return nil, errSuperseded
 	}
 	s.setProblem("is loading its state")
-	opened, err := openReplica(s)
+	opened, err := openReplica(s, onOpenWait)
 	s.replica.Store(opened)
 	return opened, err
 }
@@ -136,7 +139,7 @@ func (s *Server) superviseReplicas(current *replica, err error) {
 		if s.lifetime.Err() != nil {
 			return
 		}
-		current, err = s.openReplica()
+		current, err = s.openReplica(s.reportFullDisk)
 	}
 }
 
@@ -154,7 +157,7 @@ func (s *Server) waitForReplica(current *replica) error {
 	s.replica.Store(nil)
 	cause := context.Cause(current.lifetime)
 	if errors.Is(cause, syscall.ENOSPC) {
-		s.setProblem("cannot use its disk: %v", cause) // The state may not close until there is space.
+		s.reportFullDisk(cause) // The state may not close until there is space.
 	}
 	if err := current.close(); err != nil {
 		s.config.Logger.Warn("ring member did not close cleanly", "error", err)

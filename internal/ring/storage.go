@@ -28,7 +28,7 @@ func newStateConfig(config Config, directory *dataDirectory, name string) state.
 
 // openStorage sets a damaged log or state aside. Without a log it continues with an empty one that is marked as
 // damaged; without a state it fails with errNoState. spool, which may be nil, continues a state that was just received.
-func openStorage(config Config, directory *dataDirectory, spool *logSpool, onFailure func(error)) (*storage, error) {
+func openStorage(config Config, directory *dataDirectory, spool *logSpool, onFailure, onOpenWait func(error)) (*storage, error) {
 	if err := directory.installReceivedState(); err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func openStorage(config Config, directory *dataDirectory, spool *logSpool, onFai
 	if err != nil {
 		return nil, err
 	}
-	store, err := openState(config, directory, log, spool, onFailure)
+	store, err := openState(config, directory, log, spool, onFailure, onOpenWait)
 	if isDamage(err) {
 		if err = quarantine(config, directory, stateDirectory, err); err == nil {
 			err = errNoState
@@ -69,9 +69,9 @@ func openLog(config Config, directory *dataDirectory) (*raftlog.Log, error) {
 	return log, err
 }
 
-func openState(config Config, directory *dataDirectory, log *raftlog.Log, spool *logSpool, onFailure func(error)) (*state.Store, error) {
+func openState(config Config, directory *dataDirectory, log *raftlog.Log, spool *logSpool, onFailure, onOpenWait func(error)) (*state.Store, error) {
 	stateConfig := newStateConfig(config, directory, stateDirectory)
-	stateConfig.OnFailure = onFailure
+	stateConfig.OnFailure, stateConfig.OnOpenWait = onFailure, onOpenWait
 	store, err := state.Open(stateConfig)
 	if err != nil {
 		return nil, err

@@ -14,23 +14,25 @@ import (
 const fullDiskRetryInterval = 500 * time.Millisecond
 
 // manifestFS repeats the writes of Pebble's manifest while the disk is full, because Pebble ends the process if one fails.
-// Store.Close waits for space meanwhile.
+// Store.Close waits for space meanwhile. Nothing is repeated unless a callback of Config can report the wait.
 type manifestFS struct {
 	vfs.FS
 	config Config
-	// isActive is set once the database is open, if Config.OnFailure can report the wait.
-	isActive atomic.Bool
+	isOpen atomic.Bool // of the database
 }
 
 func (m *manifestFS) Unwrap() vfs.FS { return m.FS }
 
 func (m *manifestFS) retryWhileFull(operation func() error) error {
 	for {
-		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) || !m.isActive.Load() {
+		err, reportWait := operation(), m.config.OnOpenWait
+		if m.isOpen.Load() {
+			reportWait = m.config.OnFailure
+		}
+		if !errors.Is(err, syscall.ENOSPC) || reportWait == nil {
 			return err
 		}
-		m.config.OnFailure(fmt.Errorf("write the manifest of the state: %w", err))
+		reportWait(fmt.Errorf("write the manifest of the state: %w", err))
 		time.Sleep(fullDiskRetryInterval)
 	}
 }

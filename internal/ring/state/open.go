@@ -141,7 +141,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the database in %s: %w", config.Directory, markDamage(err)), s.Close())
 	}
-	manifests.isActive.Store(config.OnFailure != nil)
+	manifests.isOpen.Store(true)
 	s.writtenIndex.Store(s.metadata.CommitIndex)
 	s.durableIndex.Store(s.metadata.LogIndex)
 	s.membership.Store(s.metadata.Membership)

@@ -28,6 +28,8 @@ type Config struct {
 
 	// OnFailure is told of a failed flush or compaction, and of damaged data (errkind.Corrupt). It must not block.
 	OnFailure func(error)
+	// OnOpenWait, if not nil, makes Open wait for space on a full disk, and is told of each failed attempt.
+	OnOpenWait func(error)
 }
 
 type sessionID = [ringpb.SessionSize]byte
