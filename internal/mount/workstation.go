@@ -79,6 +79,15 @@ func (workstation) ListMappers(inodeNumber uint64) []uint32 { return process.Lis
 
 func (workstation) HasOneThread(threadID uint32) bool { return process.HasOneThread(threadID) }
 
+func (workstation) MultiplexesThreads(processID uint32) bool {
+	return process.MultiplexesThreads(processID)
+}
+
+func (workstation) ReadThreadActivity(processID, excludedID uint32) (openfile.ThreadActivity, error) {
+	activity, err := process.ReadThreadActivity(processID, excludedID)
+	return openfile.ThreadActivity(activity), err
+}
+
 func (w workstation) UsesBindMount(threadID uint32, treePath string) bool {
 	paths := process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).Paths
 	return len(paths) == 1 && slices.ContainsFunc(process.ListMountPoints(threadID, w.fs.SocketPath, treePath), func(mountPoint string) bool {

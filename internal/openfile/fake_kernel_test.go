@@ -226,6 +226,12 @@ func (k *fakeKernel) HoldsDescriptor(processID uint32, inodeNumber uint64, match
 
 func (*fakeKernel) HasOneThread(uint32) bool { return true }
 
+func (*fakeKernel) MultiplexesThreads(uint32) bool { return false }
+
+func (*fakeKernel) ReadThreadActivity(uint32, uint32) (ThreadActivity, error) {
+	return ThreadActivity{}, nil
+}
+
 func (*fakeKernel) UsesBindMount(uint32, string) bool { return false }
 
 func (k *fakeKernel) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {

@@ -46,6 +46,8 @@ type heldLock struct {
 	isOfDescription bool
 	// writtenSinceClose are the Files that a holder has written since its last close of the description, under Table.mu.
 	writtenSinceClose []*File
+	// releaserID is the holder's thread that unlocked or closed last, under Table.mu.
+	releaserID uint32
 	// examined has the processes that adoptInheritedLocks has checked. It exists once isOfDescription is set.
 	examined map[*process]bool
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.

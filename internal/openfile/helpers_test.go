@@ -51,6 +51,12 @@ func (*passiveWorkstation) CanMapDirectHandles() bool        { return true }
 func (*passiveWorkstation) WasKilled(uint32) bool            { return false }
 func (*passiveWorkstation) HasOneThread(uint32) bool         { return true }
 
+func (*passiveWorkstation) MultiplexesThreads(uint32) bool { return false }
+
+func (*passiveWorkstation) ReadThreadActivity(uint32, uint32) (ThreadActivity, error) {
+	return ThreadActivity{}, nil
+}
+
 func (*passiveWorkstation) UsesBindMount(uint32, string) bool { return false }
 
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }

@@ -45,7 +45,7 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	request := &LockRequest{handle: h, locker: locker.process, lock: lock, isFirst: held == nil}
 	if held != nil && (lock.Type == filelock.Shared || lock.IsFlock) {
 		start, end := getRange(lock)
-		err := t.saveGuardedWrites(ctx, held, byteRange{start, end})
+		err := t.saveGuardedWrites(ctx, caller, held, byteRange{start, end})
 		f.group.editMu.Lock()
 		defer f.group.editMu.Unlock()
 		return request, cmp.Or(err, f.saveOwnWrites(ctx, caller.ProcessID, h.changes))

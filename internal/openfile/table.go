@@ -59,6 +59,10 @@ type System interface {
 	ListSharedMappings(processID uint32) (inodeNumbers []uint64, err error)
 	// HasOneThread reports whether the thread is the only one of its process, or is exiting. It does not block.
 	HasOneThread(threadID uint32) bool
+	// MultiplexesThreads reports whether the process moves its tasks between threads. It does not block.
+	MultiplexesThreads(processID uint32) bool
+	// ReadThreadActivity describes the threads of the process other than excludedID. It may block like ReadProcess.
+	ReadThreadActivity(processID, excludedID uint32) (ThreadActivity, error)
 	// IsMappedWritable reports whether any process has a writable shared mapping of inodeNumber. It may wait likewise.
 	IsMappedWritable(inodeNumber uint64) bool
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and

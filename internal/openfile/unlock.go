@@ -10,8 +10,8 @@ import (
 )
 
 // A lock ends, or becomes shared, only after the writes that it has guarded are saved. The next holder would otherwise read
-// what they replace. Those are the holder's appends and its writes to the locked file. Its other writes count only if it has
-// one thread or is exiting, because another thread may be halfway through an unrelated file.
+// what they replace. Those are the holder's appends and its writes to the locked file. Its other writes all count if it has
+// one thread or is exiting. Otherwise unlock_threads.go chooses them.
 
 // recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
 // publishes no writes of its holders' children, and a shared lock guards only its own file.
@@ -59,10 +59,10 @@ func visitGuardedFiles(files []*File, visit func(*File) error) (err error) {
 }
 
 // saveGuardedWrites precedes the release of the given bytes of held. It saves the files in the order of their last write.
-func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released byteRange) error {
+func (t *Table) saveGuardedWrites(ctx context.Context, caller Caller, held *heldLock, released byteRange) error {
 	t.writeBackMappings(held, held.locker.id)
 	t.mu.Lock()
-	held.writtenSinceClose = nil
+	held.writtenSinceClose, held.releaserID = nil, caller.ThreadID
 	t.mu.Unlock()
 	return t.saveGuardedFiles(ctx, held, released)
 }
@@ -71,7 +71,10 @@ func (t *Table) saveGuardedWrites(ctx context.Context, held *heldLock, released 
 // were written since, because they may be unfinished.
 func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released byteRange) error {
 	files, holderIDs := t.listGuardedFiles(held, released)
-	sequentialIDs := slices.DeleteFunc(slices.Clone(holderIDs), func(processID uint32) bool { return !t.System.HasOneThread(processID) })
+	t.mu.Lock()
+	releaserID := held.releaserID
+	t.mu.Unlock()
+	selection := t.selectGuardedWrites(ctx, held, files, holderIDs, releaserID, t.System.HasOneThread)
 	return visitGuardedFiles(files, func(f *File) error {
 		t.mu.Lock()
 		isWrittenLater := slices.Contains(held.writtenSinceClose, f)
@@ -79,8 +82,34 @@ func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released b
 		if isWrittenLater {
 			return f.saveAppendsUnderLock(ctx, held, holderIDs)
 		}
-		return f.saveWritesUnderLock(ctx, held, holderIDs, sequentialIDs)
+		return f.saveWritesUnderLock(ctx, held, holderIDs, selection)
 	})
+}
+
+// guardedWrites are those that the end of a lock publishes in other files than the locked one.
+type guardedWrites struct {
+	// sequentialIDs are the processes that have one thread, all of whose writes count.
+	sequentialIDs []uint32
+	finished      finishedChanges
+}
+
+// selectGuardedWrites may wait for the threads of the given processes. The caller holds no mutex.
+func (t *Table) selectGuardedWrites(ctx context.Context, held *heldLock, files []*File, processIDs []uint32, releaserID uint32, isSequential func(processID uint32) bool) guardedWrites {
+	selection := guardedWrites{finished: finishedChanges{}}
+	t.mu.Lock()
+	isDatabase := len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
+	t.mu.Unlock()
+	if isDatabase { // Its locks guard only its journal, which saveSQLiteCommit publishes.
+		return selection
+	}
+	for _, processID := range processIDs {
+		if isSequential(processID) {
+			selection.sequentialIDs = append(selection.sequentialIDs, processID)
+		} else {
+			t.addFinishedChanges(ctx, selection.finished, held, files, processID, releaserID)
+		}
+	}
+	return selection
 }
 
 // saveAppendsUnderLock commits the appends if one of the given processes has made any.
@@ -103,21 +132,19 @@ func containsAny(values, candidates []uint32) bool {
 	return slices.ContainsFunc(candidates, func(candidate uint32) bool { return slices.Contains(values, candidate) })
 }
 
-// saveWritesUnderLock publishes what the given processes have written to the File under the lock. sequentialIDs are those
-// of them that have one thread.
-func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs, sequentialIDs []uint32) error {
+// saveWritesUnderLock publishes what the given processes have written to the File under the lock.
+func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs []uint32, selection guardedWrites) error {
 	err := f.saveAppendsUnderLock(ctx, held, processIDs)
+	mapperIDs := processIDs
 	if f.GetIdentity() != held.identity {
-		f.table.mu.Lock()
-		isDatabase := len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
-		f.table.mu.Unlock()
-		if processIDs = sequentialIDs; isDatabase { // Its locks guard only its journal, which saveSQLiteCommit publishes.
-			return err
+		if processIDs = selection.sequentialIDs; !selection.finished.contains(f.findMappedChanges()) {
+			mapperIDs = processIDs
 		}
 	}
-	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(processIDs, opener.id) })
+	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(mapperIDs, opener.id) })
 	for _, changes := range slices.Clone(f.changeSets) {
-		if !changes.isAbandoned && slices.Contains(changes.guards, held) && (changes == mapped || containsAny(changes.writerIDs, processIDs)) {
+		isSelected := changes == mapped || containsAny(changes.writerIDs, processIDs) || selection.finished.contains(changes)
+		if isSelected && !changes.isAbandoned && slices.Contains(changes.guards, held) {
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
 	}
@@ -137,7 +164,7 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 		}
 		t.writeBackMappings(held, caller.ProcessID)
 		t.mu.Lock()
-		if held.writtenSinceClose = nil; !held.isOfDescription && !held.isEnded {
+		if held.writtenSinceClose, held.releaserID = nil, caller.ThreadID; !held.isOfDescription && !held.isEnded {
 			held.isOfDescription, held.examined, t.inheritedLocks = true, map[*process]bool{}, append(t.inheritedLocks, held)
 		}
 		t.mu.Unlock()
@@ -158,13 +185,9 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 		return nil
 	}
 	if !t.System.WasKilled(caller.ThreadID) {
-		var sequentialIDs []uint32
-		if t.System.HasOneThread(caller.ThreadID) {
-			sequentialIDs = []uint32{caller.ProcessID}
-		}
-		return visitGuardedFiles(files, func(f *File) error {
-			return f.saveWritesUnderLock(ctx, held, []uint32{caller.ProcessID}, sequentialIDs)
-		})
+		processIDs := []uint32{caller.ProcessID}
+		selection := t.selectGuardedWrites(ctx, held, files, processIDs, caller.ThreadID, func(uint32) bool { return t.System.HasOneThread(caller.ThreadID) })
+		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, processIDs, selection) })
 	}
 	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
 		for _, changes := range f.findWrittenChanges(caller.ProcessID) {
@@ -189,7 +212,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 		return nil
 	}
 	start, end := getRange(lock)
-	guardedErr := t.saveGuardedWrites(ctx, held, byteRange{start, end})
+	guardedErr := t.saveGuardedWrites(ctx, caller, held, byteRange{start, end})
 	f.group.editMu.Lock()
 	defer f.group.editMu.Unlock()
 	if held.isEnded {

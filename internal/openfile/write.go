@@ -45,7 +45,7 @@ func (h *Handle) beginWrite(caller Caller) *process {
 	h.file.group.editMu.Lock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.wasClosed = false
+	h.wasClosed, h.writerThreadID = false, caller.ThreadID
 	return writer
 }
 
@@ -176,10 +176,14 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	}
 	changes.hasOwnContent = change.affected != byteRange{0, endOfFile}
 	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && !changes.hasOwnContent)
+	if changes.editCount++; changes.editCount == 1 {
+		changes.initialGuards = guards
+	}
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil {
 		changes.recordWriter(change.writer)
+		changes.lastThreadID = h.writerThreadID
 	}
 	changes.isAbandoned = changes.isAbandoned && change.writer == nil && !change.isMapped
 	f.recordModification(h.credentials)

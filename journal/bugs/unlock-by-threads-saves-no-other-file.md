@@ -1,11 +1,19 @@
-# In a process with several threads, a lock ends before its writes to another file are saved
+# In a process with several threads, a lock ended before its writes to another file were saved
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/guarded_files/unlock_saves_a_guarded_file_of_a_process_with_an_idle_thread`
+- **Test:** `TestScenarios/guarded_files/unlock_saves_a_guarded_file_of_a_process_with_an_idle_thread`, `TestEndOfALock` in test/posix, `TestUnlockSavesOnlyTheFilesThatNoOtherTaskContinues` in internal/openfile
 
-The process locks `counter.lock`, writes `counter`, and unlocks without closing or syncing it. The next holder on another workstation reads the old value, and the later of the two saves gets `ESTALE`.
+The process locked `counter.lock`, wrote `counter`, and unlocked without closing or syncing it. The next holder on another workstation read the old value, and the later of the two saves got `ESTALE`.
 
-[Saving every file that was written under the lock](lock-ends-before-guarded-writes.md) was tried, and published torn versions: another thread was halfway through an unrelated file.
-Choosing by the writing thread was not built, because Go and thread pools run unrelated tasks on one thread, which would tear files again. Close or sync the file before the unlock.
+Such a process's other files were left out, because [saving all of them](lock-ends-before-guarded-writes.md) had published torn versions: another thread was halfway through an unrelated file.
+
+The releasing thread's writes are now saved, as those of a process with one thread are. Threads do not identify the tasks of a pool or of Go, which is recognized by its handler for `SIGURG`. There the release
+waits (internal/openfile/unlock_threads.go): an unrelated task goes on to write, sync or close its file, and the releasing task cannot. A file that stays unused for 1 s is saved. That time passes five times
+slower while a thread runs, and not at all while the process is stopped or a thread is blocked on that file; after 10 s of that the file is left out.
+
+What another thread began before the lock, or with `O_TRUNC`, is left out too. A worker that has finished such a file for the holder and one that pauses in an unrelated file send the same requests, and saving
+the second would replace a whole version by a part of one. Keeping the lock until that file is closed was rejected: a descriptor may stay open for hours.
+
+Cost: the first such release for each descriptor takes 1 to 5 s. An unrelated change in place is published unfinished if it begins under the lock and then pauses that long.

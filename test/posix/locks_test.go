@@ -175,13 +175,29 @@ for index, (take, end) in enumerate([
     subprocess.run(["flock", "--shared", B + "/lock", "true"], check=True)
     for name in files: assert_content(B + name, b"guarded")
     holder.kill()`,
-		"saves no writes of a child, or of a holder that is killed, shared or has several threads": `
+		"saves the files that a process with several threads has guarded": `
+WRITE, UNLOCK = "os.pwrite(d, b'new', 0)", "fcntl.flock(lock, fcntl.LOCK_UN)"
+for index, (flags, steps) in enumerate([
+    ("os.O_RDWR", f"{WRITE}; {UNLOCK}"),
+    ("TRUNCATE", f"{WRITE}; os.close(lock)"),
+    ("os.O_RDWR", f"mapping = mmap.mmap(d, 3); mapping[:] = b'new'; {UNLOCK}"),
+    ("os.O_RDWR", f"pool.submit(lambda: {WRITE}).result(); {UNLOCK}"),
+    ("os.O_RDWR", f"{WRITE}; pool.submit(os.close, lock).result()"),
+    ("TRUNCATE", f"signal.signal(signal.SIGURG, print); {WRITE}; {UNLOCK}"), # as in Go
+]):
+    save_file(A + f"/f{index}", b"old")
+    holder = Process().run("import concurrent.futures, mmap; pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result()")
+    holder.run(f"lock = os.open(A + '/lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX); d = os.open(A + '/f{index}', {flags}); {steps}")
+    subprocess.run(["flock", B + "/lock", "true"], check=True)
+    assert_content(B + f"/f{index}", b"new")
+    holder.kill()`,
+		"saves no writes of a child, no rewrite by another thread, and none of a holder that is killed or shared": `
 for mode, steps in [
     ("LOCK_EX", "child = Process().run(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
     ("LOCK_EX", "exec(WRITE)"),
     ("LOCK_EX", "fcntl.flock(lock, fcntl.LOCK_EX); fcntl.lockf(lock, fcntl.LOCK_UN); exec(WRITE); os.close(os.dup(lock))"),
-    ("LOCK_EX", "import threading; threading.Thread(target=signal.pause).start(); exec(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
-    ("LOCK_EX", "import threading; threading.Thread(target=signal.pause).start(); exec(WRITE); os.close(lock)"),
+    ("LOCK_EX", "import concurrent.futures as c; pool = c.ThreadPoolExecutor(); pool.submit(exec, WRITE, globals()).result(); fcntl.lockf(lock, fcntl.LOCK_UN)"),
+    ("LOCK_EX", "import concurrent.futures as c; pool = c.ThreadPoolExecutor(); pool.submit(exec, WRITE, globals()).result(); os.close(lock)"),
     ("LOCK_SH", "exec(WRITE); fcntl.lockf(lock, fcntl.LOCK_UN)"),
 ]:
     save_file(A + "/f", b"old")
