@@ -202,9 +202,12 @@ func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, proc
 	case isContinued, h.hasOtherOwner(changes, processID):
 		f.abandonKilledMappings()
 	case heldLock:
+		f.recordAbandonedGuards(changes)
 		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 	default:
-		changes.isAbandoned, changes.liveWriters = true, nil
+		if changes.isAbandoned, changes.liveWriters = true, nil; changes.handle.opener.id == processID {
+			f.recordAbandonedGuards(changes) // Otherwise the opener may continue them.
+		}
 		f.updateView(tree.Node{}, f.isDiverged())
 	}
 }

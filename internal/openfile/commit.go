@@ -256,10 +256,11 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, source ver
 	f.table.Kernel.InvalidateAttributes(f.ID) // The commit may have replaced the times.
 }
 
-// dropChanges forgets changes. The view keeps their bytes, unless they are a killed writer's and others may map the File.
+// dropChanges forgets changes. The view keeps their bytes, unless they are a killed writer's and others may map the File,
+// or read it under that writer's lock.
 func (f *File) dropChanges(changes *changeSet) {
 	f.removeChangeSet(changes)
-	if !changes.isAbandoned || f.isDiverged() || !changes.handle.hasOtherMapper() || f.restoreView() != nil {
+	if !changes.isAbandoned || f.isDiverged() || (!changes.handle.hasOtherMapper() && !f.hasAbandonedGuards()) || f.restoreView() != nil {
 		f.updateView(tree.Node{}, true)
 	}
 }

@@ -243,6 +243,7 @@ func (h *Handle) remove() {
 		f.cache = cacheOutdated
 	}
 	delete(t.polledFiles, f)
+	delete(t.abandonedGuards, f)
 	f.removeIfUnusedLocked()
 	t.mu.Unlock()
 	closed.unpin()

@@ -143,6 +143,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 // Finish moves the File to the current version. The lock counts as a read of that version.
 func (r *LockRequest) Finish(ctx context.Context) error {
 	f := r.handle.file
+	f.table.discardAbandonedWrites(ctx, f.GetIdentity())
 	err := r.refresh(ctx)
 	if r.mustDropPages {
 		f.table.Kernel.InvalidatePages(f.ID, 0)

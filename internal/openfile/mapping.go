@@ -178,6 +178,7 @@ func (f *File) abandonKilledMappings() {
 	if changes := f.findMappedChanges(); isOfKilled && changes != nil && len(changes.liveWriters) == 0 && !changes.isAbandoned &&
 		!changes.hasLiveConnection(changes.handle.opener.id) {
 		changes.isAbandoned = true
+		f.recordAbandonedGuards(changes)
 		f.updateView(tree.Node{}, f.isDiverged())
 	}
 }

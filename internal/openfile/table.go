@@ -139,6 +139,8 @@ type Table struct {
 	rangeCount atomic.Int64
 	// inheritedLocks are the locks of descriptions that a holder has closed, and that other processes may still have.
 	inheritedLocks []*heldLock
+	// abandonedGuards has, for each open File, the locks under which a killed process has left writes in its pages.
+	abandonedGuards map[*File][]*heldLock
 	// appendBytes is the size of all append buffers.
 	appendBytes int
 }
@@ -147,7 +149,7 @@ type Table struct {
 func New(config Config) (*Table, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	t := &Table{Config: config, tree: config.Namespace.Tree, groups: map[id.Identity]*fileGroup{}, retries: map[uint32]*openRetry{}}
-	t.deferredCreates = map[id.Identity]map[string]*deferredCreate{}
+	t.deferredCreates, t.abandonedGuards = map[id.Identity]map[string]*deferredCreate{}, map[*File][]*heldLock{}
 	t.unlisted.added = goroutine.NewSignal()
 	if err := t.loadSpool(); err != nil {
 		return nil, fmt.Errorf("load the unsaved files in %q: %w", t.SpoolDirectory, err)

@@ -5,7 +5,6 @@ var knownIssues = map[string]string{
 	"caveats/locks_on_a_directory_have_one_holder":                     "directory-locks-are-local",
 	"guarded_files/appends_after_a_first_truncation_are_committed":     "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":      "appends-after-a-truncation-wait",
-	"guarded_files/next_local_holder_reads_what_it_saves_onto":         "successor-reads-a-killed-holders-bytes",
 	"plain_use/parent_after_a_remote_move_and_its_own_rename":          "parent-is-old-after-own-rename",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open": "bind-mounted-file-is-outdated",
 }

@@ -139,21 +139,30 @@ def control_killed_rewrite_leaves_the_old_version(cluster):
     check_killed_compaction(cluster, False)
 
 
-def check_next_holder(cluster, mount):
+def check_next_holder(cluster, mount, lock_function="lockf", read_flags="os.O_RDWR"):
     for index in range(5):
         save_file(cluster.a / f"data{index}", "oldold")
         killed, successor = cluster.start_process(cluster.a / f"data{index}"), cluster.start_process(mount / f"data{index}")
-        for process in killed, successor:
-            process.require("descriptor = os.open(path, os.O_RDWR); lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)")
-        killed.require("fcntl.lockf(lock, fcntl.LOCK_EX); os.write(descriptor, b'new')")
+        for process, flags in (killed, "os.O_RDWR"), (successor, read_flags):
+            process.require(f"descriptor = os.open(path, {flags}); lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)")
+        killed.require(f"fcntl.{lock_function}(lock, fcntl.LOCK_EX); os.write(descriptor, b'new')")
         killed.popen.kill()
-        successor.require("fcntl.lockf(lock, fcntl.LOCK_EX); seen = os.pread(descriptor, 6, 0); os.pwrite(descriptor, b'Z', 5); os.close(descriptor)")
+        successor.require(f"fcntl.{lock_function}(lock, fcntl.LOCK_EX); seen = os.pread(descriptor, 6, 0)")
+        successor.require("descriptor = os.open(path, os.O_WRONLY); " * (read_flags == "os.O_RDONLY") + "os.pwrite(descriptor, b'Z', 5); os.close(descriptor)")
         saved = read_file(cluster.c / f"data{index}").encode()
         expect_equal(successor.call(f"assert seen[:5] == {saved[:5]}, (seen, {saved})"), "ok")
 
 
 def test_next_local_holder_reads_what_it_saves_onto(cluster):
     check_next_holder(cluster, cluster.a)
+
+
+def test_next_local_holder_of_an_flock_reads_what_it_saves_onto(cluster):
+    check_next_holder(cluster, cluster.a, "flock")
+
+
+def test_next_local_holder_with_a_read_only_descriptor_reads_what_it_saves_onto(cluster):
+    check_next_holder(cluster, cluster.a, read_flags="os.O_RDONLY")
 
 
 def control_next_remote_holder_reads_what_it_saves_onto(cluster):
