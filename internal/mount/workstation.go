@@ -59,6 +59,8 @@ func (workstation) WatchExit(processID uint32) openfile.ExitWatch {
 	return process.WatchExit(processID)
 }
 
+func (workstation) ListChildren(threadID uint32) []uint32 { return process.ListChildren(threadID) }
+
 func (workstation) IsFork(processID uint32) bool { return process.IsFork(processID) }
 
 func (workstation) ListSharedMappings(processID uint32) ([]uint64, error) {

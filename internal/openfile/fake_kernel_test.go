@@ -232,6 +232,8 @@ func (*fakeKernel) ReadThreadActivity(uint32, uint32) (ThreadActivity, error) {
 	return ThreadActivity{}, nil
 }
 
+func (*fakeKernel) ListChildren(uint32) []uint32 { return nil }
+
 func (*fakeKernel) UsesBindMount(uint32, string) bool { return false }
 
 func (k *fakeKernel) HoldsOrphanedDescriptor(processID uint32, inodeNumber uint64) bool {

@@ -57,6 +57,8 @@ func (*passiveWorkstation) ReadThreadActivity(uint32, uint32) (ThreadActivity, e
 	return ThreadActivity{}, nil
 }
 
+func (*passiveWorkstation) ListChildren(uint32) []uint32 { return nil }
+
 func (*passiveWorkstation) UsesBindMount(uint32, string) bool { return false }
 
 func (*passiveWorkstation) HoldsOrphanedDescriptor(uint32, uint64) bool { return false }

@@ -115,6 +115,20 @@ func (t *Table) findProcess(caller Caller, needsAncestors bool) *process {
 	return found
 }
 
+// linkChildren makes the caller the parent of its children, which its exit is about to orphan if this is its last close.
+// It reads nothing of the caller that can block.
+func (t *Table) linkChildren(caller Caller) {
+	for _, childID := range t.System.ListChildren(caller.ThreadID) {
+		child := t.loadProcess(childID)
+		t.mu.Lock()
+		parent := t.processes.byID[caller.ProcessID]
+		if parent != nil && !child.hasAncestors && child.parentID == parent.id && !parent.isOrDescendsFrom(child) {
+			child.parent, child.hasAncestors = parent, true
+		}
+		t.mu.Unlock()
+	}
+}
+
 func (t *Table) loadProcess(processID uint32) *process {
 	now := time.Now()
 	t.mu.Lock()

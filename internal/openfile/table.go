@@ -53,6 +53,8 @@ type System interface {
 	WasKilled(threadID uint32) bool
 	// WatchExit keeps the exit status of a process for after it is gone.
 	WatchExit(processID uint32) ExitWatch
+	// ListChildren returns the processes whose parent is the thread, if the kernel shows them. It does not block.
+	ListChildren(threadID uint32) (processIDs []uint32)
 	// IsFork reports whether the process still runs the program of its parent.
 	IsFork(processID uint32) bool
 	// ListSharedMappings returns the inode numbers of the files that the process maps shared. It may wait for their writes.

@@ -163,6 +163,7 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 			continue
 		}
 		t.writeBackMappings(held, caller.ProcessID)
+		t.linkChildren(caller)
 		t.mu.Lock()
 		if held.writtenSinceClose, held.releaserID = nil, caller.ThreadID; !held.isOfDescription && !held.isEnded {
 			held.isOfDescription, held.examined, t.inheritedLocks = true, map[*process]bool{}, append(t.inheritedLocks, held)

@@ -23,6 +23,17 @@ func MultiplexesThreads(processID uint32) bool {
 	return parseField(status, "SigCgt", 16)&(1<<(unix.SIGURG-1)) != 0
 }
 
+// ListChildren returns the processes whose parent is the thread. It needs CONFIG_PROC_CHILDREN, and does not block.
+func ListChildren(threadID uint32) (processIDs []uint32) {
+	text, _ := readFile(threadID, fmt.Sprintf("task/%d/children", threadID))
+	for field := range strings.FieldsSeq(text) {
+		if processID, err := strconv.ParseUint(field, 10, 32); err == nil {
+			processIDs = append(processIDs, uint32(processID))
+		}
+	}
+	return processIDs
+}
+
 // ThreadActivity is what the threads of a process are doing.
 type ThreadActivity struct {
 	// IsRunning reports a thread that is not asleep, and IsStopped a stop by a signal.

@@ -10,5 +10,4 @@ also published that process's unfinished files, and its expiry gave the process 
 
 `/proc` does not identify a description. A process now becomes a holder only while no other handle of the file on that peer has those flags.
 
-Cost: the [child of a killed holder](orphan-is-not-fenced.md) is not recognized while there is such a handle, as that of a local waiter. It is then unfenced, as in
-the last release, unless it made a change while there was none.
+That left the [child of a killed holder](orphan-is-not-fenced.md) unfenced beside such a handle, until its parent was recorded at the holder's close.

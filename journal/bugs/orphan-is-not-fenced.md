@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/caveats/expired_lock_fences_the_child_of_a_killed_parent`
+- **Test:** `TestScenarios/caveats/expired_lock_fences_the_child_of_a_killed_parent`, `TestScenarios/caveats/expired_lock_fences_the_child_of_a_killed_parent_beside_another_opener`
 
 `flock FILE COMMAND` was killed, the command kept the lock through its inherited descriptor, the lock expired, and the command still saved.
 
@@ -14,4 +14,7 @@ file, and so are its ancestors. The oldest that has one becomes a holder, unless
 [the descriptor may be of another open](earlier-opener-inherits-a-lock.md). The children of a shared `fcntl` holder inherit no lock, and stay unfenced, like
 appends to logs.
 
-Cost: a read of `/proc` for each writing process while such a lock exists.
+That missed the child beside any other opener of the lock file, such as a waiter. An exit closes its descriptors before it orphans its children, so each close by a holder now
+records them as its own (`linkChildren`). They are then fenced as descendants.
+
+Cost: a read of `/proc` for each writing process while such a lock exists, and for each child at such a close.

@@ -105,8 +105,10 @@ def control_rename_after_msync(cluster):
     rename_mapped_file(cluster, "mapping.flush()")
 
 
-def write_after_lock_expired(cluster, kills_parent):
+def write_after_lock_expired(cluster, kills_parent, has_other_opener=False):
     save_file(cluster.b / "data", "base")
+    if has_other_opener:
+        cluster.start_process(cluster.a / "lock").require("fd = os.open(path, os.O_RDONLY | os.O_CREAT)")
     script = f"touch {cluster.directory}/locked; read _; printf late | dd of={cluster.a}/data status=none"
     holder = subprocess.Popen(["flock", cluster.a / "lock", "sh", "-c", script], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     wait_until((cluster.directory / "locked").exists, 10)
@@ -121,6 +123,10 @@ def write_after_lock_expired(cluster, kills_parent):
 
 def test_expired_lock_fences_the_child_of_a_killed_parent(cluster):
     write_after_lock_expired(cluster, True)
+
+
+def test_expired_lock_fences_the_child_of_a_killed_parent_beside_another_opener(cluster):
+    write_after_lock_expired(cluster, True, True)
 
 
 def control_expired_lock_fences_a_child(cluster):
