@@ -177,7 +177,7 @@ The random test, with 125 tasks, on three seeds each:
 
 ## Permissions
 
-Entries have no timeout, so a busy view polls its pointers: directories each second, files every 30 s. It reads them at a
+Entries have no timeout, so a busy view polls its pointers: directories each second, files every 3 s or at 2,400 a second. It reads them at a
 commit index, because a linearizable read would take leases that every save must revoke. Only a changed path is evaluated.
 For a second after its start, a view's own permissions are today's, so a cold load needs no second read of each pointer.
 

@@ -11,11 +11,22 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// The intervals of CheckPermissions, for directories and for files.
 const (
+	// DirectoryCheckInterval is that of CheckPermissions for directories, and minFileCheckInterval for files.
 	DirectoryCheckInterval = pinnedDirectoryTimeout
-	FileCheckInterval      = pastEntryTimeout
+	minFileCheckInterval   = 3 * time.Second
+	// PermissionCheckTimeout limits one call of CheckPermissions.
+	PermissionCheckTimeout = pastEntryTimeout
+	// maxFileCheckRate is how many pointers a second the checks of one view's files may read from the ring.
+	maxFileCheckRate = 2400
 )
+
+// GetFileCheckInterval returns that of CheckPermissions for files.
+func (v *View) GetFileCheckInterval() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return max(minFileCheckInterval, time.Duration(len(v.identities))*time.Second/maxFileCheckRate)
+}
 
 // hasCurrentPermissions reports whether the view's own permissions of children, which are in directory, stand for
 // today's. They do if the kernel could have had these entries cached, since then no poll would have dropped them yet.
@@ -31,7 +42,7 @@ func (v *View) hasCurrentPermissions(directory *inode, children []tree.Child) bo
 	}
 	isPolled := directory.isPolled.Load() && !v.isOverflowed && (v.isForTasks || !v.pollingEnd.IsZero())
 	return isPolled && !slices.ContainsFunc(children, func(child tree.Child) bool {
-		return child.IsDirectory() || child.Exists() && age >= FileCheckInterval
+		return child.IsDirectory() || child.Exists() && age >= minFileCheckInterval
 	})
 }
 
@@ -52,7 +63,7 @@ func (v *View) pollDirectories() {
 			return
 		case <-time.After(DirectoryCheckInterval):
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), pastEntryTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), PermissionCheckTimeout)
 		_ = v.CheckPermissions(ctx, false, func() []string { return nil }) // The entries expire anyway.
 		cancel()
 		v.mu.Lock()

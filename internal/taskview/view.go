@@ -87,10 +87,10 @@ func (v *view) updatePin(pinIndex func(id.CommitIndex) func()) {
 // startPermissionCheck applies today's permissions to what the view has cached, in the background.
 func (p *pool) startPermissionCheck(v *view) {
 	start := time.Now()
-	includesFiles := start.Sub(v.fileCheckTime) >= mount.FileCheckInterval-2*mount.DirectoryCheckInterval
+	includesFiles := start.Sub(v.fileCheckTime) >= v.GetFileCheckInterval()
 	v.isChecking = true
 	go func() {
-		ctx, cancel := context.WithTimeout(p.lifetime, mount.FileCheckInterval)
+		ctx, cancel := context.WithTimeout(p.lifetime, mount.PermissionCheckTimeout)
 		defer cancel()
 		err := p.checkPermissions(ctx, v, includesFiles)
 		if err != nil && p.lifetime.Err() == nil {

@@ -7,4 +7,4 @@
 
 The kernel kept a file's entry for 30 s. It now keeps it for 1 s, like a directory's. Cost: a lookup, and a ring read, for each file that is used after a second.
 
-A running task still has up to 30 s, as the manual says. Its files never time out, so that tasks reuse the kernel's caches, and checking all of them each second would put every cached file of every workstation on the ring.
+A running task's files never time out, and [were fixed later](chmod-reaches-a-task-late.md).

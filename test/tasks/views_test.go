@@ -180,6 +180,16 @@ func TestFilePermissionsApplyToATaskThatSharesAView(t *testing.T) {
 	user.AssertFailure(`pumalo run --at job -- cat $A/scene`, 1, "Permission denied")
 }
 
+// The bound leaves room for a slow host, and is below the 28 s of a view that has cached the most files.
+func TestChmodOfAFileReachesARunningTask(t *testing.T) {
+	_, root := startCluster(t)
+	root.MustRun(`echo scene >$A/scene`)
+	task := startTask(t, root.WithUser(testshell.OrdinaryUID), ``)
+	task.assertOutput(`cat $A/scene`, "scene")
+	root.MustRun(`chmod 600 $B/scene`)
+	task.assertOutput(`for attempt in $(seq 100); do cat $A/scene >/dev/null 2>&1 || break; sleep 0.2; done; cat $A/scene 2>&1 | grep -o 'Permission denied'`, "Permission denied")
+}
+
 func TestOutageStopsNewTasksButNotRunningOnes(t *testing.T) {
 	testenv.RequireRoot(t)
 	cluster, sh := testshell.StartCluster(t, testcluster.Options{Peers: 3, Mounts: 1})
