@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -124,7 +125,23 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 	case !o.current.Exists() || o.isUnchecked:
 		return nil
 	}
-	return o.checkOpenerBase(ctx, o.getNameBase(), o.current)
+	if err = o.checkOpenerBase(ctx, o.getNameBase(), o.current); errkind.Of(err) == errkind.Stale {
+		o.file.group.editMu.Lock()
+		defer o.file.group.editMu.Unlock()
+		if o.joinsConnection(o.current) {
+			return nil
+		}
+	}
+	return err
+}
+
+// joinsConnection reports that the open adds a descriptor to a database connection that already shows node, as LMDB's second
+// one does. The connections share their pages and a lock, so another user's save has advanced its base. The caller holds editMu.
+func (o *opening) joinsConnection(node tree.Node) bool {
+	return !o.intent.Truncates && o.file.hasHandle(func(other *Handle) bool {
+		return other != o.Handle && other.opener == o.opener && other.isReadWrite() && other.readsFirst() && hasRecordLock(o.opener.locks) &&
+			other.base.ContentSequence >= node.Root.ContentSequence
+	})
 }
 
 // checkOpenerBase fails if a save through the handle would replace node although its opener knows something older.

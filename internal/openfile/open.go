@@ -270,7 +270,7 @@ func (o *opening) beginWriting(ctx context.Context) error {
 	}
 	state, _ := o.file.getView()
 	o.base, o.logOffset = namespace.GetBase(state.Node), state.Size
-	if o.current.Exists() && o.base != namespace.GetBase(o.current) && !o.isUnchecked {
+	if o.current.Exists() && o.base != namespace.GetBase(o.current) && !o.isUnchecked && !o.joinsConnection(state.Node) {
 		// The File is not at the version that was checked.
 		if err := o.checkOpenerBase(ctx, o.getNameBase(), state.Node); err != nil {
 			return err

@@ -224,6 +224,26 @@ def control_read_write_lmdb_process_sees_commits_after_a_writer_was_killed(clust
     check_lmdb_reader_follows_commits(cluster, False)
 
 
+def check_second_open_of_a_connection(cluster, user_id):
+    """Makes the calls of mdb_env_open, with a commit between its two opens of the data file."""
+    path = cluster.a / "database"
+    cluster.start_process(path).require("import lmdb; os.umask(0); lmdb.open(path, mode=0o777).close()")
+    writer, opener = cluster.start_process(path, user_id), cluster.start_process(path, 1001)
+    writer.require(OPEN_LMDB.format(options={}))
+    opener.require("lock = os.open(path + '/lock.mdb', os.O_RDWR); fcntl.lockf(lock, fcntl.LOCK_SH, 1)")
+    opener.require("data = os.open(path + '/data.mdb', os.O_RDWR); os.pread(data, 100, 0)")
+    writer.require("put_key(b'first')")
+    expect_equal(opener.call("os.open(path + '/data.mdb', os.O_WRONLY | os.O_DSYNC)"), "ok")
+
+
+def test_lmdb_opens_while_another_user_commits(cluster):
+    check_second_open_of_a_connection(cluster, 1002)
+
+
+def control_lmdb_opens_while_the_same_user_commits(cluster):
+    check_second_open_of_a_connection(cluster, 1001)
+
+
 def start_outdated_reader(cluster, read_code="content = open(path, 'rb').read()"):
     path = create_shared_file(cluster)
     reader = cluster.start_process(path, 1001)
