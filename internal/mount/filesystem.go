@@ -145,8 +145,3 @@ func (r *request) recordActivity(operation activity.Operation, byteCount int) {
 		recorder.Record(operation, r.fs.inodes.getPath(r.inode), int64(byteCount))
 	}
 }
-
-// Ioctl answers the terminal probes that interpreters make on every file.
-func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
-	return fuse.Status(syscall.ENOTTY)
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -31,8 +30,8 @@ type SaveRules struct {
 	// DescriptorOnlyPatterns name files whose saves are checked only against the version that the descriptor opened.
 	// They take precedence.
 	DescriptorOnlyPatterns []string `json:"descriptor_only_patterns"`
-	// LogPatterns name files whose sequential writes are appends, as if they were opened with O_APPEND. They
-	// also match a name without its job numbers. Scene patterns take precedence.
+	// LogPatterns name files whose sequential writes are appends, as if they were opened with O_APPEND. Scene
+	// patterns take precedence.
 	LogPatterns []string `json:"log_patterns"`
 }
 
@@ -40,8 +39,6 @@ type SaveRules struct {
 type saveRulesValue struct {
 	FormatVersion int `json:"format_version"`
 	SaveRules
-	// HasJobPatterns is missing from a record of 0.2.0, which stored that release's default log patterns.
-	HasJobPatterns bool `json:"has_job_patterns"`
 }
 
 // SaveRule is the rule for one file name.
@@ -62,40 +59,7 @@ var defaultSaveRules = SaveRules{
 	},
 	// git locks its index, and deliberately overwrites a version in which another git only refreshed file times.
 	DescriptorOnlyPatterns: []string{"index"},
-	LogPatterns:            append([]string{"*.err", "*.log", "*.stderr", "*.stdout"}, jobPatterns...),
-}
-
-// jobPatterns name the output of render managers and batch systems. They replace formerJobPattern.
-var jobPatterns = []string{
-	"*.out", "*.output", "*.error", "*.ou", "*.er", "*.rqlog", "stdout", "stderr", "*_stdout", "*_stderr", "*stdout.txt", "*stderr.txt",
-	"log", "log.txt", "*[._]log.txt",
-}
-
-const formerJobPattern = "slurm-*.out"
-
-// numberedLogSuffix is what PBS and Grid Engine end a job's output with. An extension such as .e01 or .e57 is no job number.
-var numberedLogSuffix = regexp.MustCompile(`\.p?([oe])(0|[1-9][0-9]*)$`)
-
-// removeJobNumbers returns a lower-case name without the numbers at its end: job.out.17 and job.o17.3 become job.out.
-func removeJobNumbers(name string) string {
-	for {
-		stem := strings.TrimRight(name, "0123456789")
-		if stem == name || len(stem) < 2 {
-			return name
-		}
-		if !strings.ContainsAny(stem[len(stem)-1:], ".-_") {
-			break
-		}
-		name = stem[:len(stem)-1]
-	}
-	match := numberedLogSuffix.FindStringSubmatch(name)
-	switch {
-	case match == nil || match[0] == ".e57":
-		return name
-	case match[1] == "o":
-		return strings.TrimSuffix(name, match[0]) + ".out"
-	}
-	return strings.TrimSuffix(name, match[0]) + ".err"
+	LogPatterns:            []string{"*.err", "*.log", "*.stderr", "*.stdout", "slurm-*.out"},
 }
 
 // Classify returns the rule for a file name.
@@ -106,9 +70,6 @@ func (r *SaveRules) Classify(name string) SaveRule {
 	case matchesAny(r.ScenePatterns, name):
 		return RuleScene
 	case matchesAny(r.LogPatterns, name):
-		return RuleLog
-	}
-	if stem := removeJobNumbers(name); stem != name && matchesAny(r.LogPatterns, stem) {
 		return RuleLog
 	}
 	return RuleDefault
@@ -168,10 +129,6 @@ func (n *Namespace) ReadSaveRules(ctx context.Context) (*SaveRules, error) {
 		if err := records[0].CheckFormatVersion(value.FormatVersion, saveRulesFormatVersion); err != nil {
 			return nil, err
 		}
-		if index := slices.Index(value.LogPatterns, formerJobPattern); index >= 0 && !value.HasJobPatterns {
-			added := slices.DeleteFunc(slices.Clone(jobPatterns), func(pattern string) bool { return slices.Contains(value.LogPatterns, pattern) })
-			value.LogPatterns = slices.Replace(value.LogPatterns, index, index+1, added...)
-		}
 		rules = &value.SaveRules
 	}
 	n.rules.loaded.Store(&loadedRules{rules: rules, time: start})
@@ -190,7 +147,7 @@ func (n *Namespace) SetSaveRules(ctx context.Context, rules SaveRules) error {
 		}
 	}
 	rules.LogPatterns = append([]string{}, rules.LogPatterns...) // An empty list is stored, so that it overrides the default.
-	value, err := json.Marshal(saveRulesValue{FormatVersion: saveRulesFormatVersion, SaveRules: rules, HasJobPatterns: true})
+	value, err := json.Marshal(saveRulesValue{FormatVersion: saveRulesFormatVersion, SaveRules: rules})
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,9 @@ func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset
 	}
 	h.logOffset, f.hasOutdatedSize = offset+length, f.hasOutdatedSize || offset != state.Size
 	if h.changes != nil || h.isDiscardingWrites() {
-		return state.Size, h.writeAt(ctx, writer, data, state.Size)
+		change := newWrite(ctx, writer, data, state.Size)
+		change.isAppend = true
+		return state.Size, h.modify(ctx, change)
 	}
 	return state.Size, h.append(ctx, writer, data)
 }
@@ -372,4 +374,28 @@ func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) e
 func (f *File) restartLog(ctx context.Context, handle *Handle) error {
 	handle.changes.ignoresBase = handle.rule == namespace.RuleLog && !handle.getOpenerBase().isKnown()
 	return f.saveChanges(ctx, handle.changes)
+}
+
+// StartJobOutput makes the handle, which is a standard stream of a starting task, a log's if it has the name of job output.
+// It publishes what has been written through it.
+func (h *Handle) StartJobOutput(ctx context.Context) error {
+	f, t := h.file, h.file.table
+	if !h.intent.Writes || (h.intent.Reads && !h.intent.Truncates) || h.rule != namespace.RuleDefault ||
+		!t.Namespace.GetCachedSaveRules().IsJobOutput(h.getName().Name) {
+		return nil
+	}
+	f.group.editMu.Lock()
+	defer f.group.editMu.Unlock()
+	if h.isLog {
+		return nil
+	}
+	if h.changes != nil {
+		if err := f.saveChanges(ctx, h.changes); err != nil {
+			return err
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h.isLog, h.ownVersion, h.logOffset = true, tree.Node{}, f.state.Size
+	return nil
 }

@@ -55,7 +55,7 @@ type Handle struct {
 	file        *File
 	intent      Intent
 	rule        namespace.SaveRule
-	isLog       bool
+	isLog       bool // changes under both editMu and Table.mu
 	opener      *process
 	credentials *namespace.Credentials
 	getName     func() Name
@@ -104,7 +104,8 @@ type Handle struct {
 	openerExit      ExitWatch
 	// hasTruncatedToZero reports that the handle has begun a save of the whole file by ftruncate.
 	hasTruncatedToZero bool
-	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change.
+	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change
+	// or any handle has written at an offset of its choice.
 	logOffset int64
 	// hasAppended reports a write that has gone to the File's appendBuffer.
 	hasAppended bool

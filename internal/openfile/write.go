@@ -32,6 +32,7 @@ type edit struct {
 	// byteCount is how much data it writes.
 	byteCount int64
 	isMapped  bool
+	isAppend  bool
 	apply     func(*version.FileEditor) error
 	record    func(*changeSet)
 }
@@ -134,6 +135,7 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if change.writer != nil {
 		writer.process, h.logOffset = change.writer, -1
 	}
+	f.endSequentialWrites(change)
 	guards, sharedLocks := h.findGuards(writer.process, change.affected)
 	if err := h.checkWALConnections(guards); err != nil {
 		return err
@@ -188,6 +190,19 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	changes.isAbandoned = changes.isAbandoned && change.writer == nil && !change.isMapped
 	f.recordModification(h.credentials)
 	return nil
+}
+
+// endSequentialWrites precedes change. If that writes at an offset of its choice or extends the file, the file is no log,
+// and no handle's next write may be moved to its end. The caller holds editMu.
+func (f *File) endSequentialWrites(change edit) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if isShortening := change.affected.end == endOfFile && change.affected.start <= f.state.Size; isShortening || change.isAppend {
+		return
+	}
+	for _, handle := range f.handles {
+		handle.logOffset = -1
+	}
 }
 
 // checkQuota fails if a save of byteCount new bytes would, which keeps an endless write from filling the cluster.

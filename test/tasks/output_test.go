@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A name such as a.out has the log rule, and its writer may still seek.
+// A name such as a.err has the log rule, and its writer may still seek.
 func TestOneWriterOfALogNameGetsWhatALocalDiskGives(t *testing.T) {
 	cluster, sh := startCluster(t)
 	random := rand.New(rand.NewPCG(*seed, 0))
 	for round := range 24 {
-		name, flags := fmt.Sprintf("/%d.out", round%8), []int{os.O_WRONLY, os.O_RDWR}[round%2]|os.O_CREATE|os.O_TRUNC
+		name, flags := fmt.Sprintf("/%d.err", round%8), []int{os.O_WRONLY, os.O_RDWR}[round%2]|os.O_CREATE|os.O_TRUNC
 		mounted, mountedErr := os.OpenFile(cluster.Mounts[0]+name, flags, 0o644)
 		local, localErr := os.OpenFile(sh.Directory+name, flags, 0o644)
 		require.NoError(t, errors.Join(mountedErr, localErr))

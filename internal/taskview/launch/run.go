@@ -69,6 +69,7 @@ func Run(options Options) error {
 	if err := checkLive(table, layout); err != nil {
 		return err
 	}
+	mounttable.MarkTaskOutput()
 	p := plan{processState: callerState, arguments: options.Arguments, environment: os.Environ(),
 		timeout: uint64(options.Timeout), program: -1}
 	if layout.WorkingDirectory != "" && isCurrentInTask(table, layout, options.When) {

@@ -1,0 +1,135 @@
+"""Logs, and data files with the names of job output."""
+import time
+
+from harness import expect, expect_equal, read_file, run_shell, save_file
+
+
+def check_archive_of_a_log(cluster, delay_seconds):
+    (cluster.a / "job").mkdir()
+    logger = cluster.start_process(cluster.a / "job/run.log")
+    logger.require("log = open(path, 'a'); log.write('archiving\\n'); log.flush()")
+    time.sleep(delay_seconds)
+    result = run_shell(f"tar -cf '{cluster.directory}/job.tar' -C '{cluster.a}' job")
+    expect(result.returncode == 0, f"tar exited {result.returncode} although nothing wrote during it: {result.stderr}")
+
+
+def test_tar_archives_a_log_right_after_an_append(cluster):
+    check_archive_of_a_log(cluster, 0)
+
+
+def control_tar_archives_a_log_whose_appends_are_committed(cluster):
+    check_archive_of_a_log(cluster, 3)
+
+
+def check_tiles_keep_their_offsets(cluster, name):
+    workers = [cluster.start_process(cluster.a / name) for _ in range(3)]
+    for worker in workers:
+        worker.require("descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)")
+    for index in (2, 1, 0):
+        workers[index].require(f"os.pwrite(descriptor, b'{index}' * 4, {index * 4})")
+    for worker in workers:
+        worker.require("os.fsync(descriptor); os.close(descriptor)")
+    expect_equal((cluster.b / name).read_bytes(), b"000011112222")
+
+
+def test_parallel_writers_of_a_job_output_keep_their_offsets(cluster):
+    check_tiles_keep_their_offsets(cluster, "result.out")
+
+
+def control_parallel_writers_of_a_data_file_keep_their_offsets(cluster):
+    check_tiles_keep_their_offsets(cluster, "result.dat")
+
+
+def check_header_written_last(cluster, name):
+    writer = cluster.start_process(cluster.a / name)
+    writer.require("output = open(path, 'wb')")
+    writer.require("with open(path, 'r+b') as body: body.seek(4); body.write(b'body')")
+    writer.require("output.write(b'head'); output.close()")
+    expect_equal((cluster.b / name).read_bytes(), b"headbody")
+
+
+def test_header_of_a_job_output_is_written_at_its_start(cluster):
+    check_header_written_last(cluster, "result.out")
+
+
+def control_header_of_a_data_file_is_written_at_its_start(cluster):
+    check_header_written_last(cluster, "result.dat")
+
+
+def check_alternating_tiles(cluster, name):
+    first, second = (cluster.start_process(cluster.a / name) for _ in range(2))
+    for worker in (first, second):
+        worker.require("descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)")
+    first.require("os.pwrite(descriptor, b'00', 0)")
+    second.require("os.pwrite(descriptor, b'1111', 4)")
+    first.require("os.pwrite(descriptor, b'00', 2)")
+    for worker in (first, second):
+        worker.require("os.fsync(descriptor); os.close(descriptor)")
+    expect_equal((cluster.b / name).read_bytes(), b"00001111")
+
+
+def test_first_tile_of_a_job_output_continues_at_its_offset(cluster):
+    check_alternating_tiles(cluster, "result.out")
+
+
+def control_first_tile_of_a_data_file_continues_at_its_offset(cluster):
+    check_alternating_tiles(cluster, "result.dat")
+
+
+def check_overlapping_saves(cluster, name):
+    save_file(cluster.a / name, "old")
+    first, second = cluster.start_process(cluster.a / name), cluster.start_process(cluster.b / name)
+    for writer in (first, second):
+        writer.require("output = open(path, 'wb')")
+    first.call("output.write(b'first result'); output.close()")
+    second.call("output.write(b'second result'); output.close()")
+    content = read_file(cluster.c / name)
+    expect(content in ("first result", "second result"), f"expected the content of one save, got {content!r}")
+
+
+def test_overlapping_saves_of_a_job_output_are_not_mixed(cluster):
+    check_overlapping_saves(cluster, "result.out")
+
+
+def control_overlapping_saves_of_a_data_file_are_not_mixed(cluster):
+    check_overlapping_saves(cluster, "result.dat")
+
+
+def check_killed_save(cluster, name):
+    save_file(cluster.a / name, "old result")
+    writer = cluster.start_process(cluster.a / name)
+    writer.require("output = open(path, 'wb', buffering=0); output.write(b'ne')")
+    writer.popen.kill()
+    writer.popen.wait()
+    expect_equal(read_file(cluster.b / name), "old result")
+
+
+def test_killed_writer_leaves_the_old_job_output(cluster):
+    check_killed_save(cluster, "result.out")
+
+
+def control_killed_writer_leaves_the_old_data_file(cluster):
+    check_killed_save(cluster, "result.dat")
+
+
+def check_publish_of_a_log(cluster, delay_seconds):
+    (cluster.a / "job").mkdir()
+    logger = cluster.start_process(cluster.a / "job/run.log")
+    logger.require("log = open(path, 'a'); log.write('publishing\\n'); log.flush()")
+    time.sleep(delay_seconds)
+    result = cluster.run_script("$PUMALO publish job release", check=False)
+    expect(result.returncode == 0, f"publish exited {result.returncode} although nothing wrote during it: {result.stderr}")
+
+
+def test_publish_saves_a_log_right_after_an_append(cluster):
+    check_publish_of_a_log(cluster, 0)
+
+
+def control_publish_saves_a_log_whose_appends_are_committed(cluster):
+    check_publish_of_a_log(cluster, 3)
+
+
+def test_parallel_writers_of_a_log_name_keep_their_offsets(cluster):
+    check_tiles_keep_their_offsets(cluster, "tiles.err")
+    check_alternating_tiles(cluster, "alternating.err")
+    check_header_written_last(cluster, "header.err")
