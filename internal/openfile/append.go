@@ -167,6 +167,13 @@ func (h *Handle) truncateAtOpen(ctx context.Context) error {
 
 func (h *Handle) append(ctx context.Context, writer *process, data []byte) error {
 	f, t := h.file, h.file.table
+	for _, other := range t.listOpenFiles(f.GetIdentity()) { // Each has its own buffer, and the earlier appends come first.
+		if other != f {
+			if err := other.settleAppends(ctx); err != nil {
+				return err
+			}
+		}
+	}
 	if err := f.group.commitEmptyLocked(ctx); err != nil || h.failure != nil {
 		return cmp.Or(err, h.failure)
 	}
@@ -247,13 +254,19 @@ func (f *File) settleAppends(ctx context.Context) error {
 // still in the buffer. The caller calls unlock.
 func (f *File) lockForReading(ctx context.Context) (unlock func()) {
 	isExclusive, unlock := f.group.editMu.lockOrShare()
-	if !isExclusive || f.appends == nil || f.appends.isStalled {
-		return unlock
+	if isExclusive {
+		f.tryCommitAppends(ctx)
+	}
+	return unlock
+}
+
+func (f *File) tryCommitAppends(ctx context.Context) {
+	if f.appends == nil || f.appends.isStalled {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, slowCommitDelay)
 	defer cancel()
 	_ = f.saveAppends(ctx) // The handles that appended report a failure.
-	return unlock
 }
 
 // readAppends returns the part of a read that lies in the buffer of a File without an editor. If another workstation's

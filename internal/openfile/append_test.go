@@ -27,3 +27,32 @@ func TestRefusedRepetitionOfAnAppendHasAnUnknownOutcome(t *testing.T) {
 		require.Equal(t, "job.log", readCurrentContent(t, tables[1], "job.log"))
 	})
 }
+
+func TestAppendsThroughAnOlderFileAreVisibleAndKeepTheirOrder(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		ctx, table := t.Context(), tables[0]
+		createNode(t, table.Namespace, "file", newFile)
+		replaceContent := func(content string) {
+			writer := openFile(t, tables[1], rootCaller, "file", Intent{Writes: true})
+			require.NoError(t, writer.Write(ctx, rootCaller, []byte(content), 0, WriteAtOffset))
+			require.NoError(t, writer.Sync(ctx, rootCaller))
+		}
+		replaceContent("old,")
+		older := openFile(t, table, rootCaller, "file", Intent{Reads: true, Writes: true, Appends: true})
+		replaceContent("new,")
+		newer := openFile(t, table, rootCaller, "file", Intent{Reads: true, Writes: true, Appends: true})
+		require.NotSame(t, older.file, newer.file)
+
+		require.NoError(t, older.Write(ctx, rootCaller, []byte("first,"), 4, WriteAppending))
+		file, state, err := table.Lookup(ctx, 1, resolveNode(t, table, "file"))
+		require.NoError(t, err)
+		file.Forget(1)
+		require.EqualValues(t, len("new,first,"), state.Size)
+
+		require.NoError(t, older.Write(ctx, rootCaller, []byte("second,"), 10, WriteAppending))
+		require.NoError(t, newer.Write(ctx, rootCaller, []byte("third"), 10, WriteAppending))
+		require.NoError(t, newer.Sync(ctx, rootCaller))
+		require.NoError(t, older.Sync(ctx, rootCaller))
+		require.Equal(t, "new,first,second,third", readCurrentContent(t, table, "file"))
+	})
+}

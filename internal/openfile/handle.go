@@ -121,6 +121,8 @@ func (h *Handle) isReadable() bool { return h.intent.Reads }
 
 func (h *Handle) isReadWrite() bool { return h.intent.Reads && h.intent.Writes }
 
+func (h *Handle) mayAppend() bool { return h.intent.Appends || h.isLog }
+
 // isReplacing reports an open that began a save of the whole file.
 func (h *Handle) isReplacing() bool { return h.intent.Truncates && !h.isLog }
 

@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ const (
 // Lookup returns a File that shows node, which was current a moment ago, or something newer. It reuses a File unless an
 // older version is open in it. The caller owns one reference to the result.
 func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*File, State, error) {
+	node = t.commitHiddenAppends(ctx, node)
 	file, outdated := t.findFile(threadID, node, false)
 	if file == nil {
 		outdated.catchUp(ctx, node)
@@ -31,6 +33,35 @@ func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*F
 		return nil, State{}, err
 	}
 	return file, state, nil
+}
+
+// commitHiddenAppends commits the appends that wait in a File of an older version than node, which no lookup returns. It
+// returns the version that has them, or node if that commit is slow.
+func (t *Table) commitHiddenAppends(ctx context.Context, node tree.Node) tree.Node {
+	var hidden []*File
+	t.mu.Lock()
+	if group := t.groups[node.Identity]; group != nil && len(group.files) > 1 {
+		for _, file := range group.files {
+			if file.hasHandleLocked((*Handle).mayAppend) && file.state.HasUnsavedContent && !file.representsLocked(node) {
+				hidden = append(hidden, file)
+			}
+		}
+	}
+	t.mu.Unlock()
+	for _, file := range hidden {
+		commitCount := file.group.commitCount.Load()
+		isExclusive, unlock := file.group.editMu.lockOrShare()
+		if isExclusive && file.IsOpen() {
+			file.tryCommitAppends(ctx)
+		}
+		if unlock(); !isExclusive || file.group.commitCount.Load() == commitCount {
+			continue
+		}
+		if current, err := t.loadCurrent(ctx, node.Identity); err == nil && current.Exists() {
+			node = current
+		}
+	}
+	return node
 }
 
 // AddReservedFile is Lookup for a new File, which no other lookup returns.
@@ -91,7 +122,9 @@ func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, o
 }
 
 // selectFileLocked prefers an open File that represents node, because it may have unsaved writes or shared mappings.
+// Among several, as after a lock has moved an older one, it prefers one that has such writes.
 func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) {
+	var clean *File
 	for _, file := range slices.Backward(g.files) {
 		switch {
 		case file.isReserved:
@@ -100,11 +133,16 @@ func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) 
 			if (selected == nil || file.ID < selected.ID) && file.canShowLocked(node) {
 				selected = file
 			}
-		case file.representsLocked(node):
+		case file.representsLocked(node) && file.state.HasUnsavedContent:
 			return file, nil
+		case file.representsLocked(node):
+			clean = cmp.Or(clean, file)
 		case outdated == nil:
 			outdated = file
 		}
+	}
+	if clean != nil {
+		return clean, nil
 	}
 	if outdated != nil && g.commitCount.Load()%2 == 1 {
 		return nil, outdated // node may be the result of that commit.
@@ -168,7 +206,7 @@ func (f *File) catchUp(ctx context.Context, node tree.Node) {
 	f.group.waitForCommit()
 	f.table.mu.Lock()
 	isOutdated := f.openState != nil && !f.representsLocked(node)
-	isLog := f.isFollowedLocked() || f.hasHandleLocked(func(handle *Handle) bool { return handle.intent.Appends || handle.isLog })
+	isLog := f.isFollowedLocked() || f.hasHandleLocked((*Handle).mayAppend)
 	f.table.mu.Unlock()
 	if isOutdated && (!isLog || !f.tryExtend(ctx, node)) {
 		f.waitForReleases(lookupReleaseTimeout)

@@ -133,3 +133,45 @@ def test_parallel_writers_of_a_log_name_keep_their_offsets(cluster):
     check_tiles_keep_their_offsets(cluster, "tiles.err")
     check_alternating_tiles(cluster, "alternating.err")
     check_header_written_last(cluster, "header.err")
+
+
+def check_local_append_order(cluster, has_reader):
+    path = cluster.a / "events.txt"
+    save_file(path, "old")
+    logger = cluster.start_process(path)
+    logger.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    if has_reader:
+        cluster.start_process(path).require("reader = open(path); reader.read()")
+    cluster.run_script(": > events.txt")
+    logger.require("os.write(descriptor, b'first ')")
+    cluster.run_script("printf second >> events.txt")
+    logger.require("os.close(descriptor)")
+    expect_equal(read_file(path), "first second")
+
+
+def test_local_appends_keep_their_order_after_a_truncation_beside_a_reader(cluster):
+    check_local_append_order(cluster, True)
+
+
+def control_local_appends_keep_their_order_after_a_truncation(cluster):
+    check_local_append_order(cluster, False)
+
+
+def check_own_write_is_visible(cluster, has_later_opener):
+    path = cluster.a / "state"
+    save_file(path, "old")
+    writer = cluster.start_process(path)
+    writer.require("descriptor = os.open(path, os.O_RDWR)")
+    save_file(cluster.b / "state", "new")
+    if has_later_opener:
+        cluster.start_process(path).require("descriptor = os.open(path, os.O_RDWR)")
+    writer.require("fcntl.flock(descriptor, fcntl.LOCK_EX); os.pwrite(descriptor, b'newer', 0)")
+    expect_equal(writer.call("content = open(path).read(); assert content == 'newer', content"), "ok")
+
+
+def test_lock_holder_reads_its_own_write_beside_a_later_opener(cluster):
+    check_own_write_is_visible(cluster, True)
+
+
+def control_lock_holder_reads_its_own_write(cluster):
+    check_own_write_is_visible(cluster, False)
