@@ -202,7 +202,6 @@ func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, proc
 	case isContinued, h.hasOtherOwner(changes, processID):
 		f.abandonKilledMappings()
 	case heldLock:
-		f.recordAbandonedGuards(changes)
 		f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 	default:
 		if changes.isAbandoned, changes.liveWriters = true, nil; changes.handle.opener.id == processID {
