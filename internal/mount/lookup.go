@@ -112,11 +112,12 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 // mayUseCachedOwner reports whether the caller's system call may check the owner of child, which it has found under name,
 // without a refresh. The kernel repeats a call only once, and never for the name that it is to create.
 func (r *request) mayUseCachedOwner(name string, child tree.Node) bool {
-	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	systemCall := process.ReadSystemCall(r.caller.Pid)
+	call := process.ReadPathCall(r.caller.Pid, systemCall)
 	if call.IsCreation {
 		return path.Base(call.Paths[len(call.Paths)-1].Text) != name
 	}
-	return !call.IsStat || child.Root.Kind == version.KindSymlink
+	return (!call.IsStat && !process.IsReadingCall(systemCall)) || child.Root.Kind == version.KindSymlink
 }
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.

@@ -25,6 +25,8 @@ var entryOnlyCalls = []int{
 	unix.SYS_READLINKAT, unix.SYS_OPENAT2,
 }
 
+var extendedAttributeReads = []int{unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR}
+
 // openFlagArguments has the index of the flags of each call that opens a path.
 var openFlagArguments = map[int]int{unix.SYS_OPENAT: 2}
 
@@ -103,6 +105,14 @@ func HasLeftSystemCall(threadID uint32, systemCall string) bool {
 		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)
 	}
 	return text != systemCall && text != runningText
+}
+
+// IsReadingCall reports whether systemCall reads extended attributes by path, or is an open for reading whose flags need no owner.
+func IsReadingCall(systemCall string) bool {
+	number, arguments, err := parseSystemCall(systemCall)
+	index, isOpening := openFlagArguments[number]
+	return err == nil && (slices.Contains(extendedAttributeReads, number) ||
+		isOpening && arguments[index]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_NOATIME|unix.O_PATH) == 0)
 }
 
 // MayAnswerFromEntry reports whether the thread's system call may return a result for a directory without asking for

@@ -619,12 +619,16 @@ def control_former_parent_moves_into_a_locally_moved_directory(cluster):
 
 # Stat by path fails while another workstation changes the file's owner.
 
-def stat_during_changes(cluster, change):
+def stat_during_changes(cluster, change, reads=("os.stat(path)",) * 6):
     save_file(cluster.a / "scene", "content")
     loop = "import time; deadline = time.monotonic() + 30; count = 0\nwhile time.monotonic() < deadline: count += 1; "
-    calls = [(cluster.start_process(cluster.a / "scene"), change)] + [(cluster.start_process(cluster.b / "scene"), "os.stat(path)") for _ in range(6)]
+    calls = [(cluster.start_process(cluster.a / "scene"), change)] + [(cluster.start_process(cluster.b / "scene"), read) for read in reads]
     with ThreadPoolExecutor(len(calls)) as pool:
         expect_equal(set(pool.map(lambda call: call[0].call(loop + call[1]), calls)), {"ok"})
+
+
+def test_open_and_listxattr_succeed_during_remote_chowns(cluster):
+    stat_during_changes(cluster, "os.chown(path, count, -1)", ("os.close(os.open(path, os.O_RDONLY))", "os.listxattr(path)") * 4)
 
 
 def test_stat_succeeds_during_remote_chowns(cluster):
