@@ -19,5 +19,5 @@ The first attempt joined a longer call in pieces and ignored `RLIMIT_FSIZE`, so 
 requests of a cached append. Longer calls now pass through, a call that ends early is passed on by a timer, and those pages are dropped.
 
 Cost: an append of 256 bytes or more reads `/proc`; one of 1,000 bytes took 71 µs instead of 41, in one run on a busy machine. Reads through
-`"a+"` are not cached by the kernel, and before Linux 6.6 a shared mapping of such a descriptor fails with `ENODEV`. A call is still
-split beyond 128 MiB, the limit of unsaved memory, and where its length is hidden: io_uring, or a peer without the right to trace the caller.
+`"a+"` are not cached by the kernel, and before Linux 6.6 a shared mapping of such a descriptor fails with `ENODEV`. A call is [still
+split](huge-append-is-split.md) beyond 128 MiB, the limit of unsaved memory, and where its length is hidden: io_uring, or a peer without the right to trace the caller.

@@ -11,4 +11,4 @@
 
 **Fix.** The peer checks the opener as each page is written back, which the exit waits for. It also takes a pidfd at the first such page, which keeps the exit status.
 
-**Cost.** One read of `/proc` for each write-back after a `close`. Before Linux 6.15 a pidfd has no exit status, so the race remains if every page was written back before the kill.
+**Cost.** One read of `/proc` for each write-back after a `close`. Before Linux 6.15 a pidfd has no exit status, so [the race remains](killed-mapper-on-older-kernels.md) if every page was written back before the kill.

@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testenv"
+	"github.com/pumalo/pumalo/internal/testshell"
 )
 
 func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
@@ -31,20 +32,25 @@ func TestMountRecoversAfterItsPeerIsKilled(t *testing.T) {
 	assert.ErrorIs(t, file.Close(), unix.ENOTCONN)
 }
 
-func TestPeerThatIsKilledWhileALockDropsPagesRestarts(t *testing.T) {
+// startBlockedLock leaves a lock on peer1 waiting for a page whose holders are paused.
+func startBlockedLock(t *testing.T) (cluster *testcluster.Cluster, c testshell.Case, holders []string, calls *sync.WaitGroup) {
 	testenv.RequireRoot(t)
-	cluster, c := startCluster(t, testcluster.Options{Peers: 6})
+	cluster, c = startCluster(t, testcluster.Options{Peers: 6})
 	writeFile(t, c.B+"/f", generateContent(32*blockSize))
 	file := openFile(t, c.A+"/f", os.O_RDONLY)
 	writeFile(t, c.B+"/f", "newer")
 	statPath(t, c.A+"/f") // The lock then needs no other peer.
-	holders := []string{"peer2", "peer3", "peer4", "peer5", "peer6"}
+	holders, calls = []string{"peer2", "peer3", "peer4", "peer5", "peer6"}, new(sync.WaitGroup)
 	cluster.Pause(holders...)
-	var calls sync.WaitGroup
 	calls.Go(func() { _, _ = io.Copy(io.Discard, file) })
 	time.Sleep(time.Second)
 	calls.Go(func() { _ = unix.Flock(int(file.Fd()), unix.LOCK_SH) })
 	time.Sleep(2 * time.Second)
+	return cluster, c, holders, calls
+}
+
+func TestPeerThatIsKilledWhileALockDropsPagesRestarts(t *testing.T) {
+	cluster, c, holders, calls := startBlockedLock(t)
 	if !assert.NoError(t, cluster.Cluster.Kill(t.Context(), cluster.GetNode("peer1"))) {
 		_ = unix.Unmount(c.A, unix.MNT_FORCE) // ends the calls, and then fails with EBUSY
 	}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
 	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testenv"
@@ -42,6 +45,24 @@ assert os.getcwd() == A + "/new", os.getcwd()`,
 		cases[knownIssue] = func(t *testing.T, c testshell.Case) { expectScriptFailure(t, c, knownIssue, script) }
 	}
 	testshell.RunCases(t, cases)
+}
+
+// A supervisor that kills the whole control group also kills the child that would abort the connection.
+func TestPeerThatIsKilledWithItsChildrenExits(t *testing.T) {
+	cluster, c, holders, calls := startBlockedLock(t)
+	peer := cluster.GetNode("peer1")
+	processID, err := peer.FindPID()
+	require.NoError(t, err)
+	c.MustRun(fmt.Sprintf(`for child in $(cat /proc/%d/task/*/children); do kill -KILL $child || true; done`, processID))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	killErr := cluster.Cluster.Kill(ctx, peer)
+	_ = unix.Unmount(c.A, unix.MNT_FORCE) // ends the calls, and then fails with EBUSY
+	calls.Wait()
+	cluster.Resume(holders...)
+	cluster.Kill("peer1")
+	cluster.Restart("peer1")
+	testenv.ExpectFailure(t, "killed-peer-cannot-exit", testcluster.Timeout, func(context.Context) error { return killErr })
 }
 
 func TestFailedMkdirKeepsTheWorkingDirectory(t *testing.T) {

@@ -36,6 +36,21 @@ def test_synchronous_append_shortened_by_a_size_limit_is_saved(cluster):
     check_synchronous_append(cluster, 4 * MEBIBYTE, 3 * MEBIBYTE)
 
 
+def check_append_is_one_version(cluster, byte_count):
+    """Another workstation's append can commit between any two versions."""
+    writer = cluster.start_process(cluster.a / "cache")
+    writer.require(OPEN_TO_APPEND.format("") + f"; os.write(descriptor, b'x' * {byte_count}); os.close(descriptor)")
+    expect_equal(sorted({version["size"] for version in cluster.run_json("log", "/cache")} - {0}), [byte_count])
+
+
+def test_append_above_the_join_limit_is_one_version(cluster):
+    check_append_is_one_version(cluster, 130 * MEBIBYTE)
+
+
+def control_append_below_the_join_limit_is_one_version(cluster):
+    check_append_is_one_version(cluster, 120 * MEBIBYTE)
+
+
 def check_append_to_another_file(cluster, byte_count):
     first, second = cluster.start_process(cluster.a / "first"), cluster.start_process(cluster.a / "second")
     first.require(OPEN_TO_APPEND.format("") + f"; os.write(descriptor, b'x' * {byte_count})")

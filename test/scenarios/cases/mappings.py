@@ -1,8 +1,9 @@
 """Mapped writes beside other openers, and the death of one of several writers."""
+import subprocess
 import sys
 import time
 
-from harness import expect, expect_equal, read_file, run_shell, save_file
+from harness import expect, expect_equal, read_file, run_shell, save_file, wait_until
 
 MAP_FILE = "import mmap; descriptor = os.open(path, os.O_RDWR); mapping = mmap.mmap(descriptor, 0)"
 
@@ -166,6 +167,36 @@ def test_close_saves_the_mapped_writes_of_a_program_that_inherited_the_descripto
 
 def control_close_saves_the_mapped_writes_of_a_program_that_opened_the_file(cluster):
     check_close_of_a_spawned_mapper_saves(cluster, "os.open(sys.argv[2], os.O_RDWR)")
+
+
+def check_killed_mapper_after_write_back(cluster, has_exit_status):
+    """Without has_exit_status the peer gets no pidfd, which before Linux 6.15 tells it nothing. strace also delays the release."""
+    injection = [] if has_exit_status else ["-e", "inject=pidfd_open:error=ENOSYS"]
+    tracer = subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=pidfd_open", *injection, "-p", str(cluster.get_node("peer1")["pid"])],
+                              stderr=subprocess.PIPE, text=True)
+    try:
+        if "attached" not in (line := tracer.stderr.readline()):
+            raise RuntimeError(f"strace did not attach: {line}")
+        for index in range(5):
+            save_file(cluster.b / f"f{index}", "whole")
+            mapper = cluster.start_process(cluster.a / f"f{index}")
+            mapper.require("import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; descriptor = os.open(path, os.O_RDWR)")
+            mapper.require("address = libc.mmap(0, 5, 3, 1, descriptor, 0); os.close(descriptor); ctypes.memset(address, 65, 2)")
+            run_shell(f"cat {cluster.a}/f{index}")  # Its close makes the kernel write the page back.
+            kill_process(mapper)
+            wait_until(lambda: read_file(cluster.b / f"f{index}") != "whole" or len(cluster.run_json("conflicts", "/")) > index, 20)
+            expect_equal(read_file(cluster.b / f"f{index}"), "whole")
+    finally:
+        tracer.terminate()
+        tracer.communicate()
+
+
+def test_killed_mapper_publishes_nothing_without_an_exit_status(cluster):
+    check_killed_mapper_after_write_back(cluster, False)
+
+
+def control_killed_mapper_publishes_nothing_with_an_exit_status(cluster):
+    check_killed_mapper_after_write_back(cluster, True)
 
 
 OPEN_LMDB = """
