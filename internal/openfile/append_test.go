@@ -1,6 +1,7 @@
 package openfile
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,5 +55,28 @@ func TestAppendsThroughAnOlderFileAreVisibleAndKeepTheirOrder(t *testing.T) {
 		require.NoError(t, newer.Sync(ctx, rootCaller))
 		require.NoError(t, older.Sync(ctx, rootCaller))
 		require.Equal(t, "new,first,second,third", readCurrentContent(t, table, "file"))
+	})
+}
+
+func TestAppenderReadsTheSavedOrder(t *testing.T) {
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		ctx := t.Context()
+		createNode(t, tables[0].Namespace, "file", newFile)
+		local := openFile(t, tables[0], rootCaller, "file", Intent{Reads: true, Writes: true, Appends: true})
+		remote := openFile(t, tables[1], rootCaller, "file", Intent{Writes: true, Appends: true})
+		expected := ""
+		for index := range 20 {
+			require.NoError(t, local.Write(ctx, rootCaller, []byte("a"), 0, WriteAppending))
+			if index%3 == 0 {
+				require.NoError(t, remote.Write(ctx, rootCaller, []byte("b"), 0, WriteAppending))
+				require.NoError(t, remote.Sync(ctx, rootCaller))
+				expected += "b"
+			}
+			expected += "a"
+			parts, err := local.Read(ctx, make([]byte, 99), 0, 99)
+			require.NoError(t, err)
+			require.Equal(t, expected, string(slices.Concat(parts...)))
+		}
+		require.Equal(t, expected, readCurrentContent(t, tables[2], "file"))
 	})
 }

@@ -29,12 +29,17 @@ for _ in range(30):
     time.sleep(0.1)`,
 		"writer reads its own appends": `
 d = os.open(A + "/f", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+longest_duration = 0
 for index in range(20):
+    start = time.monotonic()
     os.write(d, b"a")
     if index % 3 == 0: os.system("printf b >>$B/f")
     assert os.pread(d, 99, 0).count(b"a") == index + 1
+    longest_duration = max(longest_duration, time.monotonic() - start)
 os.fsync(d)
-assert os.pread(d, 99, 0) == read_file(B + "/f") and len(read_file(B + "/f")) == 27`,
+assert sorted(read_file(B + "/f")) == sorted(b"a" * 20 + b"b" * 7) and read_file(A + "/f") == read_file(B + "/f")
+# After a second a read passes its commit, and the descriptor keeps that view. TestAppenderReadsTheSavedOrder has a fake clock.
+assert longest_duration >= 1 or os.pread(d, 99, 0) == read_file(B + "/f")`,
 		"logger of any name stays live after it changes the size": `
 for index, (change, expected) in enumerate([("os.ftruncate(d, 0)", b"new"), ("os.ftruncate(d, 1)", b"onew"), ("os.posix_fallocate(d, 0, 4)", b"old\0new")]):
     logger = Process().run(f"d = os.open(A + '/f{index}', os.O_WRONLY | os.O_CREAT | os.O_APPEND); os.write(d, b'old'); {change}; os.write(d, b'new')")
