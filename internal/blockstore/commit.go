@@ -158,7 +158,7 @@ func (s *Store) syncOpenCommit() {
 		subscriber.Notify()
 	}
 	if commit.err != nil {
-		segment.syncError, segment.hasStrayCopies = commit.err, true
+		segment.syncError, segment.hasFailedRecords, segment.hasStrayCopies = commit.err, true, true
 		s.maintenanceSignal.Notify()
 	}
 }

@@ -234,7 +234,14 @@ func TestFailedWritesAndSyncsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			run := newModelRun(t)
-			operate := func(t *rapid.T) { require.NoError(t, run.drawOperation(t)()) }
+			operate := func(t *rapid.T) {
+				// After several errors in a row the store refuses writes for a while, on purpose.
+				deadline := time.Now().Add(writeFailureBackoff + 2*probeInterval)
+				for synctest.Wait(); run.store.GetDiskFailure() != nil && time.Now().Before(deadline); synctest.Wait() {
+					time.Sleep(minProbeInterval)
+				}
+				require.NoError(t, run.drawOperation(t)())
+			}
 			t.Repeat(map[string]func(*rapid.T){
 				"": run.checkState, "operate1": operate, "operate2": operate,
 				"failDuringOperation": func(t *rapid.T) {

@@ -129,7 +129,7 @@ func (s *Store) writeIndexFiles() error {
 	s.mu.RLock()
 	var segments []*segment
 	for _, number := range slices.Sorted(maps.Keys(s.mu.segments)) {
-		if segment := s.mu.segments[number]; segment.needsIndexFile && segment != s.mu.active {
+		if segment := s.mu.segments[number]; segment.needsIndexFile && !segment.hasFailedRecords && segment != s.mu.active {
 			segments = append(segments, segment)
 		}
 	}

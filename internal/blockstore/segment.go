@@ -41,6 +41,9 @@ type segment struct {
 	needsIndexFile bool
 	// syncError is the first failed sync. The kernel reports a lost write once, so no later sync proves anything.
 	syncError error
+	// hasFailedRecords is set if a write or sync has failed. The file may then have deletions that records lacks, so it
+	// gets no index file before a restart has scanned it: that restart would restore blocks which a later scan deletes.
+	hasFailedRecords bool
 	// hasStrayCopies is set if the file may contain a block that neither the index nor a deletion record accounts for,
 	// after a failed sync or an interrupted compaction. Compaction takes such a segment first.
 	hasStrayCopies bool

@@ -46,6 +46,9 @@ func (s *Store) writeRecords(planned []plannedRecord) (*segment, error) {
 	}
 	if err := s.writeEncodedRecords(segment, planned); err != nil {
 		// Part of the records may be in the file, so nothing may be written over or after them.
+		s.mu.Lock()
+		segment.hasFailedRecords = true
+		s.mu.Unlock()
 		s.sealActiveSegment()
 		return nil, s.reportWriteError(fmt.Errorf("write segment %s: %w", segment.getName(), err))
 	}
