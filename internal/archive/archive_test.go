@@ -221,9 +221,14 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		hashes := f.archiveBlocks(1000, 1000)
 		workstations := slices.Clone(f.Peers[f.alwaysOnCount:])
-		var absentBytes, copiedBytes int64
-		for _, peer := range workstations {
-			absentBytes += peer.Store.GetUsage().LiveBytes
+		// Repair replaces the first two peers to leave and the last to return, and rebalancing refills those two. Any peers may
+		// be these, and placement is random, so the bound is the three largest shares.
+		var absentBytes, threePeersBytes, copiedBytes int64
+		slices.SortFunc(workstations, func(a, b *testPeer) int { return int(b.Store.GetUsage().LiveBytes - a.Store.GetUsage().LiveBytes) })
+		for index, peer := range workstations {
+			if absentBytes += peer.Store.GetUsage().LiveBytes; index < 3 {
+				threePeersBytes = absentBytes
+			}
 		}
 		// A store that shrinks offsets nothing.
 		storedBytes := map[*testPeer]int64{}
@@ -248,7 +253,7 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 			}
 			runFor(10 * testGracePeriod)
 			t.Logf("copied %.1f%% of the absent bytes", 100*float64(copiedBytes)/float64(absentBytes))
-			assert.Less(t, copiedBytes, max(absentBytes/10, 3*absentBytes/int64(len(workstations))), "a tenth, or the share of three peers")
+			assert.Less(t, copiedBytes, max(absentBytes/10, threePeersBytes), "a tenth, or the share of three peers")
 		}
 		f.waitForWholeCopies(hashes, time.Minute)
 	})

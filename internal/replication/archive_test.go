@@ -218,7 +218,9 @@ func TestVerificationWaitsForTheHandoverOfSubstitutes(t *testing.T) {
 func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *testing.T) {
 	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 		time.Sleep(5 * time.Minute)
-		for _, holder := range listHolders(c, uploadBlocks(t, c.Peers[0], 1, 100)[0]) {
+		hashes := uploadBlocks(t, c.Peers[0], 1, 100)
+		waitUntilSettled(t, c, 5*time.Minute, hashes) // A peer to which the bucket is moving would keep it reachable.
+		for _, holder := range listHolders(c, hashes[0]) {
 			holder.Kill()
 		}
 		lostCount := getStatus(t, c).UnreachableBucketCount
