@@ -24,9 +24,9 @@ editors of one store, so one limit covers them. Blocks on their way to holders h
 Only the last was built. A waiting writer holds no editor's lock, and a spill reserves no memory, so nothing but the network
 can delay progress. A spilled range is a [patch](small-writes.md), so spilling costs about the written bytes.
 
-A spill can fail for good, as on a full cluster, and its bytes cannot be dropped. Counting them against the limit would let
+A spill can fail for good, as on a full cluster. Counting them against the limit would let
 four such files block every write on the machine, and not counting them would leak. They count against a second limit of
-the same size. Above that, a write retries them once and then fails with their error.
+the same size. Above that, those that a full cluster refused are [dropped](bugs/refused-files-fail-other-writes.md). A write retries the others once, and then fails with their error.
 
 A flush loads the blocks that it merges or folds, so thousands of simultaneous closes would take the memory that the writes
 no longer do. At most 64 blocks are assembled at once.

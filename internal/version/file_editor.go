@@ -17,7 +17,8 @@ var errEditorClosed = errkind.Canceled.Errorf("the file editor is closed")
 //
 // After an error the editor stays usable, and repeating the call has its full effect. The failed call may have
 // changed bytes within its range, and no others. A block whose Put failed stays in the editor, so a Flush that
-// succeeds has stored every byte.
+// succeeds has stored every byte. The exception is errkind.NoSpace, after which an upload accepts nothing: if memory is
+// short, the editor drops its buffers, and every later call fails with that error.
 type FileEditor struct {
 	store   *Store
 	putter  Putter
@@ -26,7 +27,7 @@ type FileEditor struct {
 	// lock guards the rest against writeMemory's goroutines. Its holder also holds readLock, except while it waits for
 	// a Put, and ReadAt takes only that. They are channels so that a context can end the wait.
 	lock, readLock chan struct{}
-	isClosed       bool
+	closedErr      error // the result of every call, once the buffers are dropped
 	size           int64
 
 	// A byte is taken from the first of these that has it. Bytes at or past size are always zero.
@@ -66,10 +67,15 @@ func (e *FileEditor) resetTo(content Content) {
 func (e *FileEditor) Close() {
 	e.store.writeMemory.cancelSpill(e)
 	_ = e.runLocked(context.Background(), func() error {
-		e.resetTo(Content{Size: e.size})
-		e.isClosed = true
+		e.dropBuffers(errEditorClosed)
 		return nil
 	})
+}
+
+// dropBuffers makes all later calls fail with err. The caller holds both locks.
+func (e *FileEditor) dropBuffers(err error) {
+	e.resetTo(Content{Size: e.size})
+	e.closedErr = err
 }
 
 // Size returns the length of the edited file.
@@ -102,8 +108,8 @@ func (e *FileEditor) runLocked(ctx context.Context, run func() error) error {
 
 func (e *FileEditor) runReadLocked(ctx context.Context, run func() error) error {
 	return runWithLock(ctx, e.readLock, func() error {
-		if e.isClosed {
-			return errEditorClosed
+		if e.closedErr != nil {
+			return e.closedErr
 		}
 		return run()
 	})

@@ -22,7 +22,8 @@ const (
 // only the Putters can delay progress.
 //
 // The buffers of an editor whose spill failed count against a second limit of the same size, so that files that can no
-// longer be saved do not block the others. Above that one, writes fail.
+// longer be saved do not block the others. Above that one, buffers that a full cluster has refused are dropped, and for
+// other failures writes fail.
 type writeMemory struct {
 	limit int64
 
@@ -132,7 +133,13 @@ func (m *writeMemory) setUsageLocked(e *FileEditor, byteCount int64) {
 }
 
 func (m *writeMemory) spillEditor(ctx context.Context, e *FileEditor) {
-	err := e.runLocked(ctx, func() error { return e.storeBuffers(ctx) })
+	err := e.runLocked(ctx, func() error {
+		err := e.storeBuffers(ctx)
+		if errkind.Of(err) == errkind.NoSpace && !m.admitsFailedBytes(e.dirtyBytes+e.storedBytes) {
+			e.dropBuffers(err)
+		}
+		return err
+	})
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	account := &e.account
@@ -149,6 +156,13 @@ func (m *writeMemory) spillEditor(ctx context.Context, e *FileEditor) {
 	account.hasFailed, m.failed[weak.Make(e)], m.lastFailure = true, account.bytes, err
 	m.usedBytes, m.failedBytes = m.usedBytes-account.bytes, m.failedBytes+account.bytes
 	m.notifyLocked()
+}
+
+// admitsFailedBytes reports whether byteCount more bytes fit into the limit of failed editors.
+func (m *writeMemory) admitsFailedBytes(byteCount int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.failedBytes+byteCount <= m.limit
 }
 
 // retryFailedLocked makes the editors whose spill failed candidates again.

@@ -133,16 +133,43 @@ func TestWriterWaitsForStalledSpill(t *testing.T) {
 }
 
 func TestFailedSpillKeepsWritesAndIsBounded(t *testing.T) {
-	putter := &gatedPutter{err: errkind.NoSpace}
+	putter := &gatedPutter{err: errkind.Unavailable}
 	store, blocks, failing := newFullStore(t, putter)
 	editor := store.NewFileEditor(Content{}, blocks)
-	require.ErrorIs(t, editor.WriteAt(t.Context(), []byte{1}, 0), errkind.NoSpace)
+	require.ErrorIs(t, editor.WriteAt(t.Context(), []byte{1}, 0), errkind.Unavailable)
 
 	putter.err = nil
 	require.NoError(t, editor.WriteAt(t.Context(), []byte{1}, 0), "the spill is retried")
 	content, err := failing.Flush(t.Context())
 	require.NoError(t, err)
 	require.True(t, content.Equal(writeFile(t, store, blocks, Content{}, modelExtent{0, generateBytes(1, 100<<10)})))
+}
+
+func TestFilesThatAFullClusterRefusedFailNoOtherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, blocks := newTestStore()
+		store.writeMemory.limit = 64 << 10
+		var refused []*FileEditor
+		for seed := range byte(50) {
+			editor := store.NewFileEditor(Content{}, &gatedPutter{err: errkind.NoSpace})
+			require.NoError(t, editor.WriteAt(t.Context(), generateBytes(seed, 20<<10), 0))
+			refused = append(refused, editor)
+		}
+		writeFile(t, store, blocks, Content{}, modelExtent{0, generateBytes(1, 100<<10)}, modelExtent{1 << 20, []byte{1}})
+		for seed, editor := range refused {
+			data := make([]byte, 20<<10)
+			if _, err := editor.ReadAt(t.Context(), data, 0); err == nil {
+				require.Equal(t, generateBytes(byte(seed), len(data)), data)
+			} else {
+				require.ErrorIs(t, err, errkind.NoSpace)
+			}
+			_, err := editor.Flush(t.Context())
+			require.ErrorIs(t, err, errkind.NoSpace)
+			editor.Close()
+		}
+		synctest.Wait()
+		requireNoWriteMemory(t, store)
+	})
 }
 
 func TestFailedAndDroppedEditorsDoNotBlockOthers(t *testing.T) {

@@ -9,6 +9,4 @@
 
 Compaction takes space before it releases more, and a put was refused at once. It now waits while a compaction is due. The test no longer retries.
 
-Writes still fail once 128 MiB of unsaved writes on one peer cannot be stored. Accepting them would break the memory limit, and each new write first retries those buffers.
-
 Cost: on a full store that is compacting, a refusal comes up to 5 s later.
