@@ -9,6 +9,4 @@ Only an imbalance moved buckets, so two copies stayed in one zone for good once 
 
 A peer that shares its zone with another member now hands the bucket to a peer with space in a zone that has fewer. An always-on peer is replaced only by another, so no other move undoes it.
 
-A save still goes without its always-on copy after 1-3 s. Waiting longer would let one slow peer stall saves that have three copies; the copy follows by reconciliation.
-
 Cost: a new zone receives one copy of every bucket, as far as a fifth of its space stays free.
