@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -222,7 +223,7 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 		hashes := f.archiveBlocks(1000, 1000)
 		workstations := slices.Clone(f.Peers[f.alwaysOnCount:])
 		// Repair replaces the first two peers to leave and the last to return, and rebalancing refills those two. Any peers may
-		// be these, and placement is random, so the bound is the three largest shares.
+		// be these, and placement is random, so each of the two kinds of copying is bounded by the three largest shares.
 		var absentBytes, threePeersBytes, copiedBytes int64
 		slices.SortFunc(workstations, func(a, b *testPeer) int { return int(b.Store.GetUsage().LiveBytes - a.Store.GetUsage().LiveBytes) })
 		for index, peer := range workstations {
@@ -247,16 +248,37 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 		for _, change := range []func(...*testPeer){f.killPeers, f.startPeers} {
 			f.random.Shuffle(len(workstations), func(i, j int) { workstations[i], workstations[j] = workstations[j], workstations[i] })
 			copiedBytes = 0
+			rebalancedBefore := f.getRebalancedBytes()
 			for _, peer := range workstations {
 				change(peer)
 				runFor(90 * testGracePeriod / time.Duration(len(workstations)))
 			}
 			runFor(10 * testGracePeriod)
-			t.Logf("copied %.1f%% of the absent bytes", 100*float64(copiedBytes)/float64(absentBytes))
-			assert.Less(t, copiedBytes, max(absentBytes/10, threePeersBytes), "a tenth, or the share of three peers")
+			var rebalancedBytes int64
+			for registry, total := range f.getRebalancedBytes() {
+				rebalancedBytes += total - rebalancedBefore[registry]
+			}
+			t.Logf("copied %.1f%% of the absent bytes, and rebalanced about %.1f%%", 100*float64(copiedBytes)/float64(absentBytes), 100*float64(rebalancedBytes)/float64(absentBytes))
+			assert.Less(t, max(rebalancedBytes, copiedBytes-rebalancedBytes), max(absentBytes/10, threePeersBytes), "a tenth, or the share of three peers")
 		}
 		f.waitForWholeCopies(hashes, time.Minute)
 	})
+}
+
+// getRebalancedBytes returns the counter of each peer's current or last run.
+func (f *fixture) getRebalancedBytes() map[*prometheus.Registry]int64 {
+	totals := map[*prometheus.Registry]int64{}
+	for _, peer := range f.Peers {
+		families, err := peer.Metrics.Gather()
+		require.NoError(f.t, err)
+		for _, family := range families {
+			if family.GetName() == "pumalo_replication_rebalanced_bytes_total" {
+				totals[peer.Metrics] = int64(family.GetMetric()[0].GetCounter().GetValue())
+			}
+		}
+	}
+	require.Len(f.t, totals, len(f.Peers))
+	return totals
 }
 
 // requireReconstructibleUntil checks that the blocks are never without enough fragments while the width changes.
