@@ -38,6 +38,8 @@ type Options struct {
 	Retention           time.Duration
 	// Configure may change each node's configuration before its first start.
 	Configure func(name string, config *node.Config)
+	// UsesTmpfs gives the cluster an empty file system, so that the host's free space does not matter. It needs root.
+	UsesTmpfs bool
 	// Environment holds additional NAME=VALUE variables for the nodes.
 	Environment []string
 	// PreviousProgram, if set, creates the cluster and runs each node until Upgrade. Configure and Retention do not apply.
@@ -99,6 +101,11 @@ func createCluster(t testing.TB, options Options) *localcluster.Cluster {
 	t.Helper()
 	directory, layout := MakeDirectory(t), localcluster.Layout{RingSize: options.Ring,
 		PeerCount: options.Peers, MountCount: options.Mounts, Retention: options.Retention}
+	if options.UsesTmpfs {
+		testenv.RequireRoot(t)
+		require.NoError(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=8G,mode=0755"))
+		t.Cleanup(func() { assert.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	}
 	layout.Configure = func(name string, config *node.Config) {
 		// Under emulation on a busy host, creating the default number of buckets takes longer than a cluster may take to start.
 		if bucketBits, err := strconv.Atoi(os.Getenv("PUMALO_TEST_BUCKET_BITS")); err == nil {

@@ -1,13 +1,15 @@
-# Three storage tests check looser bounds than they once did
+# Three storage tests checked looser bounds than they once did
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestFullPeersStopCopying` in internal/replication, `TestModelPredictsRepair` in test/churn, the purge tests in test/control
+- **Test:** `TestPurgeErasesEveryCopyAndKeepsEverythingElse` in test/control, `TestFullPeersStopCopying` in internal/replication, `TestModelPredictsRepair` in test/churn
 
-`TestFullPeersStopCopying` waits 20 minutes instead of 5. Rebalancing pauses for up to 12.5 minutes, so 5 were too few; the test still bounds all copied bytes, and requires that copying stops.
+The purge test omitted the disk cache on a nearly full host, where that cache stores nothing. Its cluster now has a file system of its own, and the cache is always checked.
 
-The calibration accepts 0.9 to 1.5 times the predicted bytes, because the model omits rebalancing. The purge test omits the disk cache on a nearly full disk, where that cache stores nothing. The deleted profile test measured a mechanism that
-went with it.
+The other two old bounds were wrong, and stay replaced:
 
-These were reviewed by reading and left as they are. The full-disk test is [strict again](no-space-during-compaction.md).
+- `TestFullPeersStopCopying` waits 20 minutes instead of 5, because rebalancing pauses for up to 12.5 minutes. It bounds all copied bytes, and requires that copying stops.
+- The calibration accepts 0.9 to 1.5 times the predicted bytes instead of 0.75 to 1.25, because the model omits rebalancing. The model's estimate of the link load includes the same factor of 1.5.
+
+The deleted profile test measured a mechanism that went with it. The full-disk test is [strict again](no-space-during-compaction.md).

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -91,13 +90,8 @@ func spreadMarker(t *testing.T, cluster *testcluster.Cluster, marker, treePath s
 		_, _, err := cluster.Connect(peer.Name).ReadFile(t.Context(), treePath)
 		require.NoError(t, err)
 	}
-	isDiskCacheOff := false
 	testcluster.WaitUntil(t, func() error {
-		// The disk cache stores nothing on a nearly full file system, where only blockcache's own test covers its erasure.
-		usage, err := vfs.Default.GetDiskUsage(cluster.Directory)
-		require.NoError(t, err)
-		isDiskCacheOff = isDiskCacheOff || usage.AvailBytes < 2*min(usage.TotalBytes/10, 20<<30)
-		if !isDiskCacheOff && !slices.Contains(findMarker(t, cluster, marker, listNodeNames(cluster)...), "cache") {
+		if !slices.Contains(findMarker(t, cluster, marker, listNodeNames(cluster)...), "cache") {
 			return errors.New("no disk cache has the marker")
 		}
 		for _, peer := range cluster.GetPeers()[len(cluster.Mounts):] {
@@ -112,7 +106,8 @@ func spreadMarker(t *testing.T, cluster *testcluster.Cluster, marker, treePath s
 }
 
 func TestPurgeErasesEveryCopyAndKeepsEverythingElse(t *testing.T) {
-	cluster, sh := startCluster(t, testcluster.Options{Peers: 7, Mounts: 2, Configure: func(_ string, config *node.Config) {
+	// The disk cache would store nothing on a nearly full file system.
+	cluster, sh := startCluster(t, testcluster.Options{Peers: 7, Mounts: 2, UsesTmpfs: true, Configure: func(_ string, config *node.Config) {
 		if config.Peer != nil {
 			config.Peer.ArchiveDelay = node.Duration(time.Second)
 		}
