@@ -58,7 +58,8 @@ The model checks safety only. Each of these left a ring without a leader for goo
 ## Model sizes
 
 The search is exhaustive up to the bounds, and identifies states by 64-bit fingerprints. Each leader writes one entry. It
-does not model membership changes or the high-water mark.
+does not model the high-water mark, and its voters are fixed. A second search covers what a membership change adds: for up to seven voters, every sufficient round
+meets every majority before and after one forgotten change, and one does not if pending changes are ignored.
 
 | Members | Faults | Elections | States |
 |---|---|---|---|

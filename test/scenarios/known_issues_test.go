@@ -2,11 +2,12 @@ package scenarios
 
 // knownIssues has the file in journal/bugs of each scenario that is expected to fail.
 var knownIssues = map[string]string{
-	"caveats/locks_on_a_directory_have_one_holder":                     "directory-locks-are-local",
-	"guarded_files/append_above_the_join_limit_is_one_version":         "huge-append-is-split",
-	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":  "killed-mapper-on-older-kernels",
-	"guarded_files/appends_after_a_first_truncation_are_committed":     "appends-after-a-truncation-wait",
-	"guarded_files/appends_after_a_truncating_open_are_committed":      "appends-after-a-truncation-wait",
-	"plain_use/parent_after_a_remote_move_and_its_own_rename":          "parent-is-old-after-own-rename",
-	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open": "bind-mounted-file-is-outdated",
+	"administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection": "restore-lists-collected-history",
+	"caveats/locks_on_a_directory_have_one_holder":                                              "directory-locks-are-local",
+	"guarded_files/append_above_the_join_limit_is_one_version":                                  "huge-append-is-split",
+	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
+	"guarded_files/appends_after_a_first_truncation_are_committed":                              "appends-after-a-truncation-wait",
+	"guarded_files/appends_after_a_truncating_open_are_committed":                               "appends-after-a-truncation-wait",
+	"plain_use/parent_after_a_remote_move_and_its_own_rename":                                   "parent-is-old-after-own-rename",
+	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
 }

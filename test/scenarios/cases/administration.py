@@ -1,15 +1,20 @@
 """Revocation, repeated restores, address changes and accept-loss."""
+import contextlib
 import json
 import os
+import re
 import shutil
 import signal
+import subprocess
 import time
 import tomllib
 
-from harness import expect, expect_equal, read_file, run_shell, save_file, set_cluster_size, wait_until
+from harness import expect, expect_equal, is_running, read_file, run_shell, save_file, set_cluster_size, wait_until
 from operations import allocate_address, count_intact_files, get_ring_status, import_files, is_ring_healthy, list_names, list_problems, restore_ring, run_ring_command, stop_nodes
 
 REVOCATION_TIMEOUT_SECONDS = 60
+# A running peer checks in with a ring member every 20 s.
+CLONE_DETECTION_TIMEOUT_SECONDS = 120
 
 
 def delete_read_caches(cluster):
@@ -224,3 +229,72 @@ def test_recovery_on_the_member_that_status_suggests_keeps_the_survivors_commits
 @set_cluster_size(5, 5)
 def control_recovery_on_a_survivor(cluster):
     check_recovery_choice(cluster, True)
+
+
+def restore_newest_backup(cluster, is_collected_after_backup):
+    """Restores the only backup, whose history has replaced versions of /scene."""
+    backup_path = cluster.directory / "backup"
+    for index in range(3):
+        save_file(cluster.a / "scene", f"take {index}")
+    save_file(cluster.a / "leaked", "secret")
+    run_ring_command(cluster, "retention", "30s")
+    time.sleep(10)
+    run_ring_command(cluster, "backup", backup_path)
+
+    def has_deleted_blocks():
+        time.sleep(2)
+        return cluster.run_json("gc")["deleted_bytes"] > 0
+
+    if is_collected_after_backup and not wait_until(has_deleted_blocks, 90):
+        raise RuntimeError("no cycle deleted a block within 90 s")
+    restore_ring(cluster, backup_path).check_returncode()
+
+
+def check_restored_cluster(cluster, is_collected_after_backup):
+    restore_newest_backup(cluster, is_collected_after_backup)
+    fsck = cluster.run_command("fsck")
+    purge = cluster.run_command("purge", "/leaked", "--yes", "--accept-data-loss")
+    expect((fsck.returncode, purge.returncode) == (0, 0),
+           f"fsck exited {fsck.returncode} with {fsck.stdout.count('missing_block')} missing blocks, and purge exited {purge.returncode}: {purge.stderr}")
+
+
+def test_fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection(cluster):
+    check_restored_cluster(cluster, True)
+
+
+def control_fsck_and_purge_succeed_after_restoring_a_backup_with_no_later_collection(cluster):
+    check_restored_cluster(cluster, False)
+
+
+def copy_peer(cluster, name):
+    """Copies the credentials and data of a peer, and returns a configuration for them with another address."""
+    source, target = cluster.directory / name, cluster.directory / "clone"
+    for directory_name in ("credentials", "data"):
+        shutil.copytree(source / directory_name, target / directory_name)
+    address = allocate_address(cluster, 201)
+    text = (source / "node.toml").read_text().replace(f"{source}/", f"{target}/")
+    text = re.sub(r"(?m)^(address|listen_address) = .*", rf"\1 = '{address}'", text)
+    (target / "node.toml").write_text(re.sub(r"(?m)^(metrics_address|mount) = .*\n", "", text))
+    return target / "node.toml"
+
+
+def check_clone_is_detected(cluster, is_original_paused):
+    with cluster.pause_nodes("peer5"):
+        config_path = copy_peer(cluster, "peer5")
+    with cluster.pause_nodes("peer5") if is_original_paused else contextlib.nullcontext():
+        clone = subprocess.Popen([os.environ["PUMALO"], "peer", "run", "--config", config_path], stderr=subprocess.DEVNULL)
+        wait_until(lambda: clone.poll() is not None or (config_path.parent / "peer.sock").exists(), 30)
+    try:
+        expect(wait_until(lambda: clone.poll() is not None or not is_running(cluster.get_node("peer5")["pid"]), CLONE_DETECTION_TIMEOUT_SECONDS),
+               "two peers still run with the key of peer5")
+    finally:
+        clone.send_signal(signal.SIGKILL)
+        clone.wait()
+
+
+def test_clone_that_starts_while_its_original_is_suspended_is_detected(cluster):
+    check_clone_is_detected(cluster, True)
+
+
+def control_clone_that_starts_beside_its_running_original_is_detected(cluster):
+    check_clone_is_detected(cluster, False)
