@@ -114,6 +114,7 @@ type comparison struct {
 	Visitor
 	indexes    [2]id.CommitIndex // of From and To
 	prefetches sync.WaitGroup
+	ancestors  namespace.AncestorAccessCache
 }
 
 func (c *comparison) run(ctx context.Context, top Pair) error {
@@ -153,7 +154,7 @@ func (c *comparison) applyPermissions(ctx context.Context, pairs []Pair) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	accesses, err := c.namespace.GetPastAccess(ctx, c.Credentials, entries...)
+	accesses, err := c.namespace.GetPastAccessInWalk(ctx, c.Credentials, &c.ancestors, entries)
 	if err != nil {
 		return err
 	}

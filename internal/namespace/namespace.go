@@ -64,6 +64,7 @@ type Namespace struct {
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
 	removedNames      *removedNameCache
+	deletedHolders    *deletedHolderCache
 }
 
 // New returns a Namespace and registers its RPC handlers.
@@ -77,7 +78,7 @@ func New(config Config) *Namespace {
 	n := &Namespace{Config: config, host: config.Overlay.Self().Name, batchers: newPeerObservations(), origins: newPeerObservations()}
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.Policy = policy.New(config.Tree, config.Metrics)
-	n.removedNames = newRemovedNameCache()
+	n.removedNames, n.deletedHolders = newRemovedNameCache(), newDeletedHolderCache()
 	n.batches.initialize()
 	n.recalls.running = map[uint64]*recall{}
 	n.openVersions.initialize()

@@ -82,11 +82,21 @@ func (n *Namespace) CheckPastAccess(ctx context.Context, credentials *Credential
 }
 
 // GetPastAccess evaluates entries together. Without a ring majority it uses the newest permissions that are known.
-func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials, entries ...*PastEntry) (accesses []PastAccess, err error) {
+func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials, entries ...*PastEntry) ([]PastAccess, error) {
+	return n.GetPastAccessInWalk(ctx, credentials, nil, entries)
+}
+
+// GetPastAccessInWalk is GetPastAccess for one step of a walk. It takes the directories above the parents of entries from
+// ancestors, which may be nil.
+func (n *Namespace) GetPastAccessInWalk(ctx context.Context, credentials *Credentials, ancestors *AncestorAccessCache, entries []*PastEntry,
+) (accesses []PastAccess, err error) {
+	var evaluation pastEvaluation
+	generation := ancestors.getGeneration()
 	err = n.readNewestTree(ctx, func(ctx context.Context, newest newestTree) error {
-		evaluation := pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
+		evaluation = pastEvaluation{Namespace: n, credentials: credentials, newestTree: newest,
 			accesses:         map[*PastEntry]PastAccess{nil: {Granted: allAccess, IsReachable: true}},
 			directoryChanges: map[directoryCommit]directoryChange{}, nextHolders: map[replacementStep]tree.Node{}}
+		generation.copyGrandparents(entries, evaluation.accesses)
 		if err := evaluation.evaluateEntries(ctx, entries); err != nil {
 			return err
 		}
@@ -96,6 +106,9 @@ func (n *Namespace) GetPastAccess(ctx context.Context, credentials *Credentials,
 		}
 		return nil
 	})
+	if err == nil {
+		generation.addDirectories(evaluation.accesses)
+	}
 	return accesses, tree.ClassifyBlockError(err)
 }
 
@@ -107,6 +120,7 @@ type pastEvaluation struct {
 
 	directoryChanges map[directoryCommit]directoryChange
 	nextHolders      map[replacementStep]tree.Node
+	sharedStepCount  int
 }
 
 // evaluateEntries adds entries and their ancestors to accesses.

@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	// maxReplacementSteps bounds the saves by rename that are followed one by one. The rest are skipped by their name.
-	maxReplacementSteps = 32
-	// maxOwnerHistoryLength bounds the versions of a replacement that are searched for its initial owner.
-	maxOwnerHistoryLength = 1024
+	// Each file is followed through maxReplacementSteps saves by rename, and the files of one evaluation through
+	// maxSharedReplacementSteps more. The rest are skipped by their name, so that a read of the past ends within its timeout.
+	maxReplacementSteps       = 32
+	maxSharedReplacementSteps = 2048
+	ownerHistoryPageSize      = 1024
+	// maxCachedHolders bounds Namespace.deletedHolders.
+	maxCachedHolders = 1 << 15
 	// maxCachedRemovedNames bounds the total size of Namespace.removedNames.
 	maxCachedRemovedNames = 1 << 18
 )
@@ -46,6 +49,14 @@ func newRemovedNameCache() *removedNameCache {
 	})
 }
 
+// deletedHolderCache has the result of loadNextHolder where it can no longer change: the file took the name in the deleting
+// commit, and has been deleted itself. The roots have no content, which a purge would have to erase.
+type deletedHolderCache = otter.Cache[id.Identity, tree.Node]
+
+func newDeletedHolderCache() *deletedHolderCache {
+	return otter.Must(&otter.Options[id.Identity, tree.Node]{MaximumSize: maxCachedHolders})
+}
+
 // replacementStep has the arguments of loadNextHolder.
 type replacementStep struct {
 	deleted        id.Identity
@@ -58,15 +69,20 @@ type replacementStep struct {
 // forCaller is the replacement that restricts the caller. For the owner of deleted, it precedes the first file of another user.
 func (e *pastEvaluation) findReplacement(ctx context.Context, deleted tree.Node) (replacement, forCaller tree.Node, err error) {
 	isOwner, isExempt := !e.credentials.IsRoot(), false
-	for step := 0; step <= maxReplacementSteps; step++ {
+	for step, skipsToPresent := 0, false; !skipsToPresent; step++ {
 		if !deleted.Exists() || !deleted.Pointer.Version.IsZero() || deleted.Root.Kind != version.KindFile || deleted.Root.ParentDirectory.IsZero() {
 			break
 		}
-		next, err := e.loadNextHolder(ctx, deleted, step == maxReplacementSteps)
+		if step >= maxReplacementSteps {
+			e.sharedStepCount++
+			skipsToPresent = e.sharedStepCount > maxSharedReplacementSteps
+		}
+		next, err := e.loadNextHolder(ctx, deleted, skipsToPresent)
 		if err != nil || !next.Exists() {
 			return replacement, forCaller, err
 		}
-		if isOwner = isOwner && deleted.Root.UID == e.credentials.UID; isOwner && next.Root.UID != e.credentials.UID {
+		// One of the skipped files may have been the caller's until a chown.
+		if isOwner = isOwner && deleted.Root.UID == e.credentials.UID && !skipsToPresent; isOwner && next.Root.UID != e.credentials.UID {
 			uid, err := e.findInitialOwner(ctx, next, deleted.Pointer.Index)
 			if err != nil {
 				return replacement, forCaller, err
@@ -86,14 +102,19 @@ func (e *pastEvaluation) findInitialOwner(ctx context.Context, file tree.Node, i
 	if e.current == nil {
 		newestIndex = min(newestIndex, e.lastKnownIndex)
 	}
-	pointers, err := e.Tree.Ring.ReadHistory(ctx, file.Identity, newestIndex, maxOwnerHistoryLength)
-	if err != nil && !errors.Is(err, errkind.Expired) {
-		return 0, err
-	}
 	var initial id.Version
-	for _, committed := range pointers {
-		if !committed.Version.IsZero() {
+	for hasMore := true; hasMore; {
+		pointers, err := e.Tree.Ring.ReadHistory(ctx, file.Identity, newestIndex, ownerHistoryPageSize)
+		if err != nil && !errors.Is(err, errkind.Expired) {
+			return 0, err
+		}
+		hasMore = len(pointers) == ownerHistoryPageSize
+		for _, committed := range pointers {
+			if newestIndex = committed.Index - 1; committed.Version.IsZero() {
+				continue
+			}
 			if initial = committed.Version; committed.Index <= index {
+				hasMore = false
 				break
 			}
 		}
@@ -110,11 +131,14 @@ func (e *pastEvaluation) findInitialOwner(ctx context.Context, file tree.Node, i
 
 // loadNextHolder returns the current or last version of the result of findNextHolder, which may not exist.
 func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, skipsToPresent bool) (tree.Node, error) {
+	if holder, isCached := e.deletedHolders.GetIfPresent(deleted.Identity); isCached && !skipsToPresent {
+		return holder, nil
+	}
 	step := replacementStep{deleted.Identity, skipsToPresent}
 	if holder, isKnown := e.nextHolders[step]; isKnown {
 		return holder, nil
 	}
-	next, err := e.findNextHolder(ctx, deleted, skipsToPresent)
+	next, isImmediate, err := e.findNextHolder(ctx, deleted, skipsToPresent)
 	if err != nil || next.IsZero() {
 		return tree.Node{}, err
 	}
@@ -125,6 +149,14 @@ func (e *pastEvaluation) loadNextHolder(ctx context.Context, deleted tree.Node, 
 	holder := nodes[0]
 	if err := e.loadLastVersion(ctx, &holder); err != nil {
 		return tree.Node{}, err
+	}
+	// Without a majority, the last known version of a deleted file may not be its last.
+	if isImmediate && !skipsToPresent && e.current != nil && holder.Exists() && holder.Pointer.Version.IsZero() {
+		last := holder.Root
+		holder.Root = &version.Root{
+			Identity: last.Identity, Kind: last.Kind, Mode: last.Mode, UID: last.UID, GID: last.GID, ParentDirectory: last.ParentDirectory, Links: last.Links,
+		}
+		e.deletedHolders.Set(deleted.Identity, holder)
 	}
 	e.nextHolders[step] = holder
 	return holder, nil
@@ -163,21 +195,21 @@ func (e *pastEvaluation) loadDirectoryChange(ctx context.Context, commit directo
 	return e.directoryChanges[commit], nil
 }
 
-// findNextHolder returns the file that had the last name of deleted just after the deletion, or else has it now. An editor
-// deletes the old file under a backup name, which stands for the original one.
-func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, skipsToPresent bool) (id.Identity, error) {
+// findNextHolder returns the file that had the last name of deleted just after the deletion, which sets isImmediate, or else has
+// it now. An editor deletes the old file under a backup name, which stands for the original one.
+func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, skipsToPresent bool) (holder id.Identity, isImmediate bool, err error) {
 	directory, index := deleted.Root.ParentDirectory, deleted.Pointer.Index
 	if e.current == nil && index > e.lastKnownIndex {
-		return id.Identity{}, nil
+		return id.Identity{}, false, nil
 	}
 	change, err := e.loadDirectoryChange(ctx, directoryCommit{directory, index})
 	name := change.removedNames[deleted.Identity]
 	if err != nil || name == "" {
-		return id.Identity{}, err
+		return id.Identity{}, false, err
 	}
 	current, err := e.load(ctx, []id.Identity{directory})
 	if err != nil {
-		return id.Identity{}, err
+		return id.Identity{}, false, err
 	}
 	candidates := []*version.Root{change.after, current[0].Root}
 	if skipsToPresent {
@@ -190,9 +222,9 @@ func (e *pastEvaluation) findNextHolder(ctx context.Context, deleted tree.Node, 
 			}
 			entry, _, err := e.Tree.Versions.LookupEntry(ctx, candidate.Content, heldName)
 			if err != nil || entry.Kind == version.KindFile && !entry.Identity.IsZero() && entry.Identity != deleted.Identity {
-				return entry.Identity, err
+				return entry.Identity, candidate == change.after, err
 			}
 		}
 	}
-	return id.Identity{}, nil
+	return id.Identity{}, false, nil
 }

@@ -7,7 +7,7 @@
 
 Today's permissions followed an identity, which a save by rename deletes. A deleted file's last mode was skipped once its name was reused, and a hard link had no directories to check.
 
-The last version now always applies. A deleted file is followed to the one that took its name, 32 saves one by one and then by name. A hard link needs one reachable directory.
+The last version now always applies. A deleted file is followed to the one that took its name, [up to a limit](former-owner-reads-an-often-saved-file.md) one by one and then by name. A hard link needs one reachable directory.
 The chain ends where the ring has forgotten a deletion, and a file that 0.2.0 linked records no directories.
 
 Cost: a few ring reads for each save by rename, when an ordinary user reads a replaced file's past.
