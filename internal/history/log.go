@@ -119,8 +119,13 @@ func (w *logWalker) enterDirectory(ctx context.Context, current *binding, direct
 	isOwner := false
 	for identity := directory; !identity.IsZero() && directory != id.RootIdentity; {
 		nodes, err := w.readVersions(ctx, identity, index, 0, 1)
-		if err == nil && isOwner && (len(nodes) == 0 || nodes[0].IsPurged()) { // The permissions of a purged ancestor are unknown.
-			break
+		if err == nil && identity != directory && (len(nodes) == 0 || nodes[0].IsPurged()) {
+			var purged tree.Node
+			if purged, err = w.loadPurgedDirectory(ctx, identity, index); purged.Exists() {
+				nodes = []tree.Node{purged}
+			} else if err == nil && isOwner { // 0.2.0 recorded no permissions.
+				break
+			}
 		}
 		if err != nil || len(nodes) == 0 {
 			return err

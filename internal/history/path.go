@@ -71,7 +71,7 @@ func (h *History) checkSearchableToday(ctx context.Context, credentials *namespa
 
 // resolveTrackedPath returns the node of p in snapshot, which may not exist.
 func (h *History) resolveTrackedPath(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, p trackedPath) (tree.Node, error) {
-	node, err := loadReachableDirectory(ctx, credentials, snapshot, p.start)
+	node, err := h.loadReachableDirectory(ctx, credentials, snapshot, p.start)
 	for _, component := range p.components {
 		directory := node
 		if node = (tree.Node{}); err == nil && directory.IsDirectory() {
@@ -84,7 +84,7 @@ func (h *History) resolveTrackedPath(ctx context.Context, credentials *namespace
 			node, err = snapshot.Lookup(ctx, directory, component.name)
 		}
 		if err == nil && !node.Exists() {
-			node, err = loadReachableDirectory(ctx, credentials, snapshot, component.directory)
+			node, err = h.loadReachableDirectory(ctx, credentials, snapshot, component.directory)
 		}
 	}
 	return node, err
@@ -92,15 +92,17 @@ func (h *History) resolveTrackedPath(ctx context.Context, credentials *namespace
 
 // loadReachableDirectory returns a directory by its identity, if credentials could search all of its ancestors in
 // snapshot. Moving a directory out of a private one therefore does not disclose what it contained before.
-func loadReachableDirectory(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, identity id.Identity) (tree.Node, error) {
+func (h *History) loadReachableDirectory(ctx context.Context, credentials *namespace.Credentials, snapshot *tree.Snapshot, identity id.Identity) (tree.Node, error) {
 	if identity.IsZero() {
 		return tree.Node{}, nil
 	}
 	directory, err := snapshot.Load(ctx, identity)
 	for ancestor := directory; err == nil && ancestor.Exists() && ancestor.Identity != id.RootIdentity; {
-		ancestor, err = snapshot.Load(ctx, ancestor.Root.ParentDirectory)
-		if ancestor.IsPurged() && credentials.IsOwnerOrRoot(directory.Root) { // The permissions of a purged directory are unknown.
-			break
+		if ancestor, err = snapshot.Load(ctx, ancestor.Root.ParentDirectory); ancestor.IsPurged() {
+			ancestor, err = h.loadPurgedDirectory(ctx, ancestor.Identity, snapshot.GetIndex())
+			if !ancestor.Exists() && credentials.IsOwnerOrRoot(directory.Root) { // 0.2.0 recorded no permissions.
+				break
+			}
 		}
 		if err != nil || credentials.CheckDirectory(ancestor, namespace.AccessExecute) != nil {
 			return tree.Node{}, err

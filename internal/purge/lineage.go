@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/gc"
+	"github.com/pumalo/pumalo/internal/history"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/location"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -44,7 +45,9 @@ type lineage struct {
 	current     pointer.Pointer
 	revisions   []revision // newest first
 
-	entries []pastEntry // of a directory
+	// entries and permissions are for a directory.
+	entries     []pastEntry
+	permissions history.PurgedDirectory
 
 	// The rest is for a file. directories are those that its versions record.
 	directories []id.Identity
@@ -102,6 +105,7 @@ func (b *planner) readDirectoryLineage(ctx context.Context, l *lineage) error {
 	newerIndex, positions := b.getAllIndexes().end, map[string]int{} // of the entries of newer
 	err := b.visitRoots(ctx, l, func(index id.CommitIndex, root *version.Root) error {
 		defer func() { newer, newerIndex = root.Content, index }()
+		l.permissions.AddEarlierVersion(l.revisions[len(l.revisions)-1].Pointer, root)
 		return b.reader.Versions.DiffEntries(ctx, newer, root.Content, func(added, older version.Entry) error {
 			if !added.Identity.IsZero() {
 				l.entries[positions[added.Name]].first = newerIndex

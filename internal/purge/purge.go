@@ -285,6 +285,11 @@ func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, req
 		Detail: fmt.Sprintf("%d versions of %d files and %d directories, %d conflicts, %s", report.VersionCount, report.FileCount, report.DirectoryCount,
 			report.ConflictCount, humanize.IBytes(uint64(report.ByteCount))),
 	})}
+	for records := range slices.Chunk(found.subtree.listFormerAncestors(), entriesPerChunk/8) {
+		if _, err := hold.Renew(ctx, records...); err != nil {
+			return err
+		}
+	}
 	if err := p.writeTombstones(ctx, hold, found, writes...); err != nil {
 		return err
 	}

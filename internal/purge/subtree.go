@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/location"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -165,6 +166,29 @@ func (s *subtree) coverMembers() {
 			s.addLineage(m.lineage, m.getLastPath())
 		}
 	}
+}
+
+// listFormerAncestors returns the records of the covered directories that have had one below them that this plan does not cover.
+// That one stays, or an earlier purge has removed it and may have kept what it had.
+func (s *subtree) listFormerAncestors() (records []pointer.RecordWrite) {
+	isAncestor := map[id.Identity]bool{}
+	var visit func(directory id.Identity) bool
+	visit = func(directory id.Identity) bool {
+		if result, isVisited := isAncestor[directory]; isVisited || !s.isCovered[directory] {
+			return result || !isVisited
+		}
+		isAncestor[directory] = false
+		if slices.ContainsFunc(s.lineages[directory].entries, func(entry pastEntry) bool { return entry.Kind == version.KindDirectory && visit(entry.Identity) }) {
+			isAncestor[directory], records = true, append(records, s.lineages[directory].permissions.NewWrite(directory))
+		}
+		return isAncestor[directory]
+	}
+	for identity, m := range s.byIdentity {
+		if m.isDirectory {
+			visit(identity)
+		}
+	}
+	return records
 }
 
 // addFormerPathsOfTargets names each directory that `pumalo log` shows for the path, but that an ancestor's rename has

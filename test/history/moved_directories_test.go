@@ -3,6 +3,9 @@ package history
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
@@ -37,4 +40,20 @@ func TestCommandsRefuseAnOutdatedNameOfTheirStartDirectory(t *testing.T) {
 		}
 	}
 	testshell.RunCases(t, cases)
+}
+
+func TestColleagueKeepsTheHistoryOfADirectoryThatLeftAPurgedOne(t *testing.T) {
+	_, root := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
+	colleague := root.WithUser(testshell.OrdinaryUID)
+	root.MustRun(`umask 0; cd $A; mkdir -p top/scratch/work/shot final; chmod 700 top/scratch; echo secret >top/scratch/work/shot/f; pumalo snapshot create private
+		echo 1 >top/scratch/work/shot/f; chmod 755 top/scratch; pumalo snapshot create review; echo 2 >top/scratch/work/shot/f; mv top/scratch/work/shot final`)
+	expectedLog := colleague.MustRun(`pumalo log --json /final/shot/f`)
+	require.Equal(t, []string{"2", "1"}, colleague.ReadHistory("/final/shot/f"))
+	for _, purged := range []string{"/top/scratch", "/top"} {
+		root.MustRun(`pumalo purge --yes --accept-data-loss ` + purged)
+		colleague.AssertOutput(`pumalo log --json /final/shot/f`, expectedLog)
+		colleague.AssertOutput(`pumalo diff /final/shot --from review --json`, root.MustRun(`pumalo diff /final/shot --from review --json`))
+		colleague.AssertFailure(`pumalo restore /final/shot/f --at private`, 5, "")
+	}
+	colleague.AssertOutput(`pumalo restore /final/shot/f --at review >/dev/null; cat $A/final/shot/f`, "1")
 }
