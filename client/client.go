@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -33,6 +34,7 @@ const (
 	DefaultTimeout = 30 * time.Second
 
 	reconnectInterval = 50 * time.Millisecond
+	maxLastReads      = 100_000
 )
 
 // Client is a connection to one peer. It is safe for concurrent use, and reconnects after the peer restarts.
@@ -41,6 +43,8 @@ type Client struct {
 	timeout    time.Duration
 	header     localapipb.RequestHeader
 	isClosed   atomic.Bool
+	// lastReads has what Open last found in the current tree, by getPathKey.
+	lastReads *otter.Cache[string, *localapipb.LastRead]
 }
 
 // Option configures a Client.
@@ -61,7 +65,7 @@ func WithPathCondition(path string, inodeNumber uint64) Option {
 
 // Dial connects to the peer at socketPath. It fails at once with ErrNoPeer if none listens there.
 func Dial(ctx context.Context, socketPath string, options ...Option) (*Client, error) {
-	c := &Client{timeout: DefaultTimeout}
+	c := &Client{timeout: DefaultTimeout, lastReads: otter.Must(&otter.Options[string, *localapipb.LastRead]{MaximumSize: maxLastReads})}
 	for _, option := range options {
 		option(c)
 	}

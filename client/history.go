@@ -71,7 +71,9 @@ var errStreamChanged = errkind.Unavailable.Errorf("the peer restarted, and a pur
 // reopen returns a stream at the same commit indexes, whose handle replaces that of s.
 func (s eventStream) reopen(ctx context.Context) (eventStream, error) {
 	request := proto.CloneOf(s.request)
-	if treePath := string(request.Target.Path); strings.HasPrefix(path.Clean("/"+treePath), "/.pumalo/at/") {
+	if treePath := string(request.Target.Path); len(s.message.TargetPath) > 0 {
+		request.Target.Path = s.message.TargetPath
+	} else if strings.HasPrefix(path.Clean("/"+treePath), "/.pumalo/at/") {
 		_, rest, _ := strings.Cut(strings.SplitN(strings.TrimLeft(treePath, "/"), "/", 3)[2], "/")
 		request.Target.Path = []byte("/" + rest)
 	}

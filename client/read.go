@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"iter"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -85,6 +87,13 @@ func (c *Client) OpenVersion(ctx context.Context, versionID VersionID) (*File, e
 func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*File, error) {
 	var response localapipb.OpenResponse
 	pin, err := c.openHandle(ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: target, MaxInlineSize: maxInlineSize}, &response)
+	if len(target.Path) > 0 && len(target.When) == 0 {
+		if key := getPathKey(string(target.Path)); err == nil {
+			c.lastReads.Set(key, &localapipb.LastRead{Identity: bytes.Clone(response.Info.GetIdentity()), Sequence: response.Info.GetSequence()})
+		} else if errors.Is(err, ErrNotFound) {
+			c.lastReads.Set(key, &localapipb.LastRead{})
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +105,8 @@ func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*Fi
 	file.SectionReader = io.NewSectionReader(file, 0, file.info.Size)
 	return file, nil
 }
+
+func getPathKey(treePath string) string { return path.Clean("/" + treePath) }
 
 // ReadFile returns the whole content of path, and the version that it came from.
 func (c *Client) ReadFile(ctx context.Context, path string, options ...ReadOption) ([]byte, *FileInfo, error) {

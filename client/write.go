@@ -139,9 +139,11 @@ func (c *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMode) er
 	return addPath(c.callWrite(ctx, localapipb.MkdirMethod, request, &localapipb.Empty{}), path)
 }
 
-// Rename moves oldPath to newPath atomically. What newPath named stays in its history.
+// Rename moves oldPath to newPath atomically. What newPath named stays in its history. It fails with ErrStale if another
+// user or workstation has saved newPath since this Client last read it by Open or ReadFile, without At.
 func (c *Client) Rename(ctx context.Context, oldPath, newPath string) error {
-	return c.sendRename(ctx, &localapipb.RenameRequest{OldPath: []byte(oldPath), NewPath: []byte(newPath)})
+	lastRead, _ := c.lastReads.GetIfPresent(getPathKey(newPath))
+	return c.sendRename(ctx, &localapipb.RenameRequest{OldPath: []byte(oldPath), NewPath: []byte(newPath), LastRead: lastRead})
 }
 
 // RenameNoReplace is Rename, but fails with ErrExists if newPath exists.

@@ -10,8 +10,12 @@ import (
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
+
+// maxAttributeChanges bounds the versions that are searched for the author of a file's content.
+const maxAttributeChanges = 64
 
 func init() {
 	addMethod(localapipb.MkdirMethod, (*Server).handleMkdir)
@@ -74,10 +78,40 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 			return nil, errkind.Invalid.Errorf("the symlink would replace its own target")
 		}
 	}
-	mode := namespace.RenameReplace
+	credentials, mode, replaced := s.getCredentials(ctx, caller), namespace.RenameReplace, getEntry(target)
 	if request.NoReplace {
 		mode = namespace.RenameNoReplace
+	} else if request.LastRead != nil {
+		if replaced.Base, err = s.findReplacedBase(ctx, credentials, request.LastRead, target.Node); err != nil {
+			return nil, err
+		}
 	}
-	_, err = s.Namespace.Rename(ctx, s.getCredentials(ctx, caller), getEntry(source), getEntry(target), mode)
+	_, err = s.Namespace.Rename(ctx, credentials, getEntry(source), replaced, mode)
 	return &localapipb.Empty{}, err
+}
+
+// findReplacedBase returns the content that a rename may replace after lastRead: that of current if the client has read it,
+// or if its user saved it through this peer, and otherwise none.
+func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Credentials, lastRead *localapipb.LastRead, current tree.Node,
+) (namespace.Base, error) {
+	noContent := namespace.Base{ContentSequence: 1} // No file has the zero identity.
+	switch {
+	case !current.Exists():
+		return noContent, nil
+	case current.IsLost() || current.Root.Kind != version.KindFile: // A read follows a symlink, and a rename does not.
+		return namespace.Base{}, nil
+	case bytes.Equal(lastRead.Identity, current.Identity[:]) && current.Root.ContentSequence <= lastRead.Sequence:
+		return namespace.GetBase(current), nil
+	}
+	saved := current.Root
+	for count := 0; saved.Sequence != saved.ContentSequence && saved.Replaced.IsZero(); count++ {
+		var err error
+		if saved, err = s.Namespace.Tree.Versions.LoadRoot(ctx, saved.Parent); err != nil || count == maxAttributeChanges {
+			return noContent, ctx.Err()
+		}
+	}
+	if s.Namespace.GetAuthor(credentials) != (tree.Author{User: saved.Author, Host: saved.Host}) {
+		return noContent, nil
+	}
+	return namespace.GetBase(current), nil
 }

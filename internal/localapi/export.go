@@ -20,7 +20,7 @@ const maxExtentCount = 4096
 func init() { addMethod(localapipb.OpenExportMethod, (*Server).handleOpenExport) }
 
 func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {
-	request, index, err := s.decodeStreamRequest(ctx, caller, message)
+	request, index, err := s.decodeStreamRequest(ctx, caller, message, true)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 	if err := request.Credentials.CheckDirectory(location.Node, namespace.AccessRead|namespace.AccessExecute); err != nil {
 		return nil, fmt.Errorf("%q: %w", request.Path, err)
 	}
-	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+	return s.openStream(caller, request, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		unpin, err := s.Namespace.PinPastIndex(index)
 		if err != nil {
 			return err

@@ -31,8 +31,9 @@ func (s *Server) resolveWhenOrNow(ctx context.Context, when []byte) (id.CommitIn
 	return s.ResolveWhen(ctx, cmp.Or(string(when), "now"))
 }
 
-// decodeStreamRequest also returns the commit index of the request's target.
-func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (history.Request, id.CommitIndex, error) {
+// decodeStreamRequest also returns the commit index of the request's target. followsSymlink applies to the last component.
+func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest, followsSymlink bool,
+) (history.Request, id.CommitIndex, error) {
 	target, err := expandControlPath(message.Target)
 	if err != nil {
 		return history.Request{}, 0, err
@@ -44,23 +45,29 @@ func (s *Server) decodeStreamRequest(ctx context.Context, caller *rpc.Caller, me
 	if err == nil {
 		err = s.Namespace.CheckPathConditions(ctx, s.getCredentials(ctx, caller), string(target.Path))
 	}
+	if err == nil && len(target.When) == 0 {
+		_, walkErr := s.Namespace.ResolveAt(ctx, s.Namespace.Tree.At(index), s.getCredentials(ctx, caller), string(target.Path), followsSymlink)
+		if followControlLink(target, walkErr) {
+			return s.decodeStreamRequest(ctx, caller, message, followsSymlink)
+		}
+	}
 	return history.Request{Credentials: s.getCredentials(ctx, caller), Path: string(target.Path), StepTimeout: time.Duration(message.StepTimeoutNanoseconds)}, index, err
 }
 
-func (s *Server) openStream(caller *rpc.Caller, from, target id.CommitIndex, produce eventProducer) (*localapipb.Stream, error) {
+func (s *Server) openStream(caller *rpc.Caller, request history.Request, from, target id.CommitIndex, produce eventProducer) (*localapipb.Stream, error) {
 	handle, err := s.handles.add(caller, newEventStream(func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) (err error) {
 		defer s.recoverPanic(&err)
 		return produce(ctx, sendEvent)
 	}))
-	return &localapipb.Stream{Handle: handle, FromIndex: uint64(from), TargetIndex: uint64(target)}, err
+	return &localapipb.Stream{Handle: handle, FromIndex: uint64(from), TargetIndex: uint64(target), TargetPath: []byte(request.Path)}, err
 }
 
 func (s *Server) handleOpenLog(ctx context.Context, caller *rpc.Caller, message *localapipb.StreamRequest) (*localapipb.Stream, error) {
-	request, index, err := s.decodeStreamRequest(ctx, caller, message)
+	request, index, err := s.decodeStreamRequest(ctx, caller, message, false)
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(caller, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+	return s.openStream(caller, request, 0, index, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		return s.getHistory().Log(ctx, request, index, func(entry history.LogEntry) error {
 			info := encodeFileInfo(request.Credentials, path.Base(request.Path), entry.Node)
 			if !entry.IsDirectory() && !entry.IsLost() {
@@ -81,11 +88,11 @@ func (s *Server) handleOpenDiff(ctx context.Context, caller *rpc.Caller, message
 	if err != nil {
 		return nil, err
 	}
-	request, to, err := s.decodeStreamRequest(ctx, caller, message)
+	request, to, err := s.decodeStreamRequest(ctx, caller, message, false)
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(caller, from, to, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+	return s.openStream(caller, request, from, to, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		return s.getHistory().Diff(ctx, request, from, to, history.Visitor{Enter: func(pair *history.Pair) error {
 			ctx, cancel := context.WithTimeout(ctx, request.StepTimeout)
 			defer cancel()
@@ -135,7 +142,7 @@ func (s *Server) handleOpenRestore(ctx context.Context, caller *rpc.Caller, mess
 	if err := checkWritablePath(message.Target.GetPath()); err != nil {
 		return nil, err
 	}
-	request, source, err := s.decodeStreamRequest(ctx, caller, message)
+	request, source, err := s.decodeStreamRequest(ctx, caller, message, false)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +150,7 @@ func (s *Server) handleOpenRestore(ctx context.Context, caller *rpc.Caller, mess
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(caller, current, source, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
+	return s.openStream(caller, request, current, source, func(ctx context.Context, sendEvent func(*localapipb.StreamEvent) error) error {
 		unpin, err := s.Namespace.PinPastIndex(source)
 		if err != nil {
 			return err

@@ -39,11 +39,11 @@ func (s *Server) handleStat(ctx context.Context, caller *rpc.Caller, target *loc
 
 func (s *Server) handleList(ctx context.Context, caller *rpc.Caller, request *localapipb.ListRequest) (*localapipb.ListResponse, error) {
 	s.recordActivity(activity.Lookup, request.Target.GetPath(), 0)
-	target, err := expandControlPath(request.Target)
+	snapshot, location, err := s.pinTarget(ctx, caller, request.Target, namespace.AccessRead|namespace.AccessExecute)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, location, err := s.pinTarget(ctx, caller, target, namespace.AccessRead|namespace.AccessExecute)
+	target, err := expandControlPath(request.Target)
 	if err != nil {
 		return nil, err
 	}
@@ -86,12 +86,12 @@ type pinnedFile struct {
 func (f pinnedFile) release() { f.unpin() }
 
 func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
-	target, err := expandControlPath(request.Target)
+	observedIndex := s.Namespace.Tree.Ring.GetObservedIndex()
+	location, err := s.resolveTarget(ctx, caller, request.Target, namespace.AccessRead)
 	if err != nil {
 		return nil, err
 	}
-	observedIndex := s.Namespace.Tree.Ring.GetObservedIndex()
-	location, err := s.resolveTarget(ctx, caller, target, namespace.AccessRead)
+	target, err := expandControlPath(request.Target)
 	if err != nil {
 		return nil, err
 	}

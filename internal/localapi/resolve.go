@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"strings"
 
@@ -44,8 +45,20 @@ func expandControlPath(target *localapipb.Target) (*localapipb.Target, error) {
 	return nil, errkind.NotFound.Errorf("expected /%[1]s/at/WHEN/PATH or /%[1]s/versions/VERSION", namespace.ControlDirectoryName)
 }
 
+// followControlLink reports whether walkErr says that a symlink in the current tree leads target into /.pumalo. It then sets
+// the path of target to that destination.
+func followControlLink(target *localapipb.Target, walkErr error) bool {
+	link, isLink := errors.AsType[*namespace.ControlPathError](walkErr)
+	if !isLink || len(target.When) > 0 {
+		return false
+	}
+	target.Path = []byte(link.Path)
+	return true
+}
+
 // resolveTarget returns the existing node that target names. It checks search permission on a path, and read
 // permission on a version ID, which bypasses every directory. A past node also needs today's permission for access.
+// It may modify target, as followControlLink does.
 func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *localapipb.Target, access namespace.Access) (namespace.Location, error) {
 	target, err := expandControlPath(target)
 	if err != nil {
@@ -63,7 +76,11 @@ func (s *Server) resolveTarget(ctx context.Context, caller *rpc.Caller, target *
 		_, location, err := s.pinTarget(ctx, caller, target, access)
 		return location, err
 	}
-	return requireExisting(s.Namespace.Resolve(ctx, credentials, string(target.GetPath()), !target.GetNoFollow()))
+	location, err := s.Namespace.Resolve(ctx, credentials, string(target.GetPath()), !target.GetNoFollow())
+	if followControlLink(target, err) {
+		return s.resolveTarget(ctx, caller, target, access)
+	}
+	return requireExisting(location, err)
 }
 
 // pinTarget is resolveTarget for reads of many nodes, which must all come from the returned snapshot.
@@ -84,6 +101,9 @@ func (s *Server) pinTarget(ctx context.Context, caller *rpc.Caller, target *loca
 		return nil, namespace.Location{}, err
 	}
 	location, err := requireExisting(s.Namespace.ResolvePast(ctx, snapshot, s.getCredentials(ctx, caller), string(target.GetPath()), !target.GetNoFollow(), access))
+	if followControlLink(target, err) {
+		return s.pinTarget(ctx, caller, target, access)
+	}
 	return snapshot, location, err
 }
 

@@ -33,6 +33,18 @@ type Location struct {
 	Past *PastEntry
 }
 
+// ControlPathError ends a walk that enters the control directory, which is in no tree.
+type ControlPathError struct {
+	// Path is the rest of the walk, from the root.
+	Path  string
+	cause error
+}
+
+func (e *ControlPathError) Error() string { return e.cause.Error() }
+
+// Unwrap returns the error for a caller that does not continue at Path.
+func (e *ControlPathError) Unwrap() error { return e.cause }
+
 // CheckName fails unless name can be an entry of directory.
 func CheckName(directory id.Identity, name string) error {
 	switch {
@@ -130,6 +142,9 @@ func (w *pathWalk) walkPath(ctx context.Context, path string, followSymlink bool
 		}
 		path = rest
 		if !location.Node.Exists() {
+			if directory.Node.Identity == id.RootIdentity && name == ControlDirectoryName && strings.Trim(rest, "/") != "" {
+				return Location{}, &ControlPathError{Path: "/" + name + "/" + strings.TrimLeft(rest, "/"), cause: errkind.NotFound}
+			}
 			continue
 		}
 		if location.Node.Root.Kind != version.KindSymlink || (!hasSeparator && !followSymlink) {
@@ -148,7 +163,13 @@ func (w *pathWalk) walkPath(ctx context.Context, path string, followSymlink bool
 		if strings.HasPrefix(target, "/") {
 			treePath, isInTree := w.FindTreePath(target)
 			if !isInTree {
-				return Location{}, errkind.Invalid.Errorf("%q is a symlink to %q, which is not in the tree at this peer's mount point", name, target)
+				err := errkind.Invalid.Errorf("%q is a symlink to %q, which is not in the tree at this peer's mount point", name, target)
+				if !strings.HasPrefix(treePath, "/"+ControlDirectoryName+"/") {
+					return Location{}, err
+				} else if hasSeparator {
+					treePath += "/" + rest
+				}
+				return Location{}, &ControlPathError{Path: treePath, cause: err}
 			}
 			target, directory = treePath, root
 		}

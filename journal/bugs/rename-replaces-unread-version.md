@@ -1,13 +1,16 @@
-# `pumalo mv` and `Rename` replace a version that their caller never read
+# The Go client's `Rename` replaced a colleague's save that its caller had not read
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
 - **Test:** `TestRenameRefusesATargetThatWasSavedSinceItsRead` in test/endtoend
 
-A rename names two paths and no content, and `pumalo mv` has read neither file. So there is no earlier version for it to be stale against: it replaces the current one, atomically,
-as `mv` does. Refusing every replacement would break the save by rename. `mv -n` and `RenameNoReplace` never replace, `put --replaces` names a version, and the replaced file stays in `log`.
+A program read a file, put a temporary one and called `Rename`. A save in between was replaced, although the mount refuses the same calls.
 
-That argument does not cover a Go program that reads the target, puts a temporary file and calls `Rename`, as an independent tester (a model) pointed out. It can use `Put` with the version that it read. No check of `Rename` was tried.
+A `Client` now remembers what it last read at each path, and sends that with a `Rename` onto it. As on the mount, the peer refuses it unless the content is unchanged, deleted, or the
+same user's from that workstation. The temporary file stays.
 
-`publish` and `import` differ, because a directory of files is often a copy of earlier versions. They now refuse what they have not seen.
+`pumalo mv`, and a `Client` that has not read the target, have no earlier version to be stale against, like [`cp`](save-without-a-read-is-unchecked.md). `mv -n` never replaces.
+
+Cost: memory for up to 100,000 paths in a `Client`. A program that means to replace a colleague's save must open the target again first. The fault tests' unconditional rename
+now uses a `Client` that reads nothing. A 0.2.0 peer ignores the new field.

@@ -3,6 +3,8 @@ package history
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumalo/pumalo/internal/testcluster"
 	"github.com/pumalo/pumalo/internal/testshell"
 )
@@ -45,4 +47,20 @@ func TestRelativePathOutsideAMountIsRefused(t *testing.T) {
 	sh.AssertOutput(`pumalo ls; pumalo snapshot list >/dev/null; cd $A/assets; pumalo ls; pumalo get f`, "assets\nf\nshared")
 	sh.AssertFailure(`mkdir $A/removed; cd $A/removed; rmdir $A/removed; pumalo mkdir -p new`, 2, "was removed")
 	sh.AssertFailure(`mkdir $A/other $A/all; echo other >$A/other/f; pumalo mv /assets/f /other/f /all`, 2, "the same name")
+}
+
+func TestCommandsFollowASymlinkIntoAPastTree(t *testing.T) {
+	_, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 1})
+	sh.MustRun(`cd $A; mkdir shot links; echo old >shot/scene; pumalo snapshot create review; ln -s .pumalo/at/review/shot/scene approved
+		ln -s ../.pumalo/at/review/shot links/relative; ln -s $A/.pumalo/at/review/shot links/absolute; ln -s .pumalo/at/review/missing dangling
+		ln -s .pumalo/versions/$(pumalo stat --json shot/scene | grep -oE '[0-9a-f]{64}') version; echo new >shot/scene; touch shot/added`)
+	for _, path := range []string{"approved", "version", "links/relative/scene", "links/absolute/scene"} {
+		sh.WithVariable("FILE", path).AssertOutput(`cat $A/$FILE; pumalo get /$FILE; pumalo get $A/$FILE; pumalo locate /$FILE >/dev/null`, "old\nold\nold")
+	}
+	sh.AssertOutput(`pumalo ls /links/relative/; pumalo warm /links/relative >/dev/null; pumalo export /links/relative out >/dev/null; cat out/*`, "scene\nold")
+	require.Equal(t, sh.ReadHistory("/.pumalo/at/review/shot/scene"), sh.ReadHistory("/links/relative/scene"))
+	sh.AssertFailure(`pumalo get /dangling`, 5, "no such file")
+	sh.AssertOutput(`! pumalo rm /links/relative/scene 2>/dev/null; pumalo rm /approved; cat $A/shot/scene`, "new")
+	sh.MustRun(`chmod 700 $A/shot`)
+	sh.WithUser(testshell.OrdinaryUID).AssertFailure(`pumalo get /links/relative/scene`, 1, "permission denied")
 }

@@ -1339,6 +1339,7 @@ type RenameRequest struct {
 	OldPath       []byte                 `protobuf:"bytes,1,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
 	NewPath       []byte                 `protobuf:"bytes,2,opt,name=new_path,json=newPath,proto3" json:"new_path,omitempty"`
 	NoReplace     bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	LastRead      *LastRead              `protobuf:"bytes,4,opt,name=last_read,json=lastRead,proto3" json:"last_read,omitempty"` // of new_path; absent if the client has not read it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1395,66 @@ func (x *RenameRequest) GetNoReplace() bool {
 	return false
 }
 
+func (x *RenameRequest) GetLastRead() *LastRead {
+	if x != nil {
+		return x.LastRead
+	}
+	return nil
+}
+
+// LastRead is the version that a client last opened at a path. It is empty if the path was unused.
+type LastRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastRead) Reset() {
+	*x = LastRead{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastRead) ProtoMessage() {}
+
+func (x *LastRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastRead.ProtoReflect.Descriptor instead.
+func (*LastRead) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LastRead) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *LastRead) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1405,7 +1466,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1478,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1491,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1465,7 +1526,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1538,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1551,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -1525,7 +1586,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1598,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1611,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -1577,7 +1638,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1650,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1663,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -1630,7 +1691,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1703,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1716,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -1689,7 +1750,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1762,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1775,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -1834,12 +1895,16 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\fMkdirRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
-	"\x0ecreate_parents\x18\x03 \x01(\bR\rcreateParents\"d\n" +
+	"\x0ecreate_parents\x18\x03 \x01(\bR\rcreateParents\"\x9c\x01\n" +
 	"\rRenameRequest\x12\x19\n" +
 	"\bold_path\x18\x01 \x01(\fR\aoldPath\x12\x19\n" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\x12\x1d\n" +
 	"\n" +
-	"no_replace\x18\x03 \x01(\bR\tnoReplace\"b\n" +
+	"no_replace\x18\x03 \x01(\bR\tnoReplace\x126\n" +
+	"\tlast_read\x18\x04 \x01(\v2\x19.pumalo.localapi.LastReadR\blastRead\"B\n" +
+	"\bLastRead\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12\x1a\n" +
@@ -1876,7 +1941,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*RequestHeader)(nil),      // 1: pumalo.localapi.RequestHeader
@@ -1899,12 +1964,13 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*PutRequest)(nil),         // 18: pumalo.localapi.PutRequest
 	(*MkdirRequest)(nil),       // 19: pumalo.localapi.MkdirRequest
 	(*RenameRequest)(nil),      // 20: pumalo.localapi.RenameRequest
-	(*RemoveRequest)(nil),      // 21: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 22: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 23: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 24: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 25: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 26: pumalo.localapi.WarmResponse
+	(*LastRead)(nil),           // 21: pumalo.localapi.LastRead
+	(*RemoveRequest)(nil),      // 22: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 23: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 24: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 25: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 26: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 27: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
@@ -1918,13 +1984,14 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	9,  // 8: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
 	10, // 9: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
 	15, // 10: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	4,  // 11: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	24, // 12: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	21, // 11: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
+	4,  // 12: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	25, // 13: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -1939,7 +2006,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -261,6 +261,7 @@ type Stream struct {
 	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	FromIndex     uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // the start of a diff, or the tree that a restore replaces
 	TargetIndex   uint64                 `protobuf:"varint,3,opt,name=target_index,json=targetIndex,proto3" json:"target_index,omitempty"`
+	TargetPath    []byte                 `protobuf:"bytes,4,opt,name=target_path,json=targetPath,proto3" json:"target_path,omitempty"` // in the tree of target_index; 0.2.0 omits it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +315,13 @@ func (x *Stream) GetTargetIndex() uint64 {
 		return x.TargetIndex
 	}
 	return 0
+}
+
+func (x *Stream) GetTargetPath() []byte {
+	if x != nil {
+		return x.TargetPath
+	}
+	return nil
 }
 
 type StreamPage struct {
@@ -1237,12 +1245,14 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\tfrom_when\x18\x02 \x01(\fR\bfromWhen\x12\x1f\n" +
 	"\vkeeps_added\x18\x03 \x01(\bR\n" +
 	"keepsAdded\x128\n" +
-	"\x18step_timeout_nanoseconds\x18\x04 \x01(\x03R\x16stepTimeoutNanoseconds\"b\n" +
+	"\x18step_timeout_nanoseconds\x18\x04 \x01(\x03R\x16stepTimeoutNanoseconds\"\x83\x01\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x02 \x01(\x04R\tfromIndex\x12!\n" +
-	"\ftarget_index\x18\x03 \x01(\x04R\vtargetIndex\"[\n" +
+	"\ftarget_index\x18\x03 \x01(\x04R\vtargetIndex\x12\x1f\n" +
+	"\vtarget_path\x18\x04 \x01(\fR\n" +
+	"targetPath\"[\n" +
 	"\n" +
 	"StreamPage\x124\n" +
 	"\x06events\x18\x01 \x03(\v2\x1c.pumalo.localapi.StreamEventR\x06events\x12\x17\n" +

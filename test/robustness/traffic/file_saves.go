@@ -58,7 +58,9 @@ func (w *worker) putValue(key string, base history.Value, baseVersionID client.V
 func (w *worker) replaceUnconditionally(key string) {
 	value, temporaryPath := drawValue(multiBlockSize), "/"+drawTemporaryPath(key)
 	if _, err := w.client.Put(w.ctx, temporaryPath, bytes.NewReader(encodeContent(value)), client.PutOptions{}); err == nil {
-		w.recordChange(history.Write, "client rename", key, 0, value, func(*history.Operation) error { return w.client.Rename(w.ctx, temporaryPath, "/"+key) })
+		w.recordChange(history.Write, "client rename", key, 0, value, func(*history.Operation) error {
+			return w.renamingClient.Rename(w.ctx, temporaryPath, "/"+key)
+		})
 	}
 }
 

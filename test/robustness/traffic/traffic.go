@@ -61,6 +61,8 @@ type worker struct {
 	ctx context.Context // of each call; it does not end with the run, so that calls complete
 	// pastClient has the default timeout, because its reads are required to succeed.
 	client, pastClient *client.Client
+	// renamingClient reads nothing, so its renames are unconditional.
+	renamingClient *client.Client
 
 	versions     catalog[observedVersion]
 	publishes    catalog[observedPublish]
@@ -193,6 +195,9 @@ func newWorker(ctx context.Context, config Config) (w *worker, err error) {
 	if w.client, err = client.Dial(ctx, w.Socket, client.WithTimeout(w.Timeout)); err != nil {
 		return nil, err
 	}
+	if w.renamingClient, err = client.Dial(ctx, w.Socket, client.WithTimeout(w.Timeout)); err != nil {
+		return nil, err
+	}
 	w.pastClient, err = client.Dial(ctx, w.Socket)
 	return w, err
 }
@@ -200,6 +205,7 @@ func newWorker(ctx context.Context, config Config) (w *worker, err error) {
 func (w *worker) closeClients() {
 	_ = w.client.Close()
 	_ = w.pastClient.Close()
+	_ = w.renamingClient.Close()
 }
 
 func (w *worker) runWorkload(ctx context.Context, load workload) {

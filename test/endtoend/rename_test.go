@@ -1,0 +1,58 @@
+package endtoend
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/client"
+	"github.com/pumalo/pumalo/internal/testcluster"
+	"github.com/pumalo/pumalo/internal/testshell"
+)
+
+func TestRenameRefusesATargetThatWasSavedSinceItsRead(t *testing.T) {
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	editor := cluster.Connect("peer1") // at the workstation of $A
+	for name, example := range map[string]struct {
+		before, after string // the editor's read
+		isStale       bool
+	}{
+		"in-place":        {`echo base >$B/$F`, `echo colleague >$B/$F`, true},
+		"by-rename":       {`echo base >$B/$F`, `sed -i s/base/colleague/ $B/$F`, true},
+		"then-own-chmod":  {`echo base >$B/$F`, `echo colleague >$B/$F; chmod 600 $A/$F`, true},
+		"created":         {`:`, `echo colleague >$B/$F`, true},
+		"unchanged":       {`echo base >$B/$F`, `:`, false},
+		"unused":          {`:`, `:`, false},
+		"chmod":           {`echo base >$B/$F`, `chmod 600 $B/$F`, false},
+		"deleted":         {`echo base >$B/$F`, `rm $B/$F`, false},
+		"own-then-chmod":  {`echo base >$B/$F`, `echo own >$A/$F; chmod 600 $B/$F`, false},
+		"symlink-to-file": {`echo base >$B/$F.real; ln -s $F.real $B/$F`, `echo colleague >$B/$F.real`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh, target := sh.WithTest(t).WithVariable("F", name), "/"+name
+			putTemporaryFile := func() {
+				_, err := editor.Put(t.Context(), target+".tmp", strings.NewReader("edit"), client.PutOptions{})
+				require.NoError(t, err)
+			}
+			sh.MustRun(example.before)
+			if _, _, err := editor.ReadFile(t.Context(), target); err != nil {
+				require.ErrorIs(t, err, client.ErrNotFound)
+			}
+			sh.MustRun(example.after)
+			putTemporaryFile()
+			if example.isStale {
+				require.ErrorIs(t, editor.Rename(t.Context(), target+".tmp", target), client.ErrStale)
+				content, _, err := editor.ReadFile(t.Context(), target)
+				require.NoError(t, err)
+				require.Equal(t, "colleague\n", string(content))
+			}
+			require.NoError(t, editor.Rename(t.Context(), target+".tmp", target))
+			putTemporaryFile()
+			require.NoError(t, editor.Rename(t.Context(), target+".tmp", target), "a save after the editor's own")
+			sh.AssertOutput(`cat $B/$F; echo colleague >$B/$F`, "edit")
+			putTemporaryFile()
+			require.ErrorIs(t, editor.Rename(t.Context(), target+".tmp", target), client.ErrStale)
+		})
+	}
+}
