@@ -7,13 +7,10 @@
 
 | Remaining case | Bug |
 |---|---|
-| A version ID of a hard link that 0.2.0 made passes no check of directories | [The past of private files](past-of-private-file-stays-readable.md) |
 | Writes fail once 128 MiB of unsaved writes on one peer cannot be stored | [No space](no-space-during-compaction.md) |
 | A save goes without its always-on copy after 1-3 s | [Placement](copies-stay-in-too-few-zones.md) |
-| A colleague's `log` of 300 saves by rename takes 4 s, against 0.2 s on 1b1435e | [Slow history](past-listing-of-removed-files-is-slow.md) |
 
 An independent tester (a model) found these by reading, and did not reproduce them:
 
-- A former owner may read early versions of a file that was given to another user and made private, after over 32 saves by rename or 1,024 later versions (`findReplacement`, `findInitialOwner`).
 - After a refused move of the working directory, a path such as `link/../cache`, where `link` leads to `.`, may reach the old parent (`followMove`).
 - `hasParentBetweenRenames` holds `renameMu` during a read of the ring, which may delay renames between directories.
