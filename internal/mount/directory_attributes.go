@@ -31,10 +31,12 @@ const rootReadTimeout = time.Second
 func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 	fs, inodeNumber := r.fs, r.inode.identity.InodeNumber()
 	fs.inodes.beginWalkStep(r.inode, r.caller.Pid)
+	r.confirmMove()
 	hasDeferredErrors, err := fs.inodes.finishLookup(r.inode, r.caller.Pid)
 	if err != nil {
 		return err
 	}
+	r.finishRenameMove()
 	directory, err := r.readDirectoryAfterOutdatedEntries()
 	switch {
 	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable && !r.readsOutdatedRoot():

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,9 +16,11 @@ const replyDelay = 250 * time.Millisecond
 
 // directoryState is what only the inode of a current directory has. inodeTable.mu guards it.
 type directoryState struct {
-	// moveAttempts has the number of replies that each thread may still need until the kernel has moved the directory
-	// to another parent. The GETATTR of one of those threads proves that it has.
-	moveAttempts map[uint32]int
+	// moveAttempts is indexed by thread ID. It is not nil until confirmMove has proved that the kernel has moved the
+	// directory to its recorded parent.
+	moveAttempts map[uint32]moveAttempt
+	// renameTime is when a RENAME last moved the directory.
+	renameTime time.Time
 	// move is the running or failed attempt of followMove.
 	move *directoryMove
 	// deferredErrors has the error of each thread's LOOKUP of the directory, which its GETATTR returns.
@@ -25,6 +28,13 @@ type directoryState struct {
 	// attributeTimer drops the kernel's attributes when their lease ends.
 	attributeTimer *time.Timer
 	listing        listingState
+}
+
+// moveAttempt is a system call whose lookup has asked the kernel to move a directory to another parent.
+type moveAttempt struct {
+	systemCall string
+	// remainingCount is the number of replies that the kernel may still need before it tries the move.
+	remainingCount int
 }
 
 // failedMove is a system call in which the kernel has refused to move a directory, and which it will not repeat again.
@@ -60,7 +70,7 @@ func (r *request) attachCurrentDirectory(entry dentry, identity id.Identity) uin
 	if r.fs.isMover(threadID) && directory != nil {
 		delete(directory.moveAttempts, threadID) // It repeats its walk as often as that takes.
 	}
-	if directory == nil || (r.isLastAttempt && directory.isMovingLocked(entry)) || !directory.tryMoveLocked(entry, threadID) {
+	if directory == nil || (r.isLastAttempt && directory.isMovingLocked(entry)) || !directory.tryMoveLocked(entry, threadID, r.systemCall) {
 		if directory != nil && r.systemCall != "" {
 			r.fs.failedMoves.Set(threadID, failedMove{r.systemCall, time.Now()})
 		}
@@ -90,6 +100,10 @@ func (r *request) waitUntilMovable(identity id.Identity) {
 	r.systemCall = process.ReadSystemCall(r.caller.Pid)
 	failed, _ := r.fs.failedMoves.GetIfPresent(r.caller.Pid)
 	r.isLastAttempt = failed.systemCall == r.systemCall && time.Since(failed.time) < threadLifetime
+	if !r.isLastAttempt && process.ReadPathCall(r.caller.Pid, r.systemCall).IsRename {
+		r.fs.renameMoves.Set(r.caller.Pid, known)
+		r.fs.kernel.InodeNotify(r.inode.nodeID, -1, 0) // The next walk then reaches finishRenameMove.
+	}
 	if !t.lockRenames(r) {
 		return
 	}
@@ -116,13 +130,14 @@ func (i *inode) isMovingLocked(entry dentry) bool {
 // tryMoveLocked reports whether the kernel can give the directory the name entry. A move to another parent fails with
 // ELOOP if the kernel believes that parent to be below the directory. It fails with ESTALE if the lookup is part of a
 // rename between directories, which shows when the thread comes back.
-func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
+func (i *inode) tryMoveLocked(entry dentry, threadID uint32, systemCall string) bool {
 	if !i.isMovingLocked(entry) {
 		return true
 	}
-	if remainingCount, hasTried := i.moveAttempts[threadID]; hasTried && i.getDentryLocked().parent == entry.parent {
-		i.moveAttempts[threadID]--
-		return remainingCount > 0
+	attempt, hasTried := i.moveAttempts[threadID]
+	if hasTried && cmp.Or(attempt.systemCall, systemCall) == systemCall && i.getDentryLocked().parent == entry.parent {
+		i.moveAttempts[threadID] = moveAttempt{systemCall, attempt.remainingCount - 1}
+		return attempt.remainingCount > 0
 	}
 	for ancestor, depth := entry.parent, 0; ancestor != nil && depth < maxDepth; ancestor, depth = ancestor.getDentryLocked().parent, depth+1 {
 		if ancestor == i {
@@ -131,10 +146,33 @@ func (i *inode) tryMoveLocked(entry dentry, threadID uint32) bool {
 	}
 	// If the name had another inode, this reply only makes the kernel drop that entry and ask again.
 	if i.getDentryLocked().parent != entry.parent {
-		i.moveAttempts = map[uint32]int{}
+		i.moveAttempts = map[uint32]moveAttempt{}
 	}
-	i.moveAttempts[threadID] = min(len(deleteValue(slices.Clone(entry.parent.children[entry.name]), i)), 1)
+	i.moveAttempts[threadID] = moveAttempt{systemCall, min(len(deleteValue(slices.Clone(entry.parent.children[entry.name]), i)), 1)}
 	return true
+}
+
+// hasPendingMove returns the thread's system call, and whether that has tried a move of directory that is not confirmed.
+func (t *inodeTable) hasPendingMove(directory *inode, threadID uint32) (systemCall string, isPending bool) {
+	t.mu.Lock()
+	attempt, hasTried := directory.moveAttempts[threadID]
+	t.mu.Unlock()
+	return attempt.systemCall, hasTried && process.ReadSystemCall(threadID) == attempt.systemCall
+}
+
+// confirmMove notes a GETATTR of the request's directory, which proves its move if the caller came through the new name.
+// A later call, or the other path of a call, can come through a working directory or descriptor instead.
+func (r *request) confirmMove() {
+	t, threadID := &r.fs.inodes, r.caller.Pid
+	systemCall, isPending := t.hasPendingMove(r.inode, threadID)
+	if !isPending || len(process.ReadPathCall(threadID, systemCall).Paths) > 1 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, hasTried := r.inode.moveAttempts[threadID]; hasTried && t.currentDirectories[r.inode.identity] == r.inode {
+		r.inode.moveAttempts = nil
+	}
 }
 
 // deferLookupError returns the node ID of the directory that the kernel knows as entry, or zero. The kernel detaches an
@@ -163,8 +201,5 @@ func (t *inodeTable) finishLookup(directory *inode, threadID uint32) (hasDeferre
 	defer t.mu.Unlock()
 	err = directory.deferredErrors[threadID]
 	delete(directory.deferredErrors, threadID)
-	if _, hasTried := directory.moveAttempts[threadID]; hasTried {
-		directory.moveAttempts = nil
-	}
 	return len(directory.deferredErrors) > 0, err
 }

@@ -39,6 +39,7 @@ type fileSystem struct {
 	threads     *otter.Cache[fuse.Caller, *thread]
 	lastLookups *otter.Cache[uint32, *foundEntry] // by thread ID
 	failedMoves *otter.Cache[uint32, failedMove]  // by thread ID
+	renameMoves *otter.Cache[uint32, *inode]      // by thread ID, the directory that a rename has tried to move
 	openFiles   *openfile.Table                   // nil on a pinned mount
 	accesses    *profile.Recorder
 	view        *View // only on a pinned mount
@@ -63,6 +64,7 @@ func newFileSystem(config Config) *fileSystem {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Config: config, tree: config.Namespace.Tree,
 		threads:            otter.Must(&otter.Options[fuse.Caller, *thread]{MaximumSize: maxCachedThreads}),
 		failedMoves:        otter.Must(&otter.Options[uint32, failedMove]{MaximumSize: maxCachedThreads}),
+		renameMoves:        otter.Must(&otter.Options[uint32, *inode]{MaximumSize: maxCachedThreads}),
 		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: maxCachedThreads}),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 	}

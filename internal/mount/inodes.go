@@ -198,7 +198,13 @@ func (t *inodeTable) move(source, target dentry, isExchange bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	relink := func(moved []*inode, from, to dentry) {
-		for _, child := range moved {
+		for index, child := range moved {
+			if child.kind == currentDirectory {
+				if index < len(moved)-1 {
+					continue // The kernel has detached the entry of this earlier directory, which keeps its parent.
+				}
+				child.renameTime = time.Now()
+			}
 			from.unlink(child)
 			to.unlink(child)
 			to.link(child)

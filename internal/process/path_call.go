@@ -18,7 +18,7 @@ const noDescriptor = -1
 
 var firstPath, firstPathAt, twoPathsAt = []pathIndexes{{noDescriptor, 0}}, []pathIndexes{{0, 1}}, []pathIndexes{{0, 1}, {2, 3}}
 
-// pathArguments has calls that the kernel repeats once after ESTALE.
+// pathArguments has calls that take paths. The kernel repeats each that can change a file once after ESTALE.
 var pathArguments = map[int][]pathIndexes{
 	unix.SYS_MKDIRAT: firstPathAt, unix.SYS_MKNODAT: firstPathAt, unix.SYS_UNLINKAT: firstPathAt, unix.SYS_OPENAT: firstPathAt,
 	unix.SYS_OPENAT2: firstPathAt, unix.SYS_FCHMODAT: firstPathAt, unix.SYS_FCHMODAT2: firstPathAt, unix.SYS_FCHOWNAT: firstPathAt,
@@ -26,15 +26,26 @@ var pathArguments = map[int][]pathIndexes{
 	unix.SYS_FACCESSAT2: firstPathAt, unix.SYS_READLINKAT: firstPathAt, unix.SYS_SYMLINKAT: {{1, 2}},
 	unix.SYS_LINKAT: twoPathsAt, unix.SYS_RENAMEAT: twoPathsAt, unix.SYS_RENAMEAT2: twoPathsAt, unix.SYS_CHDIR: firstPath,
 	unix.SYS_SETXATTR: firstPath, unix.SYS_LSETXATTR: firstPath, unix.SYS_REMOVEXATTR: firstPath, unix.SYS_LREMOVEXATTR: firstPath,
+	unix.SYS_GETXATTR: firstPath, unix.SYS_LGETXATTR: firstPath, unix.SYS_LISTXATTR: firstPath, unix.SYS_LLISTXATTR: firstPath,
+	unix.SYS_EXECVE: firstPath, unix.SYS_EXECVEAT: firstPathAt, unix.SYS_TRUNCATE: firstPath, unix.SYS_STATFS: firstPath,
+	unix.SYS_CHROOT: firstPath, unix.SYS_INOTIFY_ADD_WATCH: {{noDescriptor, 1}},
+}
+
+// atFlagArguments has the index of the argument that can have AT_SYMLINK_NOFOLLOW.
+var atFlagArguments = map[int]int{
+	unix.SYS_NEWFSTATAT: 3, unix.SYS_STATX: 2, unix.SYS_FACCESSAT2: 3, unix.SYS_FCHMODAT2: 3, unix.SYS_FCHOWNAT: 4,
+	unix.SYS_UTIMENSAT: 3, unix.SYS_EXECVEAT: 4,
 }
 
 var (
 	statCalls     = []int{unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2}
 	renameCalls   = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 	creatingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}
+	// noFollowCalls act on a symlink itself, as renameCalls and creatingCalls do.
+	noFollowCalls = []int{unix.SYS_UNLINKAT, unix.SYS_READLINKAT, unix.SYS_LSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_LGETXATTR, unix.SYS_LLISTXATTR}
 )
 
-// PathCall is a system call that takes paths, and that the kernel repeats once after ESTALE.
+// PathCall is a system call of pathArguments.
 type PathCall struct {
 	// Paths is empty for any other call, and for one that is unknown.
 	Paths []Path
@@ -45,6 +56,8 @@ type PathCall struct {
 // Path is an argument of a PathCall.
 type Path struct {
 	Text string
+	// FollowsSymlink reports that the call follows a symlink that is the path's last name.
+	FollowsSymlink bool
 	// start is the working directory or descriptor at which a relative path starts.
 	start Descriptor
 }
@@ -60,7 +73,7 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 		return call
 	}
 	defer memory.Close()
-	for _, indexes := range pathArguments[number] {
+	for pathIndex, indexes := range pathArguments[number] {
 		buffer := make([]byte, unix.PathMax)
 		count, _ := memory.ReadAt(buffer, int64(arguments[indexes.path])) // The mapping may end after the path.
 		text, _, isTerminated := bytes.Cut(buffer[:count], []byte{0})
@@ -71,11 +84,24 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 		if indexes.descriptor != noDescriptor && int32(arguments[indexes.descriptor]) != unix.AT_FDCWD {
 			start = fmt.Sprint("fd/", int32(arguments[indexes.descriptor]))
 		}
-		call.Paths = append(call.Paths, Path{string(text), Descriptor{path: getPath(threadID, start)}})
+		call.Paths = append(call.Paths, Path{string(text), followsSymlink(number, arguments, pathIndex), Descriptor{path: getPath(threadID, start)}})
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)
 	call.IsRename = slices.Contains(renameCalls, number)
 	return call
+}
+
+func followsSymlink(number int, arguments [6]uint64, pathIndex int) bool {
+	if index, hasFlags := atFlagArguments[number]; hasFlags {
+		return arguments[index]&unix.AT_SYMLINK_NOFOLLOW == 0
+	}
+	if index, isOpening := openFlagArguments[number]; isOpening {
+		return arguments[index]&(unix.O_NOFOLLOW|unix.O_EXCL) == 0
+	}
+	if number == unix.SYS_LINKAT {
+		return pathIndex == 0 && arguments[4]&unix.AT_SYMLINK_FOLLOW != 0
+	}
+	return !slices.Contains(slices.Concat(noFollowCalls, renameCalls, creatingCalls), number)
 }
 
 // ListMountPoints returns where the thread's mount namespace has mounted root, a path in the file system of source.

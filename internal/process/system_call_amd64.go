@@ -14,5 +14,6 @@ func init() {
 	statCalls = append(statCalls, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS)
 	creatingCalls = append(creatingCalls, unix.SYS_MKDIR, unix.SYS_MKNOD, unix.SYS_SYMLINK, unix.SYS_LINK)
 	renameCalls = append(renameCalls, unix.SYS_RENAME)
+	noFollowCalls = append(noFollowCalls, unix.SYS_UNLINK, unix.SYS_RMDIR, unix.SYS_READLINK, unix.SYS_LSTAT, unix.SYS_LCHOWN)
 	openFlagArguments[unix.SYS_OPEN] = 1
 }

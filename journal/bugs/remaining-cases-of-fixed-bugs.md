@@ -9,8 +9,3 @@
 |---|---|
 | Writes fail once 128 MiB of unsaved writes on one peer cannot be stored | [No space](no-space-during-compaction.md) |
 | A save goes without its always-on copy after 1-3 s | [Placement](copies-stay-in-too-few-zones.md) |
-
-An independent tester (a model) found these by reading, and did not reproduce them:
-
-- After a refused move of the working directory, a path such as `link/../cache`, where `link` leads to `.`, may reach the old parent (`followMove`).
-- `hasParentBetweenRenames` holds `renameMu` during a read of the ring, which may delay renames between directories.

@@ -57,14 +57,14 @@ os.rename(B + "/shot/work", B + "/other/moved"); os.rename(A + "/other/moved", A
 assert sorted(os.listdir(B)) == ["final", "other", "shot"]`)
 }
 
-// The rename's lookup gives the directory a new inode, so the working directory keeps its old ancestors in the kernel.
+// The rename's second moved directory gets a new inode, so the working directory keeps its old ancestors in the kernel.
 func TestOnlyAPathThatLeavesAMovedDirectoryFails(t *testing.T) {
 	_, c := startCluster(t, testcluster.Options{})
 	runPython(t, c, `
-import subprocess
-os.makedirs(A + "/queued/job/build/objects"); os.mkdir(A + "/queued/sibling"); os.mkdir(A + "/running"); os.mkdir(A + "/done")
+os.makedirs(A + "/queued/job/build/objects"); os.mkdir(A + "/queued/sibling"); os.mkdir(A + "/other"); os.mkdir(A + "/running"); os.mkdir(A + "/done")
 os.chdir(A + "/queued/job/build/objects")
-os.rename(B + "/queued/job", B + "/running/job"); subprocess.run(["mv", A + "/running/job", A + "/done/"], check=True)
+os.rename(B + "/queued/job", B + "/running/job"); os.rename(B + "/other", B + "/done/other")
+assert_errno(errno.ENOTEMPTY, os.rename, A + "/done/other", A + "/running/job"); os.rename(A + "/running/job", A + "/done/job")
 for path in "..", "../..", "../../build/../build/objects":
     os.stat(path)
 for path in "../../../sibling", "../objects/../../../sibling":

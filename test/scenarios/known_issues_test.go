@@ -8,6 +8,5 @@ var knownIssues = map[string]string{
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                              "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                               "appends-after-a-truncation-wait",
-	"plain_use/parent_after_a_remote_move_and_its_own_rename":                                   "parent-is-old-after-own-rename",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
 }

@@ -6,14 +6,44 @@ import time
 from harness import expect, expect_equal, read_file
 
 
-def test_parent_after_a_remote_move_and_its_own_rename(cluster):
-    """The read may use the current parent, or fail."""
-    cluster.run_script("mkdir -p queued/job running done; printf queued >queued/name; printf done >done/name")
+def enter_job(cluster):
+    """Returns a process in queued/job. Each possible parent has its own name in the file `name`."""
+    cluster.run_script("""mkdir -p queued/job queued/other running done; ln -s . queued/job/self; ln -s ../name queued/job/link
+        for name in queued running done; do printf $name >$name/name; done; cp /bin/true queued/tool""")
     worker = cluster.start_process(cluster.a)
     worker.require("os.chdir(path + '/queued/job')")
+    return worker
+
+
+def expect_parent_or_stale(worker, parent_name):
+    for name in "../name", "self/../name", "link", "/proc/self/cwd/../name":
+        result = worker.call(f"text = open({name!r}).read(); assert text == {parent_name!r}, text")
+        expect(result in ("ok", "ESTALE"), f"{name}: {result}")
+    for code in "import subprocess; subprocess.call('../tool')", "os.truncate('../tool', 0)":
+        result = worker.call(code)
+        expect(result in ("ENOENT", "ESTALE"), f"{code}: {result}")
+    expect_equal(worker.call("os.lstat('link'); os.readlink('link'); os.stat('self/self'); os.unlink('link')"), "ok")
+
+
+def test_parent_after_a_remote_move_and_its_own_rename(cluster):
+    worker = enter_job(cluster)
     cluster.run_script("mv $B/queued/job $B/running/")
     worker.require("os.rename(path + '/running/job', path + '/done/job')")
-    expect(worker.call("assert open('../name').read() == 'queued'") != "ok", "../name leads to the first parent")
+    expect_equal(worker.call("assert open('../name').read() == 'done' and os.getcwd() == path + '/done/job'"), "ok")
+
+
+def test_parent_after_a_rename_of_two_remotely_moved_directories(cluster):
+    """The kernel repeats the rename only once, so it keeps the old entry of the second directory."""
+    worker = enter_job(cluster)
+    cluster.run_script("mv $B/queued/job $B/running/; mv $B/queued/other $B/done/")
+    expect_equal(worker.call("os.rename(path + '/done/other', path + '/running/job')"), "ENOTEMPTY")
+    expect_parent_or_stale(worker, "running")
+
+
+def test_parent_after_a_remote_move_and_a_rename_of_its_successor(cluster):
+    worker = enter_job(cluster)
+    cluster.run_script("mv $B/queued/job $B/done/; mkdir queued/job; mv queued/job done/successor")
+    expect_parent_or_stale(worker, "done")
 
 
 def check_inner_parent(cluster, moves):
@@ -37,19 +67,23 @@ def test_inner_parent_after_a_remote_move_and_a_local_move_of_a_file(cluster):
     check_inner_parent(cluster, "mv $B/queued/job $B/running/; touch x; mv x running/job/")
 
 
+def test_inner_parent_after_a_rename_of_two_remotely_moved_directories(cluster):
+    check_inner_parent(cluster, "mkdir other; mv $B/queued/job $B/running/; mv $B/other $B/done/; ! mv -T done/other running/job")
+
+
 def control_inner_parent_after_a_remote_move(cluster):
     check_inner_parent(cluster, "mv $B/queued/job $B/running/")
 
 
-def count_errors_during_local_moves(cluster, move_count):
-    cluster.run_script("mkdir -p queued/job/build running; touch queued/job/header")
+def count_errors_during_local_moves(cluster, move_count, path="../header"):
+    cluster.run_script("mkdir -p queued/job/build running; touch queued/job/header queued/name running/name")
     mover = subprocess.Popen(["python3", "-c", f"""import os, time
 time.sleep(1)
 for _ in range({move_count}): os.rename('queued/job', 'running/job'); os.rename('running/job', 'queued/job')"""], cwd=cluster.a)
     directory, error_count = os.open(cluster.a / "queued/job/build", os.O_RDONLY), 0
     while mover.poll() is None:
         try:
-            os.stat("../header", dir_fd=directory)
+            os.stat(path, dir_fd=directory)
         except OSError:
             error_count += 1
     os.close(directory)
@@ -58,6 +92,10 @@ for _ in range({move_count}): os.rename('queued/job', 'running/job'); os.rename(
 
 def test_inner_parent_during_local_moves(cluster):
     expect_equal(count_errors_during_local_moves(cluster, 500), 0)
+
+
+def test_outer_parent_during_local_moves(cluster):
+    expect_equal(count_errors_during_local_moves(cluster, 500, "../../name"), 0)
 
 
 def control_inner_parent_without_moves(cluster):
