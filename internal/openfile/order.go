@@ -63,10 +63,15 @@ func (c *changeSet) isReplacing() bool {
 
 // isSupersededByLocked reports that the set only empties the file, which s has replaced since. A set that follows s is not.
 func (c *changeSet) isSupersededByLocked(s save) bool {
-	if !c.isWhole() || c.hasOwnContent || !s.isReplacing() {
+	if !c.isWhole() || c.hasOwnContent || !s.isReplacing() || c.isEmptiedBy(s) {
 		return false
 	}
 	return c.handle.file != s.handle.file || (s.changes.lastSequence >= c.lastSequence && !s.author.isOrDescendsFrom(c.handle.opener))
+}
+
+// isEmptiedBy reports that both the set and s only empty the file. The set goes on following, because its handle may still write.
+func (c *changeSet) isEmptiedBy(s save) bool {
+	return c.isWhole() && !c.hasOwnContent && s.changes != nil && s.changes.isOnlyTruncation()
 }
 
 // mustFollow reports whether the set must keep the changes that s has just published as saved. Otherwise it is stale, or
@@ -80,7 +85,7 @@ func (c *changeSet) mustFollow(s save, saved tree.Node) bool {
 		return false
 	case !c.isWhole():
 		return c.isStrict || !h.ownVersion.Exists() || namespace.GetBase(h.ownVersion) == next
-	case !s.isReplacing():
+	case !s.isReplacing(), c.isEmptiedBy(s):
 		return true
 	}
 	// The opener has left the file to its child, and may read what that has written.
@@ -94,10 +99,25 @@ func (f *File) followSavedChanges(ctx context.Context, s save, source version.Co
 		if other == s.changes || !other.mustFollow(s, saved) {
 			continue
 		}
-		if err := other.followChanges(ctx, s.changes, source, saved); err != nil {
-			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
+		file, err := other.handle.file, other.followChanges(ctx, s.changes, source, saved)
+		if err == nil && file != f && other.isEmptiedBy(s) {
+			err = file.rebuildView(ctx) // Later appends go to the end of that view.
+		}
+		if err != nil {
+			_ = file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
 		}
 	}
+}
+
+// rebuildView shows a change that the File's sets have followed, and that was made through another File.
+func (f *File) rebuildView(ctx context.Context) error {
+	previous, _ := f.getView()
+	if err := f.rebuildEditor(ctx, previous.Node); err != nil {
+		return err
+	}
+	f.updateView(tree.Node{}, f.isDiverged())
+	f.announceMove(previous)
+	return nil
 }
 
 func (c *changeSet) followChanges(ctx context.Context, newer *changeSet, source version.Content, saved tree.Node) (err error) {
@@ -118,8 +138,10 @@ func (c *changeSet) followChanges(ctx context.Context, newer *changeSet, source 
 		err = c.withdrawRanges(ctx, later)
 	}
 	// An allocation changes the size and no byte.
-	if last := newer.size - 1; c.truncatedSize != endOfFile && newer.order.get(last) > c.order.get(last) {
-		c.size = max(c.size, newer.size)
+	for _, r := range newer.order {
+		if end := min(r.end, newer.size); c.truncatedSize != endOfFile && newer.order.get(end-1) > c.order.get(end-1) {
+			c.size = max(c.size, end)
+		}
 	}
 	return err
 }

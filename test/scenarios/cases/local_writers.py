@@ -1,0 +1,35 @@
+"""Truncations beside the later changes of the same user's other processes, whose result must equal that on a local disk."""
+from harness import expect_equal, read_file, save_file
+
+APPEND = "printf {} | dd of=report oflag=append conv=notrunc,fsync status=none"
+
+
+def check_append_after_truncations(cluster, script):
+    save_file(cluster.a / "report", "old")
+    writer = cluster.start_process(cluster.a / "report")
+    writer.require("descriptor = os.open(path, os.O_RDWR | os.O_TRUNC)")
+    cluster.run_script(f"{script}; {APPEND.format('appended')}")
+    writer.require("os.pwrite(descriptor, b'written', 8); os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "appendedwritten")
+
+
+def test_append_survives_two_earlier_truncations(cluster):
+    for script in "truncate -s 0 report", ": >report":
+        check_append_after_truncations(cluster, script)
+        check_append_after_truncations(cluster, f"{APPEND.format('removed')}; {script}")
+
+
+def control_append_survives_one_earlier_truncation(cluster):
+    check_append_after_truncations(cluster, "true")
+
+
+def test_allocation_survives_the_truncation_of_its_earlier_write(cluster):
+    save_file(cluster.a / "cache", "x" * 50)
+    allocator, truncator = (cluster.start_process(cluster.a / "cache") for _ in range(2))
+    for process in allocator, truncator:
+        process.require("descriptor = os.open(path, os.O_RDWR)")
+    allocator.require("os.pwrite(descriptor, b'y' * 20, 80)")
+    truncator.require("os.ftruncate(descriptor, 30)")
+    allocator.require("os.posix_fallocate(descriptor, 60, 20); os.close(descriptor)")
+    truncator.require("os.close(descriptor)")
+    expect_equal((cluster.b / "cache").read_bytes(), b"x" * 30 + bytes(50))
