@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/overlay"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
@@ -71,6 +72,40 @@ func TestOperationsApplyOnceWhenBatcherRepliesAreLost(t *testing.T) {
 			forwardedCount += peer.Endpoint.GetTrafficByMethod()["namespace.ApplyOperation"].SentMessages
 		}
 		require.NotZero(t, forwardedCount)
+	})
+}
+
+// outageRing refuses every commit from start to end.
+type outageRing struct {
+	pointer.Ring
+	start, end time.Time
+}
+
+func (r outageRing) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
+	if now := time.Now(); now.After(r.start) && now.Before(r.end) {
+		return pointer.Commit{}, errkind.Unavailable.Errorf("the ring has no majority")
+	}
+	return r.Ring.Commit(ctx, transaction)
+}
+
+func TestForwardedOperationsWaitThroughAnOutage(t *testing.T) {
+	runOnCluster(t, 4, func(t *testing.T, cluster *namespacetest.Cluster) {
+		directory := createNode(t, cluster.Namespaces[0], "frames", newDirectory).Identity
+		ctx := context.WithValue(t.Context(), pointer.OutagePolicyKey{}, pointer.WaitInRecentOutage)
+		start, end := time.Now().Add(300*time.Millisecond), time.Now().Add(8*time.Second)
+		for _, peer := range cluster.Namespaces {
+			peer.Tree.Ring = outageRing{peer.Tree.Ring, start, end}
+		}
+		var writers sync.WaitGroup
+		for peerIndex, peer := range cluster.Namespaces {
+			writers.Go(func() {
+				for index := 0; time.Now().Before(end) && !t.Failed(); index++ {
+					_, err := peer.Create(ctx, superuser, namespace.Entry{Directory: directory, Name: fmt.Sprint(peerIndex, "-", index)}, newFile)
+					assert.NoError(t, err)
+				}
+			})
+		}
+		writers.Wait()
 	})
 }
 

@@ -109,6 +109,10 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 		}
 		n.sampleContention(directory)
 		if !result.isSettled && silentAddress != "" {
+			// execute would wait too, but with a new request ID.
+			if result.err = n.Tree.WaitThroughOutage(ctx, result.err); result.err == nil {
+				continue
+			}
 			lockSession.RecordUnknownOutcome() // The renewal tells the ring that the request ID is released.
 			result.err = errkind.OutcomeUnknown.Errorf("the directory's batcher at %s did not answer: %w", silentAddress, result.err)
 		}
