@@ -97,7 +97,13 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		unlink := func(r *request) error { return fs.openFiles.Unlink(r, r.getCaller(), r.getName(name)) }
+		unlink := func(r *request) error {
+			err := fs.openFiles.Unlink(r, r.getCaller(), r.getName(name))
+			if isStale(err) && r.isRemovingTree(name) {
+				return fs.openFiles.UnlinkInRemovedTree(r, r.getCaller(), r.getName(name))
+			}
+			return err
+		}
 		return r.changeEntries(unlink, r.getUsedEntry(dentry{r.inode, name}))
 	})
 }

@@ -146,6 +146,13 @@ func (r *request) getThread() *thread {
 	return current
 }
 
+// isRemovingTree reports that the caller unlinks name through a descriptor of its directory, as shutil.rmtree and its like do.
+// Editors unlink a path.
+func (r *request) isRemovingTree(name string) bool {
+	paths := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid)).Paths
+	return len(paths) == 1 && paths[0].Text == name && paths[0].HasDescriptor
+}
+
 func (r *request) getCredentials() *namespace.Credentials { return &r.getThread().credentials }
 
 func (r *request) getCaller() openfile.Caller {

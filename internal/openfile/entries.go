@@ -34,6 +34,8 @@ type usedName struct {
 	unread *displacedVersion
 	// index is the newest commit that the peer knew before the operation.
 	index id.CommitIndex
+	// isInRemovedTree reports an unlink that is part of the removal of a directory.
+	isInRemovedTree bool
 }
 
 func (n *usedName) getEntry() namespace.Entry {
@@ -120,6 +122,15 @@ func (t *Table) PrepareLink(ctx context.Context, source *File, name Name) error 
 
 // Unlink removes a name of anything but a directory.
 func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
+	return t.unlink(ctx, caller, name, false)
+}
+
+// UnlinkInRemovedTree is Unlink for a caller that removes a whole directory. That is no save, so only a scene file is stale.
+func (t *Table) UnlinkInRemovedTree(ctx context.Context, caller Caller, name Name) error {
+	return t.unlink(ctx, caller, name, true)
+}
+
+func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemovedTree bool) error {
 	c, err := t.beginEntryChange(ctx, caller)
 	if err == nil {
 		_, err = t.commitName(ctx, name, id.Identity{})
@@ -128,6 +139,7 @@ func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 		return err
 	}
 	removed := c.useName(name)
+	removed.isInRemovedTree = isInRemovedTree
 	for isOutdated := false; ; isOutdated = true {
 		if err := c.examineRemoval(ctx, removed, isOutdated); err != nil {
 			return c.keepTemporaryFile(ctx, err, removed)
@@ -287,7 +299,7 @@ func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutda
 	isStale := errkind.Of(err) == errkind.Stale
 	hasContent := current != nil && current.node.Root.Content.Size > 0 && !c.isUsedBySQLite(used.Name) && !c.isWriting(used, current.node)
 	// A log is removed by those who follow it, and a name that the caller has removed before may be a queue.
-	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase) {
+	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase || used.isInRemovedTree) {
 		err = nil
 	}
 	if used.unread = nil; hasContent && (isStale || used.known.isUnconfirmed) {

@@ -121,6 +121,7 @@ func (f *File) tryExtend(ctx context.Context, node tree.Node) bool {
 		f.lastRejected = node.Pointer.Version
 		return false
 	}
+	f.expectExtensionReads(state.Node, node)
 	f.updateView(node, false)
 	f.announceMove(state)
 	return true

@@ -30,6 +30,8 @@ type reload struct {
 	read rangeSet
 	// isLocked reports that the handle has taken a lock, under which the reads of the user's other processes count too.
 	isLocked bool
+	// extendedBase is the opener's base, if node only extends that.
+	extendedBase namespace.Base
 }
 
 type completedReload struct {
@@ -112,6 +114,22 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 	h.opener.bases.setContent(next)
 }
 
+// expectExtensionReads lets each handle advance its opener's base by reading the bytes that next adds to previous.
+func (f *File) expectExtensionReads(previous, next tree.Node) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	for _, h := range f.handles {
+		known := h.opener.bases.getContent(previous.Identity)
+		if known.Base == namespace.GetBase(previous) && !known.isUnconfirmed {
+			h.reload = &reload{node: next, extendedBase: known.Base}
+			h.reload.read.add(0, previous.Root.Content.Size)
+		} else if h.reload != nil && namespace.GetBase(h.reload.node) == namespace.GetBase(previous) {
+			h.reload.node, h.reload.extendedBase = next, known.Base
+			h.reload.read.remove(previous.Root.Content.Size, endOfFile)
+		}
+	}
+}
+
 // IsReloadEnd reports whether a read up to end would reach the last byte of a version that the handle is reloading.
 func (h *Handle) IsReloadEnd(end int64) bool {
 	if h.Caching != DropPages {
@@ -163,7 +181,7 @@ func (h *Handle) advanceReloadLocked(start, end int64) {
 		return
 	}
 	h.reload = nil
-	if h.opener.bases.getContent(reloaded.Identity).Base == reloaded {
+	if known := h.opener.bases.getContent(reloaded.Identity); known.Base == reloaded || (known.isKnown() && known.Base == pending.extendedBase) {
 		h.opener.bases.setContent(base{Base: reloaded})
 		h.opener.lastReload = completedReload{reloaded, content, time.Now()}
 	}

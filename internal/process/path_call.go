@@ -58,6 +58,8 @@ type Path struct {
 	Text string
 	// FollowsSymlink reports that the call follows a symlink that is the path's last name.
 	FollowsSymlink bool
+	// HasDescriptor reports that a relative path does not start at the working directory.
+	HasDescriptor bool
 	// start is the working directory or descriptor at which a relative path starts.
 	start Descriptor
 }
@@ -84,7 +86,7 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 		if indexes.descriptor != noDescriptor && int32(arguments[indexes.descriptor]) != unix.AT_FDCWD {
 			start = fmt.Sprint("fd/", int32(arguments[indexes.descriptor]))
 		}
-		call.Paths = append(call.Paths, Path{string(text), followsSymlink(number, arguments, pathIndex), Descriptor{path: getPath(threadID, start)}})
+		call.Paths = append(call.Paths, Path{string(text), followsSymlink(number, arguments, pathIndex), start != "cwd", Descriptor{path: getPath(threadID, start)}})
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)
 	call.IsRename = slices.Contains(renameCalls, number)

@@ -18,4 +18,4 @@ Refusing every write after an unread open was rejected: workers that only write 
 version of this fix, a status writer that only ever opens its file read-write; its rewrite is now listed. What is still only listed is in
 [read-is-taken-for-a-reload](read-is-taken-for-a-reload.md).
 
-**Cost.** A process that has read a file must read it again before it can remove a colleague's newer version. That includes `shutil.rmtree` of a directory whose status file it has read. A new process, such as `rm`, always can.
+**Cost.** A process that has read a file must read it again before it can remove a colleague's newer version. [`shutil.rmtree` is exempt](reader-cannot-remove-a-file.md). A new process, such as `rm`, always can.
