@@ -84,7 +84,8 @@ type writeRecord struct {
 
 	time time.Time
 	step int
-	// mappers had a mapping when a mapped write was published. Any may count as its author, because the kernel names none.
+	// mappers may count as the author of a mapped write, because the kernel names none: the openers of the descriptions through
+	// which its save was written back, and that of the mapped description which acknowledged it.
 	mappers []*fakeProcess
 
 	// isUnacknowledged reports that the call which published the write failed with an unknown outcome.
@@ -763,7 +764,7 @@ func (o *oracle) checkVersion(s *step, file *fileRecord, pages []writeID) {
 		if !slices.Contains(previous, write) {
 			o.checkPublishedWrite(write, index, savers)
 			for _, other := range o.descriptions {
-				if record.isMapped && other.inode == d.inode && other.wasMapped {
+				if record.isMapped && other.inode == d.inode && (other.hasMappedWrites || (other.wasMapped && other.description == s.description)) {
 					record.mappers = append(record.mappers, other.opener)
 				}
 			}
@@ -889,7 +890,8 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 	for _, conflict := range conflicts {
 		if conflict.Version.IsZero() && o.hasFaults { // The cluster had no space for the content.
 			for write, record := range o.writes {
-				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name {
+				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name &&
+					!record.time.After(conflict.Time) && record.description.kernel.namespace.GetAuthor(superuser).Host == conflict.Author.Host {
 					listed[writeID(write)] = true
 				}
 			}
