@@ -179,7 +179,11 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 	}
 	parts, err := h.file.read(ctx, buffer, offset, length)
 	if err == nil {
-		h.recordRead(offset, int64(length))
+		byteCount := 0 // The file may be extended before this is recorded.
+		for _, part := range parts {
+			byteCount += len(part)
+		}
+		h.recordRead(offset, int64(byteCount))
 	}
 	if h.Caching == BypassPages && offset+int64(length) > h.GetState().Size {
 		h.file.Poll(true) // The kernel asks for no attributes before such a read.
