@@ -160,6 +160,25 @@ func (t *changeTable) findOwnChange(threadID uint32) *runningChange {
 	return change
 }
 
+// interruptOwnChange follows a request that a signal has canceled with err. It cancels the thread's detached change, and
+// returns err only if that has had no effect. Otherwise the change stays, because the kernel may repeat the request.
+func (r *request) interruptOwnChange(err error) error {
+	change := r.fs.changes.findOwnChange(r.caller.Pid)
+	if change == nil {
+		return err
+	}
+	if change.cancel(); change.mayHaveCommitted() {
+		return errkind.OutcomeUnknown.Errorf("a signal has interrupted a waiting change, which may have committed")
+	}
+	change.abandon()
+	return err
+}
+
+// mayHaveCommitted needs a change that has ended.
+func (c *runningChange) mayHaveCommitted() bool {
+	return c.err == nil || errkind.Of(c.err) == errkind.OutcomeUnknown
+}
+
 // waitForOwnChange precedes a thread's GETATTR of a directory. It returns the failure of its detached change there.
 func (fs *fileSystem) waitForOwnChange(interrupt <-chan struct{}, header *fuse.InHeader) fuse.Status {
 	change := fs.changes.findOwnChange(header.Pid)

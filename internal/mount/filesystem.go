@@ -113,6 +113,9 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	if errkind.Of(err) == errkind.Canceled && (r.Err() == nil || fs.lifetime.Err() != nil) {
 		err = errkind.Unavailable.Errorf("the peer is stopping: %w", err)
 	}
+	if errkind.Of(err) == errkind.Canceled {
+		err = r.interruptOwnChange(err)
+	}
 	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
 		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.view.GetIndex(), err)
 	}

@@ -100,7 +100,7 @@ func (r *request) checkRepeatedPermissions(current *fuse.Attr) error {
 // endDivergedWalk abandons a change whose result cannot reach its caller. It fails unless the change has had no effect.
 func (c *runningChange) endDivergedWalk() error {
 	c.abandon()
-	if <-c.done; c.err != nil && errkind.Of(c.err) != errkind.OutcomeUnknown {
+	if <-c.done; !c.mayHaveCommitted() {
 		return nil
 	}
 	return errkind.OutcomeUnknown.Errorf("the path of a waiting change no longer leads to it, and the change may have committed")

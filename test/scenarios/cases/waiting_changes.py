@@ -3,7 +3,7 @@ import signal
 import threading
 import time
 
-from harness import expect, expect_equal, read_file, save_file, wait_until
+from harness import expect, expect_equal, read_file, save_file, set_cluster_size, wait_until
 
 SILENT_PEERS = ("peer3", "peer4", "peer5")
 
@@ -111,3 +111,22 @@ def test_failed_append_is_listed_after_crash(cluster):
 
 def control_failed_save_is_listed_after_crash(cluster):
     check_failed_close_is_listed_after_crash(cluster, "O_TRUNC")
+
+
+@set_cluster_size(4, 1)
+def test_interrupted_mkdir_is_not_committed(cluster):
+    """A process that handles SIGINT gets it while one of its mkdir calls waits for the ring."""
+    for attempt in range(4):
+        directory = cluster.a / f"shots/{attempt}/frames"
+        directory.mkdir(parents=True)
+        process = cluster.start_process(directory)
+        process.require("import signal; index, signals = 0, []; signal.signal(signal.SIGINT, lambda *_: signals.append(1))")
+        wait_for_result = start_call(process, "while not signals: index += 1; os.mkdir(f'{path}/{index}')")
+        expect(wait_until((directory / "1").exists, 60), "the first mkdir has not returned")
+        with cluster.pause_nodes("ring1"):
+            time.sleep(2)
+            process.popen.send_signal(signal.SIGINT)
+            time.sleep(1)
+        result = wait_for_result()
+        cluster.run_script(f"mkdir $B/later{attempt}")
+        expect(result in ("ok", "EIO") or process.call("os.stat(f'{path}/{index}')") == "ENOENT", f"mkdir failed with {result}, and its directory exists")
