@@ -73,7 +73,7 @@ func (m *memoryBlocks) Put(_ context.Context, data []byte) (id.Hash, error) {
 	if m.failingPutCount > 0 {
 		m.failingPutCount--
 		m.refusedBlocks[hash] = data
-		return id.Hash{}, errkind.NoSpace
+		return id.Hash{}, errkind.Unavailable
 	}
 	m.putCount++
 	m.storedBytes += len(data) - len(m.blocks[hash])

@@ -84,7 +84,7 @@ func (m *fileMachine) drawOffset(t *rapid.T) int64 {
 // retryFailedPuts repeats call while it fails because of memoryBlocks.failPuts.
 func retryFailedPuts(t *rapid.T, call func() error) {
 	err := call()
-	for errors.Is(err, errkind.NoSpace) {
+	for errors.Is(err, errkind.Unavailable) {
 		err = call()
 	}
 	require.NoError(t, err)
@@ -338,7 +338,7 @@ func TestBufferOfFailedPutIsNotReused(t *testing.T) {
 	require.NoError(t, editor.WriteAt(t.Context(), generateBytes(1, 2*MaxInlineSize), 0))
 	blocks.failPuts(1)
 	_, err := editor.Flush(t.Context())
-	require.ErrorIs(t, err, errkind.NoSpace)
+	require.ErrorIs(t, err, errkind.Unavailable)
 	require.NoError(t, editor.WriteAt(t.Context(), generateBytes(2, 100), 0))
 	require.Len(t, blocks.refusedBlocks, 1)
 	for hash, data := range blocks.refusedBlocks {
