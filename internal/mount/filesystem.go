@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"time"
@@ -118,6 +119,8 @@ func (fs *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, op
 	}
 	if fs.isPinned() && errkind.Of(err) == errkind.Expired { // ENOENT would state that the file did not exist
 		err = errkind.Unavailable.Errorf("the pin of commit index %d expired while the ring was unreachable: %w", fs.view.GetIndex(), err)
+	} else if fs.isPinned() && errors.Is(err, tree.ErrUnknownIndex) {
+		err = errkind.Unavailable.Errorf("the pinned tree is gone: %w", err)
 	}
 	r.finish()
 	if err != nil && isStale(err) {

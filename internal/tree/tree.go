@@ -8,11 +8,14 @@ package tree
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/receipt"
@@ -193,9 +196,16 @@ func (t *Tree) readCurrent(ctx context.Context, identities []id.Identity) ([]poi
 	return pointers, err
 }
 
+// ErrUnknownIndex is part of the error of a read at a commit index that the ring does not have, as after a restore. That error
+// is also errkind.NotFound, but says nothing of the file that was read.
+var ErrUnknownIndex = errors.New("the tree is unknown")
+
 // readFixed reads the pointers as of index and caches them.
 func (t *Tree) readFixed(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]pointer.Pointer, error) {
 	pointers, err := t.Ring.ReadAt(ctx, index, identities)
+	if errors.Is(err, errkind.NotFound) {
+		return nil, fmt.Errorf("%w: %w", ErrUnknownIndex, err)
+	}
 	for position, fixed := range pointers {
 		t.RememberAt(index, identities[position], fixed)
 	}

@@ -18,5 +18,8 @@ The first fix took the larger of the clock and 10¹⁰ above the backup. A teste
 almost three hours, so both got the same indexes. The clock alone now counts once a ring's indexes follow it. An export from a restored ring that another restore has
 replaced can also lack commits with lower indexes, so `publish` no longer trusts such an index.
 
+A pinned mount of a lost commit then answered `ENOENT` for every path, so that `unmount` could not find it. It now answers `EIO`, as for an expired one
+(`TestScenarios/administration/pinned_mount_of_a_lost_commit_denies_no_file_and_can_be_unmounted`). Making the ring's error "expired" instead would have made `publish` refuse the lost files as deleted.
+
 Cost: indexes have 16 digits after a restore, and a later restore within three hours skips fewer than the promised 10¹⁰; never reusing an index outranks that. Times between
 the backup and the restore are refused even if nothing was committed then. The order of restores needs a right clock.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from pathlib import Path
 
 from harness import expect, expect_equal, is_running, read_file, run_shell, save_file, set_cluster_size, wait_until
 from operations import allocate_address, count_intact_files, get_ring_status, import_files, is_ring_healthy, list_names, list_problems, restore_ring, run_ring_command, stop_nodes
@@ -264,6 +265,31 @@ def test_fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collect
 
 def control_fsck_and_purge_succeed_after_restoring_a_backup_with_no_later_collection(cluster):
     check_restored_cluster(cluster, False)
+
+
+def check_pinned_mount_after_restore(cluster, is_commit_lost):
+    backup_path, mount_point = cluster.directory / "backup", cluster.directory / "job"
+    save_file(cluster.a / "scene", "take 1")
+    if is_commit_lost:
+        run_ring_command(cluster, "backup", backup_path)
+    save_file(cluster.a / "other", "take 1")
+    cluster.run_json("mount", "--at", "now", mount_point)
+    if not is_commit_lost:
+        run_ring_command(cluster, "backup", backup_path)
+    restore_ring(cluster, backup_path).check_returncode()
+    read = run_shell(f"cat '{mount_point}/scene'")
+    unmount = cluster.run_command("unmount", mount_point)
+    is_mounted = f" {mount_point} " in Path("/proc/mounts").read_text()
+    expect((read.stdout == "take 1" or "Input/output error" in read.stderr) and not is_mounted,
+           f"the read gave {read.stdout + read.stderr!r}; unmount exited {unmount.returncode} with {unmount.stderr!r}; is_mounted is {is_mounted}")
+
+
+def test_pinned_mount_of_a_lost_commit_denies_no_file_and_can_be_unmounted(cluster):
+    check_pinned_mount_after_restore(cluster, True)
+
+
+def control_pinned_mount_of_a_restored_commit_is_readable_and_can_be_unmounted(cluster):
+    check_pinned_mount_after_restore(cluster, False)
 
 
 def copy_peer(cluster, name):
