@@ -138,9 +138,9 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 // joinsConnection reports that the open adds a descriptor to a database connection that already shows node, as LMDB's second
 // one does. The connections share their pages and a lock, so another user's save has advanced its base. The caller holds editMu.
 func (o *opening) joinsConnection(node tree.Node) bool {
-	return !o.intent.Truncates && o.file.hasHandle(func(other *Handle) bool {
-		return other != o.Handle && other.opener == o.opener && other.isReadWrite() && other.readsFirst() && hasRecordLock(o.opener.locks) &&
-			other.base.ContentSequence >= node.Root.ContentSequence
+	return !o.intent.Truncates && !o.getNameBase().isUnread && o.file.hasHandle(func(other *Handle) bool {
+		return other != o.Handle && other.opener == o.opener && other.isReadWrite() && other.readsFirst() &&
+			other.sharedBase.Identity == node.Identity && other.sharedBase.ContentSequence >= node.Root.ContentSequence
 	})
 }
 

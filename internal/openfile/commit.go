@@ -73,10 +73,11 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	defer t.mu.Unlock()
 	f.group.notifyWatchesLocked(f)
 	guardedFiles := getLockedFiles(s.guards, f.GetIdentity())
+	// Processes that hold locks on the same file and share pages see each other's writes.
+	isConnection := func(handle *Handle) bool { return handle.file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles) }
 	isOwn := func(handle *Handle) bool {
-		// Processes that hold locks on the same file and share pages see each other's writes.
 		return (handle == s.handle && (handle.isMapped || s.changes == nil || handle.changes == s.changes)) || s.author.actsForLocked(handle.opener, handle.credentials.UID, rule) ||
-			(handle.file == f && handle.opener.holdsLockOnAnyLocked(guardedFiles))
+			isConnection(handle)
 	}
 	for _, file := range f.group.files {
 		if file.openState == nil {
@@ -84,7 +85,9 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 		}
 		for _, handle := range file.handles {
 			if handle.base == previous && isOwn(handle) {
-				handle.base = next
+				if handle.base = next; isConnection(handle) {
+					handle.sharedBase = next
+				}
 			}
 			own := handle.ownVersion
 			isContinued := (file == f && !own.Exists()) || (own.Exists() && namespace.GetBase(own) == previous && (file == f || !s.isReplacing()))

@@ -88,6 +88,8 @@ type Handle struct {
 	// These are guarded by editMu.
 	// base is the content that a save through the handle replaces.
 	base namespace.Base
+	// sharedBase is the last base that a save under a lock which the opener shares has given the handle.
+	sharedBase namespace.Base
 	// ownVersion is what a handle that replaces the file has created or saved, with the saves of those that share its pages.
 	ownVersion tree.Node
 	// isUnchecked reports an open for appending, which was not checked against the opener's base.
@@ -97,7 +99,7 @@ type Handle struct {
 	changes       *changeSet
 	// writerThreadID makes the present write.
 	writerThreadID uint32
-	// guardIdentity is a file whose lock has been found to guard the writes through the handle.
+	// guardIdentity is a file whose lock has been found to guard the writes through the handle, which saves the next wait.
 	guardIdentity id.Identity
 	// wasOpenerKilled reports a death by a signal. openerExit is set once mapped writes may outlast the opener.
 	wasOpenerKilled bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -20,7 +21,10 @@ const (
 	runningThreadFactor   = 5
 	maxThreadPollInterval = 50 * time.Millisecond
 	// maxThreadWait limits the wait for a process that is stopped, or is blocked in a call on the file.
-	maxThreadWait = 10 * time.Second
+	maxThreadWait     = 10 * time.Second
+	maxGuardedThreads = 256
+	// anyEditCount marks a set that is finished whatever other threads add to it.
+	anyEditCount = -1
 )
 
 // ThreadActivity is what the threads of a process are doing.
@@ -37,34 +41,67 @@ type finishedChanges map[*changeSet]int
 // contains needs the editMu of changes.
 func (f finishedChanges) contains(changes *changeSet) bool {
 	editCount, isListed := f[changes]
-	return isListed && editCount == changes.editCount
+	return isListed && (editCount == changes.editCount || editCount == anyEditCount)
 }
 
-// findLastThread returns the thread that made the last change of the set, if the process is one of its writers. The kernel
-// does not name the writer of a mapping, for which the opener stands. The caller holds editMu.
-func (c *changeSet) findLastThread(processID uint32) (threadID uint32, isWriter bool) {
-	if slices.Contains(c.writerIDs, processID) {
-		return c.lastThreadID, true
+// guardedThread has written under lock.
+type guardedThread struct {
+	lock     *heldLock
+	threadID uint32
+}
+
+// recordThread needs editMu.
+func (c *changeSet) recordThread(guards []*heldLock, threadID uint32) {
+	for _, lock := range guards {
+		c.guardedThreads = appendMissing(c.guardedThreads, guardedThread{lock, threadID})
 	}
-	isWriter = c.hasMappedWrites && c.handle.file.hasHandle(func(handle *Handle) bool {
-		threadID = handle.openerThreadID
+	c.guardedThreads = c.guardedThreads[max(0, len(c.guardedThreads)-maxGuardedThreads):]
+}
+
+// findWriters reports whether the process has written to the set, and whether its thread has under held. The kernel does not
+// name the writer of a mapping, for which the opener stands. The caller holds editMu.
+func (c *changeSet) findWriters(held *heldLock, processID, threadID uint32) (hasProcess, hasThread bool) {
+	if slices.Contains(c.writerIDs, processID) {
+		return true, slices.Contains(c.guardedThreads, guardedThread{held, threadID})
+	}
+	hasProcess = c.hasMappedWrites && c.handle.file.hasHandle(func(handle *Handle) bool {
+		hasThread = handle.openerThreadID == threadID
 		return handle.isMapped && handle.opener.id == processID
 	})
-	return threadID, isWriter
+	return hasProcess, hasProcess && hasThread
 }
 
-// addFinishedChanges adds the sets of files that the process has finished when its thread releaserID ends held. Those that
-// another thread has begun before the lock or with O_TRUNC are its own task. The caller holds no mutex.
+// waitForDelayedReleases keeps a lock from being refused for one whose close has returned. The caller holds no mutex.
+func (f *File) waitForDelayedReleases() {
+	var closed []*Handle
+	f.table.mu.Lock()
+	for _, lock := range f.group.locks {
+		if lock.isDelayed {
+			closed = append(closed, lock.handle)
+		}
+	}
+	f.table.mu.Unlock()
+	if len(closed) > 0 {
+		waitForHandles(closed, maxThreadWait)
+	}
+}
+
+// addFinishedChanges adds the sets of files that the process has finished when its thread releaserID ends held. What another
+// thread began before the lock is a task of its own, and so is its rewrite with O_TRUNC if threads identify tasks. The caller holds no mutex.
 func (t *Table) addFinishedChanges(ctx context.Context, finished finishedChanges, held *heldLock, files []*File, processID, releaserID uint32) {
 	uncertain := finishedChanges{}
+	isMultiplexed := sync.OnceValue(func() bool { return t.System.MultiplexesThreads(processID) })
 	_ = visitGuardedFiles(files, func(f *File) error {
 		for _, changes := range f.changeSets {
-			threadID, isWriter := changes.findLastThread(processID)
+			isWriter, isOfReleaser := changes.findWriters(held, processID, releaserID)
 			switch {
 			case !isWriter || changes.isAbandoned || !slices.Contains(changes.guards, held) || f.GetIdentity() == held.identity:
-			case changes.handle.guardIdentity == held.identity, threadID == releaserID && !t.System.MultiplexesThreads(processID):
+			case isOfReleaser && !isMultiplexed():
+				finished[changes] = anyEditCount
+			case !isOfReleaser && (!slices.Contains(changes.initialGuards, held) || (changes.handle.isReplacing() && !isMultiplexed())):
+			case changes.handle.guardIdentity == held.identity:
 				finished[changes] = changes.editCount
-			case threadID == releaserID, slices.Contains(changes.initialGuards, held) && !changes.handle.isReplacing():
+			default:
 				uncertain[changes] = changes.editCount
 			}
 		}
@@ -79,6 +116,9 @@ func (t *Table) waitForOtherThreads(ctx context.Context, uncertain finishedChang
 	if len(uncertain) == 0 {
 		return
 	}
+	t.mu.Lock()
+	held.isDelayed = held.isReleasing
+	t.mu.Unlock()
 	timeout := maxThreadWait
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2) // The saves and the unlock need the rest.

@@ -184,6 +184,7 @@ for index, (flags, steps) in enumerate([
     ("os.O_RDWR", f"pool.submit(lambda: {WRITE}).result(); {UNLOCK}"),
     ("os.O_RDWR", f"{WRITE}; pool.submit(os.close, lock).result()"),
     ("TRUNCATE", f"signal.signal(signal.SIGURG, print); {WRITE}; {UNLOCK}"), # as in Go
+    ("TRUNCATE", f"signal.signal(signal.SIGURG, print); pool.submit(lambda: {WRITE}).result(); {UNLOCK}"),
 ]):
     save_file(A + f"/f{index}", b"old")
     holder = Process().run("import concurrent.futures, mmap; pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result()")
