@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ const (
 	epochKey  = "gc/epoch"
 	reportKey = "gc/report"
 
-	// maxUploadEpochLag limits by how many epochs an abandoned upload can delay the sweep.
+	// maxUploadEpochLag limits by how many epochs an abandoned upload can delay the sweep, unless it lacks local copies.
 	maxUploadEpochLag = 16
 
 	beginTimeout = 10 * time.Second
@@ -51,8 +52,9 @@ type cycle struct {
 	// Only blocks stamped before epochLimit are swept.
 	epochLimit    uint32
 	peerAddresses []string
-	peerNames     map[string]bool // of the peers that have replied
-	copyCount     int64
+	// uploadEpochs has, by name, the oldest upload epoch of each peer that has replied, or the maximum for none.
+	uploadEpochs map[string]uint32
+	copyCount    int64
 
 	mu sync.Mutex
 	// subscriptions has, by session, the peers that have received all marks of the finished partitions.
@@ -191,21 +193,21 @@ func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	if err != nil {
 		return fmt.Errorf("announce the cycle to the peers: %w", err)
 	}
-	c.epochLimit, c.peerNames = maxEpochLimit, map[string]bool{}
+	c.epochLimit, c.uploadEpochs = maxEpochLimit, map[string]uint32{}
 	hasReplied := map[overlay.ID]bool{}
 	for _, reply := range result.Replies {
 		var response gcpb.BeginResponse
 		if hasReplied[reply.Contact.ID] || response.UnmarshalVT(reply.Payload) != nil {
 			continue
 		}
-		hasReplied[reply.Contact.ID], c.peerNames[reply.Contact.Name] = true, true
+		hasReplied[reply.Contact.ID], c.uploadEpochs[reply.Contact.Name] = true, math.MaxUint32
 		c.peerAddresses = append(c.peerAddresses, reply.Contact.Address)
 		c.copyCount += response.GetBlockCount()
 		if response.Subscription != nil {
 			c.subscriptions[response.Subscription.Session] = response.Subscription
 		}
 		if response.OldestUploadEpoch != nil {
-			c.epochLimit = min(c.epochLimit, *response.OldestUploadEpoch)
+			c.epochLimit, c.uploadEpochs[reply.Contact.Name] = min(c.epochLimit, *response.OldestUploadEpoch), *response.OldestUploadEpoch
 		}
 	}
 	c.epochLimit = max(c.epochLimit, max(maxEpochLimit, maxUploadEpochLag)-maxUploadEpochLag)

@@ -71,7 +71,8 @@ func (c *Collector) deleteEpochHold(ctx context.Context) error {
 	return err
 }
 
-// applyEpochHolds lowers c.epochLimit to the records of the peers that have not replied. It fails if one is below minEpochLimit.
+// applyEpochHolds lowers c.epochLimit to the uploads of the peers that have a record, beyond maxUploadEpochLag, because each
+// repeated purge adds two epochs. It fails if one is below minEpochLimit.
 func (c *cycle) applyEpochHolds(ctx context.Context, minEpochLimit uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
@@ -81,10 +82,11 @@ func (c *cycle) applyEpochHolds(ctx context.Context, minEpochLimit uint32) error
 	}
 	for _, record := range records {
 		name := strings.TrimPrefix(record.Key, epochHoldKeyPrefix)
-		if c.peerNames[name] || len(record.Value) != 4 {
-			continue
+		epoch, hasReplied := c.uploadEpochs[name]
+		if !hasReplied && len(record.Value) == 4 {
+			epoch = binary.LittleEndian.Uint32(record.Value)
 		}
-		if c.epochLimit = min(c.epochLimit, binary.LittleEndian.Uint32(record.Value)); c.epochLimit < minEpochLimit {
+		if c.epochLimit = min(c.epochLimit, epoch); c.epochLimit < minEpochLimit {
 			return errkind.Unavailable.Errorf("nothing was erased, because peer %s is absent with a save in progress that its disk has no space to keep; "+
 				"the erasure follows when it returns, or after a quarter of the retention period", name)
 		}

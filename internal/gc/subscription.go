@@ -56,8 +56,9 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 		return nil
 	}
 	var response gcpb.BeginResponse
-	if request.IsErasing {
-		// The epoch has just advanced, so every upload in progress would otherwise hold the limit below the purged blocks.
+	if heldEpoch, hasHold, _ := c.config.Blocks.GetEpochHolds().GetLowestEpoch(); request.IsErasing || hasHold && uint32(heldEpoch)+maxUploadEpochLag < request.EpochLimit {
+		// In an erasure the epoch has just advanced, so every upload in progress would otherwise hold the limit below the purged
+		// blocks. An upload without local copies would hold it for as long as it is open.
 		confirmContext, cancel := context.WithTimeout(ctx, beginTimeout/2)
 		c.config.Blocks.ReconfirmUploads(confirmContext, id.Epoch(request.EpochLimit+1))
 		cancel()

@@ -79,6 +79,16 @@ def test_purge_keeps_the_open_file_of_a_paused_peer_with_a_full_disk(cluster):
     purge_junk(cluster)
 
 
+def test_gc_keeps_the_open_file_of_a_returned_peer_after_many_postponed_erasures(cluster):
+    def purge_repeatedly_and_collect(cluster):
+        with cluster.pause_nodes("peer3"):
+            for _ in range(10):
+                expect_equal(cluster.run_command("purge", "/junk", "--yes", "--accept-data-loss").returncode, 6)
+        expect(wait_until(lambda: len(cluster.run_json("status")["peers"]) == 5, 120), "peer3 has not returned")
+        cluster.run_json("gc")
+    check_open_file_survives(cluster, [], purge_repeatedly_and_collect, free_mebibytes=80)
+
+
 def control_gc_keeps_the_open_file_of_a_paused_peer(cluster):
     check_open_file_survives(cluster, ["peer3"], lambda cluster: cluster.run_json("gc"))
 
