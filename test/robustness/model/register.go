@@ -13,7 +13,8 @@ import (
 type state struct {
 	value history.Value
 	size  int64
-	// uncertainSave is the change that wrote value, if its outcome was unknown and value is unique.
+	// uncertainSave is the change that wrote value, if its outcome was unknown and value is unique. It is never a
+	// history.Write, which is legal at any time, and would hide the overwrite of the value before it.
 	uncertainSave *history.Operation
 }
 
@@ -78,7 +79,7 @@ func applyOperation(current state, operation *history.Operation) (isLegal bool, 
 		return holds, current
 	}
 	next = state{value: operation.Value, size: operation.Size}
-	if operation.Outcome == history.Unknown && operation.Value > history.Empty {
+	if operation.Outcome == history.Unknown && operation.Kind != history.Write && operation.Value > history.Empty {
 		next.uncertainSave = operation
 	}
 	return true, next

@@ -142,6 +142,8 @@ var violationCases = []struct {
 	{"exclusive create over its client's late save", "linearizable", newLateSaveSequence(lateSave, mountSave), 4, operation{Kind: history.Swap, Method: "mount O_EXCL", Value: history.Empty}},
 	{"overwrite of a colleague's save that follows a late save", "linearizable", []operation{create, lateSave, readFirst, readSecond, readSecond, mountSave},
 		4, operation{Kind: history.Swap, Client: "colleague", Expected: second, Value: fourth}},
+	{"overwrite of a colleague's save after an uncertain rename", "linearizable",
+		[]operation{create, {Kind: history.Write, Method: "client rename", Value: fourth, Outcome: history.Unknown}, readFirst, readFirst, mountSave}, 3, withClient(replace, "colleague")},
 	{"overwrite of a late put of a scene", "linearizable", withSceneKey(newLateSaveSequence(lateSave, mountSave)), 1, withKey(withMethod(lateSave, "client put"), sceneKey)},
 	{"overwrite of another client's late put", "linearizable", newLateSaveSequence(withMethod(lateSave, "client put"), mountSave), 1, withClient(withMethod(lateSave, "client put"), "colleague")},
 	{"refusal without a conflict", "linearizable", []operation{create, replace}, 1, withOutcome(replace, history.Refused)},
