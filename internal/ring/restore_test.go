@@ -144,8 +144,15 @@ func TestClientThatKnewTheOldRingDoesNotUseTheRestoredOne(t *testing.T) {
 }
 
 func TestClientFollowsMostNeighborsToARestoredRing(t *testing.T) {
-	for restoredCount, expectedVersion := range map[int]uint64{0: 2, 1: 2, 2: 2, 3: 1, 4: 1} {
-		t.Run(fmt.Sprint(restoredCount, " of 4"), func(t *testing.T) {
+	const restoredVersion, oldVersion = 1, 2
+	for _, testCase := range []struct {
+		restoredCount, neighborCount int
+		expectedVersion              uint64
+	}{
+		{0, 4, oldVersion}, {1, 1, oldVersion}, {2, 2, oldVersion}, {2, 4, oldVersion}, {3, 6, oldVersion},
+		{3, 3, restoredVersion}, {3, 4, restoredVersion}, {4, 6, restoredVersion},
+	} {
+		t.Run(fmt.Sprint(testCase.restoredCount, " of ", testCase.neighborCount), func(t *testing.T) {
 			runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
 				f.incrementCounter()
 				backup, old := f.takeBackup(), f.Members[0]
@@ -165,17 +172,17 @@ func TestClientFollowsMostNeighborsToARestoredRing(t *testing.T) {
 					client.ServeMembership()
 					return client
 				}
-				neighbors := []string{"peer1", "peer2", "peer3", "peer4"}
+				neighbors := []string{"peer1", "peer2", "peer3", "peer4", "peer5", "peer6"}[:testCase.neighborCount]
 				for index, name := range neighbors {
 					member := old
-					if index < restoredCount {
+					if index < testCase.restoredCount {
 						member = restored
 					}
 					require.NoError(f.t, newPeerClient(name, member).CheckMajority(f.newContext()))
 				}
 				f.client = newPeerClient("returning-peer", old)
 				f.client.PollNeighbors(f.t.Context(), neighbors)
-				require.Equal(f.t, newVersion(expectedVersion), f.readPointer(f.identity).Version)
+				require.Equal(f.t, newVersion(testCase.expectedVersion), f.readPointer(f.identity).Version)
 			})
 		})
 	}

@@ -10,5 +10,5 @@ Beside one that set an extended attribute of that directory five times a second,
 
 A conflict that cannot be merged repeats the whole attempt. The leader reserves the directory only for the fourth attempt, and for at most 5 s.
 
-Longer or renewed reservations were considered, and not built. A transaction that waits for one also holds up the others of its batch, and behind them its peer's renewal of its locks, which expire after 20 s. That would trade
-a timeout for a bystander's lost locks. A fix must first let the leader defer single transactions of a batch, which changes the commit protocol.
+Longer or renewed reservations were considered, and not built. A transaction that waits for one also holds up the others of its batch, and behind them its peer's renewal of its locks, which expire after 20 s. Renewals would
+first have to bypass that queue, as a starving change does. Other saves of that peer would still wait for the whole attempt.
