@@ -185,7 +185,7 @@ func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
-	payload, err := (&gcpb.BeginRequest{Cycle: rand.Uint64(), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil}).MarshalVT()
+	payload, err := (&gcpb.BeginRequest{Cycle: rand.Uint64(), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil, AppliesEpochHolds: true}).MarshalVT()
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/retention"
 )
@@ -71,6 +72,26 @@ func (c *Collector) deleteEpochHold(ctx context.Context) error {
 	return err
 }
 
+// reportEpochHolds presents all peers' records as uploads of this peer, which a coordinator of release 0.2.0 protects.
+func (c *Collector) reportEpochHolds(ctx context.Context, response *gcpb.BeginResponse) {
+	ctx, cancel := context.WithTimeout(ctx, beginTimeout/4)
+	defer cancel()
+	records, _ := c.config.Ring.ListRecords(ctx, epochHoldKeyPrefix, false) // Each other upgraded peer reports them too.
+	for _, record := range records {
+		if epoch := decodeEpochHold(record); response.OldestUploadEpoch == nil || epoch < *response.OldestUploadEpoch {
+			response.OldestUploadEpoch = &epoch
+		}
+	}
+}
+
+// decodeEpochHold returns zero, which protects every block, for a malformed record.
+func decodeEpochHold(record pointer.Record) uint32 {
+	if len(record.Value) < 4 {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(record.Value)
+}
+
 // applyEpochHolds lowers c.epochLimit to the uploads of the peers that have a record, beyond maxUploadEpochLag, because each
 // repeated purge adds two epochs. It fails if one is below minEpochLimit.
 func (c *cycle) applyEpochHolds(ctx context.Context, minEpochLimit uint32) error {
@@ -83,8 +104,8 @@ func (c *cycle) applyEpochHolds(ctx context.Context, minEpochLimit uint32) error
 	for _, record := range records {
 		name := strings.TrimPrefix(record.Key, epochHoldKeyPrefix)
 		epoch, hasReplied := c.uploadEpochs[name]
-		if !hasReplied && len(record.Value) == 4 {
-			epoch = binary.LittleEndian.Uint32(record.Value)
+		if !hasReplied {
+			epoch = decodeEpochHold(record)
 		}
 		if c.epochLimit = min(c.epochLimit, epoch); c.epochLimit < minEpochLimit {
 			return errkind.Unavailable.Errorf("nothing was erased, because peer %s is absent with a save in progress that its disk has no space to keep; "+

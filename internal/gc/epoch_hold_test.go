@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumalo/pumalo/internal/gc/gcpb"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/storage"
 )
@@ -41,6 +42,24 @@ func TestErasureWaitsForAnAbsentUploadWithoutLocalCopies(t *testing.T) {
 		f.requireErased(f.Peers)
 		require.NoError(t, upload.Reconfirm(t.Context(), f.Namespaces[5].Tree.Ring.GetEpoch()))
 		f.requireStored(hashes)
+	})
+}
+
+func TestPeersReportAnAbsentUploadToACoordinatorOfAnEarlierRelease(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		upload, _ := f.startLargeUpload()
+		f.Isolate(5)
+		request, err := (&gcpb.BeginRequest{Cycle: 1, EpochLimit: uint32(upload.GetEpoch()) + 1, IsErasing: true}).MarshalVT()
+		require.NoError(t, err)
+		result, err := f.Peers[0].Overlay.Multicast(t.Context(), "gc.Begin", request)
+		require.NoError(t, err)
+		require.NotEmpty(t, result.Replies)
+		for _, reply := range result.Replies {
+			var response gcpb.BeginResponse
+			require.NoError(t, response.UnmarshalVT(reply.Payload))
+			require.NotNil(t, response.OldestUploadEpoch)
+			require.LessOrEqual(t, *response.OldestUploadEpoch, uint32(upload.GetEpoch()))
+		}
 	})
 }
 

@@ -93,6 +93,9 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	if epoch, hasUpload := c.config.Blocks.GetOldestUploadEpoch(); hasUpload {
 		response.OldestUploadEpoch = new(uint32(epoch))
 	}
+	if !request.AppliesEpochHolds {
+		c.reportEpochHolds(ctx, &response)
+	}
 	reply, _ := response.MarshalVT() // Without a reply this peer only skips the cycle.
 	return reply
 }

@@ -45,7 +45,7 @@ func (s *sweeper) putBlock(text string, epoch id.Epoch) id.Hash {
 }
 
 func (s *sweeper) beginCycle(cycle uint64) (session uint64) {
-	payload, err := (&gcpb.BeginRequest{Cycle: cycle, EpochLimit: testEpochLimit}).MarshalVT()
+	payload, err := (&gcpb.BeginRequest{AppliesEpochHolds: true, Cycle: cycle, EpochLimit: testEpochLimit}).MarshalVT()
 	require.NoError(s.t, err)
 	var response gcpb.BeginResponse
 	require.NoError(s.t, response.UnmarshalVT(s.handleBegin(s.t.Context(), payload)))

@@ -13,6 +13,8 @@ A write waits at most 2 s for the record, so that an outage of the ring fails no
 
 The first version ignored the record once the peer answered. An independent tester (a model) repeated the purge ten times, which put the upload over 16 epochs behind, and the next ordinary cycle swept it as abandoned. That limit no longer applies to a peer with a record, which stamps such an upload again instead.
 
+The same tester showed that a coordinator of release 0.2.0 ignored the record during a rolling upgrade. Upgraded peers now report the records to such a coordinator as uploads of their own. That needs one upgraded peer that answers.
+
 Rejected on paper: failing the write would stop every large save on such a workstation. An encrypted spare copy in the cluster, stamped with a future epoch, would double the save and survive only a fixed number of purges.
 
 Cost: one more ring commit for each such save, and one to delete the record. The purged bytes stay on the disks while such a peer is absent, for at most a quarter of the retention period.

@@ -61,12 +61,14 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // BeginRequest is multicast at the start of a cycle. Each peer replies with a BeginResponse.
 type BeginRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`                             // random
-	EpochLimit    uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"` // only blocks with an older stamp can be swept
-	IsErasing     bool                   `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`    // the peer first stamps its uploads with the next epoch, and subscribes for its fragments too
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cycle      uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`                             // random
+	EpochLimit uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"` // only blocks with an older stamp can be swept
+	IsErasing  bool                   `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`    // the peer first stamps its uploads with the next epoch, and subscribes for its fragments too
+	// False from a coordinator of release 0.2.0, which does not read the records of uploads without local copies.
+	AppliesEpochHolds bool `protobuf:"varint,4,opt,name=applies_epoch_holds,json=appliesEpochHolds,proto3" json:"applies_epoch_holds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginRequest) Reset() {
@@ -116,6 +118,13 @@ func (x *BeginRequest) GetEpochLimit() uint32 {
 func (x *BeginRequest) GetIsErasing() bool {
 	if x != nil {
 		return x.IsErasing
+	}
+	return false
+}
+
+func (x *BeginRequest) GetAppliesEpochHolds() bool {
+	if x != nil {
+		return x.AppliesEpochHolds
 	}
 	return false
 }
@@ -998,13 +1007,14 @@ var File_internal_gc_gcpb_gc_proto protoreflect.FileDescriptor
 const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/gc/gcpb/gc.proto\x12\tpumalo.gc\"\a\n" +
-	"\x05Empty\"d\n" +
+	"\x05Empty\"\x94\x01\n" +
 	"\fBeginRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vepoch_limit\x18\x02 \x01(\rR\n" +
 	"epochLimit\x12\x1d\n" +
 	"\n" +
-	"is_erasing\x18\x03 \x01(\bR\tisErasing\"\xcf\x01\n" +
+	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12.\n" +
+	"\x13applies_epoch_holds\x18\x04 \x01(\bR\x11appliesEpochHolds\"\xcf\x01\n" +
 	"\rBeginResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.pumalo.gc.SubscriptionR\fsubscription\x12$\n" +
 	"\vblock_count\x18\x02 \x01(\x03H\x00R\n" +
