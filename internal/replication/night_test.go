@@ -126,7 +126,7 @@ func TestFullAlwaysOnPeersGiveUpSecondCopiesFirst(t *testing.T) {
 		var hashes []id.Hash
 		for range 15 {
 			hashes = append(hashes, uploadBlocks(t, c.Peers[11], 32, 64<<10)...)
-			time.Sleep(3 * time.Minute)
+			time.Sleep(time.Minute)
 		}
 		time.Sleep(15 * time.Minute)
 		waitUntilSettled(t, c, 10*time.Minute, hashes)

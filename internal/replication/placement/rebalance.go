@@ -60,7 +60,7 @@ func getMoveLimit(source, recipient *replicationpb.Load) int {
 // RunRebalanceLoop compares this peer's load with its neighbors' until Lifetime ends.
 func (p *Placer) RunRebalanceLoop() {
 	isAdvertised := false
-	for interval := overlayQuietPeriod; goroutine.Sleep(p.Lifetime, goroutine.AddJitter(interval)); {
+	for interval := overlayQuietPeriod; p.waitForRebalance(goroutine.AddJitter(interval)); {
 		interval = min(2*interval, maximumRebalanceInterval)
 		candidates := p.sampleCandidates(p.Lifetime, rebalanceSampleSize, nil)
 		hasMoved := p.rebalanceWithAny(candidates) || p.spreadOverZones(candidates)
@@ -75,6 +75,17 @@ func (p *Placer) RunRebalanceLoop() {
 			locator.SetPublished(p.Lifetime, p.Overlay, underloadedKey, isUnderloaded)
 		}
 	}
+}
+
+// waitForRebalance reports false once Lifetime has ended. It returns early on an always-on peer that is nearly full,
+// which must give up second copies while it has space: once full, it leaves each bucket of which it misses a block.
+func (p *Placer) waitForRebalance(delay time.Duration) bool {
+	for ; delay > maximumAlwaysOnInterval && p.Peers.Self.IsAlwaysOn.Load(); delay -= maximumAlwaysOnInterval {
+		if isRunning := goroutine.Sleep(p.Lifetime, maximumAlwaysOnInterval); !isRunning || isNearlyFull(p.getLoad()) {
+			return isRunning
+		}
+	}
+	return goroutine.Sleep(p.Lifetime, delay)
 }
 
 func (p *Placer) isUnderloaded(candidates []*candidate) bool {
