@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/testenv"
 )
@@ -21,8 +23,14 @@ func TestEveryBlockWithAHolderIsReadableRightAfterMostPeersFail(t *testing.T) {
 			return !slices.ContainsFunc(survivors, func(peer *testPeer) bool { return peer.Store.Contains(hash) })
 		})
 		testenv.ExpectFailure(t, "read-fails-after-most-peers-die", time.Hour, func(ctx context.Context) error {
-			_, err := survivors[0].Service.GetMany(ctx, hashes)
-			return err
+			var readers errgroup.Group
+			for _, reader := range survivors {
+				readers.Go(func() error {
+					_, err := reader.Service.GetMany(ctx, hashes)
+					return err
+				})
+			}
+			return readers.Wait()
 		})
 	})
 }
