@@ -44,3 +44,7 @@ so it is 2 minutes again except for SQLite's concurrent inserts. It found the si
 `TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails` then failed in CI, and in 3 of 5 runs of 4e9d703, because no checkout won any of its 100 races. A checkout seems to outlast nearly every
 delay of the rename. The test keeps those rounds and their seed, and adds 40 with longer delays. It passed 56 of 56 runs.
 An independent tester (a model) agreed that the test was wrong, and did not exclude that checkouts have become slower. On its advice, a rename must still win within the first 100 rounds.
+
+Checkouts had become slower: they now scan their paths before they commit. On the test's simulated network, three runs of 100 checkouts each committed after a mean of 10.2 to 10.4 ms, against 6.1 to 6.2 ms on 1b1435e, and
+returned after 270 ms, against 265 ms. The latest rename started 10 ms after the checkout. The test now runs the rename before each ring call of the checkout in turn, and the checkout between the rename's draft and its commit, and
+knows who must win each. Its 140 random rounds remain, and no longer require a winner.

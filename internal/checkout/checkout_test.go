@@ -17,6 +17,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/simnet"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -82,38 +83,108 @@ func TestSaveThatRacesACheckoutCommitsBeforeItOrNever(t *testing.T) {
 	})
 }
 
+// hookedRing calls a function before each current read and each commit.
+type hookedRing struct {
+	pointer.Ring
+	hook atomic.Pointer[func(isCommit bool)]
+}
+
+func (r *hookedRing) callHook(isCommit bool) {
+	if hook := r.hook.Load(); hook != nil {
+		(*hook)(isCommit)
+	}
+}
+
+func (r *hookedRing) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
+	r.callHook(false)
+	return r.Ring.Read(ctx, identities)
+}
+
+func (r *hookedRing) Commit(ctx context.Context, transaction *pointer.Transaction) (pointer.Commit, error) {
+	r.callHook(true)
+	return r.Ring.Commit(ctx, transaction)
+}
+
 // A rename by another user and a checkout of its source exclude each other, and a failed checkout leaves no record.
 func TestCheckoutThatRacesARenameSucceedsOnlyIfThatFails(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, peers []*namespace.Namespace) {
-		random, registry, checkoutCount := rand.New(rand.NewPCG(1, 2)), checkout.New(peers[0]), 0
-		// A checkout outlasts nearly every delay of the first rounds, so the later rounds delay the rename further.
-		const shortRoundCount, roundCount = 100, 140
-		for round := range roundCount {
-			if round == shortRoundCount {
-				require.Less(t, checkoutCount, shortRoundCount)
-			}
+		synctest.Wait()
+		checkoutRing, renameRing := &hookedRing{Ring: peers[0].Tree.Ring}, &hookedRing{Ring: peers[1].Tree.Ring}
+		peers[0].Tree.Ring, peers[1].Tree.Ring = checkoutRing, renameRing
+		round := 0
+		// runRound reports whether the checkout has won. schedule calls each of its arguments once.
+		runRound := func(node namespace.NewNode, schedule func(checkOut, rename func())) bool {
+			round++
 			paths := []string{fmt.Sprint("/top/", round)}
-			createNode(t, peers[1], paths[0], []namespace.NewNode{newFile, newDirectory}[round%2])
+			createNode(t, peers[1], paths[0], node)
 			source, _ := locate(peers[1], paths[0])
 			target, _ := locate(peers[1], paths[0]+"-moved")
-			delay, renameErrs := time.Duration(random.Int64N(int64(20*time.Millisecond))), make(chan error, 1)
-			delay += time.Duration(max(round-shortRoundCount, 0)) * 2 * time.Millisecond
-			time.AfterFunc(delay, func() {
-				_, err := peers[1].Rename(t.Context(), users[1], source, target, namespace.RenameReplace)
-				renameErrs <- err
-			})
-			time.Sleep(10 * time.Millisecond)
-			_, err := registry.CheckOut(t.Context(), users[0], paths, "")
-			if renameErr := <-renameErrs; err == nil {
+			var checkoutErr, renameErr error
+			schedule(func() { _, checkoutErr = checkout.New(peers[0]).CheckOut(t.Context(), users[0], paths, "") },
+				func() { _, renameErr = peers[1].Rename(t.Context(), users[1], source, target, namespace.RenameReplace) })
+			if checkoutErr == nil {
 				require.ErrorIs(t, renameErr, errkind.CheckedOut, "round %d", round)
-				checkoutCount++
-				continue
+				return true
 			}
-			require.ErrorIs(t, err, errkind.NotFound)
-			_, err = peers[1].Create(t.Context(), users[1], source, newFile)
+			require.ErrorIs(t, checkoutErr, errkind.NotFound, "round %d", round)
+			require.NoError(t, renameErr, "round %d", round)
+			_, err := peers[1].Create(t.Context(), users[1], source, node)
 			require.NoError(t, err, "round %d", round)
+			return false
 		}
-		require.Positive(t, checkoutCount)
+
+		for _, node := range []namespace.NewNode{newFile, newDirectory} {
+			// The whole rename runs before each of the checkout's ring calls in turn, and last after the checkout.
+			for callIndex, isLast := 0, false; !isLast; callIndex++ {
+				hasCommitted := false
+				hasWon := runRound(node, func(checkOut, rename func()) {
+					callCount := 0
+					hook := func(isCommit bool) {
+						if callCount++; callCount > callIndex {
+							checkoutRing.hook.Store(nil)
+							rename()
+						} else {
+							hasCommitted = hasCommitted || isCommit
+						}
+					}
+					checkoutRing.hook.Store(&hook)
+					checkOut()
+					if isLast = checkoutRing.hook.Swap(nil) != nil; isLast {
+						rename()
+					}
+				})
+				require.Equal(t, hasCommitted, hasWon, "rename before ring call %d", callIndex)
+				require.True(t, hasWon || !isLast)
+				require.False(t, hasWon && callIndex == 0)
+			}
+			require.True(t, runRound(node, func(checkOut, rename func()) {
+				hook := func(isCommit bool) {
+					if isCommit {
+						renameRing.hook.Store(nil)
+						checkOut()
+					}
+				}
+				renameRing.hook.Store(&hook)
+				rename()
+				require.Nil(t, renameRing.hook.Load())
+			}), "the checkout ran between the rename's draft and its commit")
+		}
+
+		// These rounds overlap the two anywhere, so either may win. The last 40 delay the rename further.
+		random := rand.New(rand.NewPCG(1, 2))
+		for index := range 140 {
+			runRound([]namespace.NewNode{newFile, newDirectory}[index%2], func(checkOut, rename func()) {
+				delay := time.Duration(random.Int64N(int64(20*time.Millisecond))) + time.Duration(max(index-100, 0))*2*time.Millisecond
+				var renamer sync.WaitGroup
+				renamer.Go(func() {
+					time.Sleep(delay)
+					rename()
+				})
+				time.Sleep(10 * time.Millisecond)
+				checkOut()
+				renamer.Wait()
+			})
+		}
 	})
 }
 
