@@ -123,27 +123,34 @@ type pastEvaluation struct {
 	sharedStepCount  int
 }
 
-// evaluateEntries adds entries and their ancestors to accesses.
+// evaluateEntries adds entries and their ancestors to accesses. Each round takes those whose parent is known.
 func (e *pastEvaluation) evaluateEntries(ctx context.Context, entries []*PastEntry) error {
-	var pending, parents []*PastEntry
-	for _, entry := range entries {
-		if _, isKnown := e.accesses[entry]; !isKnown {
-			if pending = append(pending, entry); len(parents) == 0 || parents[len(parents)-1] != entry.Parent {
-				parents = append(parents, entry.Parent)
+	var rounds [][]*PastEntry
+	roundCounts := map[*PastEntry]int{} // until the entry is known
+	var schedule func(*PastEntry) int
+	schedule = func(entry *PastEntry) int {
+		if _, isKnown := e.accesses[entry]; !isKnown && roundCounts[entry] == 0 {
+			round := schedule(entry.Parent)
+			if round == len(rounds) {
+				rounds = append(rounds, nil)
 			}
+			rounds[round], roundCounts[entry] = append(rounds[round], entry), round+1
+		}
+		return roundCounts[entry]
+	}
+	for _, entry := range entries {
+		schedule(entry)
+	}
+	for _, pending := range rounds {
+		atPath, sameIdentity, err := e.loadSuccessors(ctx, pending)
+		for index := 0; err == nil && index < len(pending); index++ {
+			e.accesses[pending[index]], err = e.evaluateEntry(ctx, pending[index], atPath[index], sameIdentity[index])
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if len(pending) == 0 {
-		return nil
-	}
-	if err := e.evaluateEntries(ctx, parents); err != nil {
-		return err
-	}
-	atPath, sameIdentity, err := e.loadSuccessors(ctx, pending)
-	for index := 0; err == nil && index < len(pending); index++ {
-		e.accesses[pending[index]], err = e.evaluateEntry(ctx, pending[index], atPath[index], sameIdentity[index])
-	}
-	return err
+	return nil
 }
 
 // loadSuccessors returns the current node at the path of each entry, and the current or last one of its identity.

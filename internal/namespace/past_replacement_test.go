@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -167,5 +169,29 @@ func TestChecksOfAllReplacedFilesReadEachReplacementOnce(t *testing.T) {
 		require.Less(f.t, ring.callCount.Load(), int64(5*len(files)))
 		f.setOwnerAndMode(firstOwner.UID, 0o600)
 		return f.checkReadIsDenied(colleague, files[0])
+	}))
+}
+
+func TestResolvePastChecksEachDirectoryOnce(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runOnPastFixture(t, 3, func(f pastFixture) error {
+		const depth = 50
+		var entries []namespace.Entry
+		for parent := id.RootIdentity; len(entries) < depth; {
+			entries = append(entries, namespace.Entry{Directory: parent, Name: "d"})
+			created, err := f.peer.Create(f.t.Context(), superuser, entries[len(entries)-1], newDirectory)
+			require.NoError(f.t, err)
+			parent = created.Identity
+		}
+		past, ring := f.peer.Tree.At(f.peer.Tree.Ring.GetObservedIndex()), &historyCountingRing{Ring: f.peer.Tree.Ring}
+		for _, entry := range slices.Backward(entries) { // Each check of a removed directory reads its history.
+			_, err := f.peer.RemoveDirectory(f.t.Context(), superuser, entry)
+			require.NoError(f.t, err)
+		}
+		synctest.Wait()
+		f.peer.Tree.Ring = ring
+		_, err := f.peer.ResolvePast(f.t.Context(), past, colleague, strings.Repeat("/d", depth), true, namespace.AccessRead)
+		require.EqualValues(f.t, depth, ring.callCount.Load())
+		return err
 	}))
 }

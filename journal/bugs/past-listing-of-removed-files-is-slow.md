@@ -17,4 +17,4 @@ One run of each, on a busy 32-core machine:
 | The owner's `restore` of them | 2.3 s | over 15 s | 1.7 s |
 | A colleague's `log` of 300 saves by rename | 0.2 s | 12.4 s | 4.2 s |
 
-Cost: memory for up to 262,144 names on each peer. The `log` stayed slower than in 1b1435e, because each version followed up to 33 replacements, until [those were cached](former-owner-reads-an-often-saved-file.md).
+Cost: memory for up to 262,144 names on each peer. The `log` stayed slower than in 1b1435e, because each version followed up to 33 replacements, until [those were cached](former-owner-reads-an-often-saved-file.md). It then took 0.7 s, and 0.3 s when repeated, against 0.2 s and 0.1 s.
