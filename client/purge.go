@@ -28,6 +28,8 @@ type PurgePlan struct {
 	KeptPaths, OutsidePaths []string
 	// RelatedPaths name editors' swap, backup and temporary files, present or deleted, that stay and may have a file's content.
 	RelatedPaths []string
+	// KeptConflictPaths name the conflicts of purged files that stay, because the file that replaced those does.
+	KeptConflictPaths []string
 	// Snapshots lose a file or directory.
 	Snapshots []string
 
@@ -91,7 +93,8 @@ func decodePurgePlan(report *purgepb.Report) PurgePlan {
 		CommitIndex: CommitIndex(report.CommitIndex),
 		Paths:       sliceutil.Map(report.Paths, decodePath), KeptPaths: sliceutil.Map(report.KeptPaths, decodePath), Snapshots: report.Snapshots,
 		OutsidePaths: sliceutil.Map(report.OutsidePaths, decodePath), RelatedPaths: sliceutil.Map(report.RelatedPaths, decodePath),
-		FileCount: report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
+		KeptConflictPaths: sliceutil.Map(report.KeptConflictPaths, decodePath),
+		FileCount:         report.FileCount, DirectoryCount: report.DirectoryCount, CurrentCount: report.CurrentCount, VersionCount: report.VersionCount,
 		ConflictCount: report.ConflictCount, RecentVersionCount: report.RecentVersionCount, ByteCount: report.ByteCount,
 	}
 }

@@ -26,6 +26,7 @@ type purgeJSON struct {
 	KeptPaths          []jsonName        `json:"kept_paths"`
 	OutsidePaths       []jsonName        `json:"outside_paths"`
 	RelatedPaths       []jsonName        `json:"related_paths"`
+	KeptConflictPaths  []jsonName        `json:"kept_conflict_paths"`
 	Snapshots          []jsonName        `json:"snapshots"`
 	FileCount          int64             `json:"file_count"`
 	DirectoryCount     int64             `json:"directory_count"`
@@ -50,7 +51,8 @@ func newPurgeJSON(result client.PurgeResult, isPurged bool) purgeJSON {
 	convertName := func(name string) jsonName { return jsonName(name) }
 	return purgeJSON{
 		isPurged, sliceutil.Map(result.Paths, convertName), sliceutil.Map(result.KeptPaths, convertName),
-		sliceutil.Map(result.OutsidePaths, convertName), sliceutil.Map(result.RelatedPaths, convertName), sliceutil.Map(result.Snapshots, convertName),
+		sliceutil.Map(result.OutsidePaths, convertName), sliceutil.Map(result.RelatedPaths, convertName),
+		sliceutil.Map(result.KeptConflictPaths, convertName), sliceutil.Map(result.Snapshots, convertName),
 		result.FileCount, result.DirectoryCount, result.CurrentCount, result.VersionCount, result.RecentVersionCount, result.ConflictCount, result.ByteCount,
 		sliceutil.Map(result.SharingFiles, func(file client.SharingFile) sharingFileJSON {
 			return sharingFileJSON{jsonName(file.Path), file.Version}
@@ -158,6 +160,7 @@ func printPurgePlan(output io.Writer, plan client.PurgePlan) {
 	printNames(output, "It keeps the content and history of these, because they have or had a path outside:", plan.KeptPaths)
 	printNames(output, "To remove them, purge those paths too:", plan.OutsidePaths)
 	printNames(output, "It keeps these swap, backup and temporary files, whose history may have the content; purge them too:", plan.RelatedPaths)
+	printNames(output, "It keeps the conflicts at these paths, which may have the content, because it keeps a later save of their file:", plan.KeptConflictPaths)
 }
 
 func printPurgeResult(output io.Writer, result client.PurgeResult) {

@@ -53,7 +53,7 @@ func (b *planner) addConflicts(ctx context.Context) error {
 			b.report.RecentVersionCount++
 		}
 	}
-	b.tombstones = append(tombstones, b.tombstones...)
+	b.tombstones, b.report.KeptConflictPaths = append(tombstones, b.tombstones...), sortPaths(b.report.KeptConflictPaths)
 	return nil
 }
 
@@ -67,11 +67,13 @@ type conflictLocator struct {
 func (l conflictLocator) coversConflict(ctx context.Context, conflict namespace.StoredConflict) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, retention.RequestTimeout)
 	defer cancel()
-	base := l.findIdentity(ctx, conflict.Root.Parent)
-	if l.targets.filePaths[base] != "" {
-		return true, nil
+	files := []id.Identity{l.findIdentity(ctx, conflict.Root.Replaced), l.findIdentity(ctx, conflict.Root.Parent)}
+	if successor := l.recordedSuccessors[conflict.Version.String()]; !successor.IsZero() {
+		if conflict.Path == l.targets.path { // The plan that recorded it has listed this path.
+			return true, nil
+		}
+		files = append(files, successor)
 	}
-	files := []id.Identity{l.recordedSuccessors[conflict.Version.String()], l.findIdentity(ctx, conflict.Root.Replaced), base}
 	if isCovered, isKnown, err := l.judgeFiles(ctx, conflict, files...); isKnown || err != nil {
 		return isCovered, err
 	}
@@ -120,6 +122,9 @@ func (l conflictLocator) judgeFiles(ctx context.Context, conflict namespace.Stor
 			return false, false, err
 		}
 		if slices.ContainsFunc(pointers, func(retained pointer.Pointer) bool { return !retained.Version.IsZero() }) {
+			if slices.ContainsFunc(files, func(other id.Identity) bool { return l.isCovered[other] }) {
+				l.keepForSuccessor(conflict, file)
+			}
 			return false, true, nil
 		}
 	}
@@ -127,13 +132,19 @@ func (l conflictLocator) judgeFiles(ctx context.Context, conflict namespace.Stor
 		if !l.isCovered[file] {
 			continue
 		}
-		if successor := l.subtree.findKeptSuccessor(file, path.Base(conflict.Path)); !successor.IsZero() {
-			l.successors[conflict.Version] = successor
+		if successor := l.subtree.findKeptSuccessor(file, conflict); !successor.IsZero() {
+			l.keepForSuccessor(conflict, successor)
 			return false, true, nil
 		}
 		isCovered = true
 	}
 	return isCovered, isCovered, nil
+}
+
+// keepForSuccessor lists conflict in the report, because it may have bytes of a covered file.
+func (l conflictLocator) keepForSuccessor(conflict namespace.StoredConflict, successor id.Identity) {
+	l.successors[conflict.Version] = successor
+	l.report.KeptConflictPaths = append(l.report.KeptConflictPaths, []byte(conflict.Path))
 }
 
 // locateDirectory reports whether the purge covers the path rest below directory, wherever that is now or was last.

@@ -78,7 +78,7 @@ func (p *Purger) buildPlan(ctx context.Context, snapshot *tree.Snapshot, found t
 			purgedVersions: map[id.Version]id.Identity{}, isCovered: map[id.Identity]bool{}, isJudged: map[id.Version]bool{}},
 		Purger: p, snapshot: snapshot, isWatched: map[id.Hash]bool{}, lineages: map[id.Identity]*lineage{},
 	}
-	for _, step := range []func(context.Context) error{b.readClusterState, b.addFiles, b.addSubtree, b.addConflicts, b.addRelatedPaths} {
+	for _, step := range []func(context.Context) error{b.readClusterState, b.addFiles, b.addSubtree, b.addRelatedPaths, b.addConflicts} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}

@@ -224,24 +224,45 @@ func (p *Purger) checkConfirmed(ctx context.Context, confirmed, found *plan) err
 	return nil
 }
 
-// checkConfirmedPaths fails if a file has received another path since confirmed, whether it still has that or was deleted there.
+// checkConfirmedPaths fails if a file has had another path since confirmed, whether or not it still has that.
 func (p *Purger) checkConfirmedPaths(ctx context.Context, confirmed, found *plan) error {
 	isConfirmed := map[location.Name]bool{}
 	for _, removal := range confirmed.removals {
 		isConfirmed[location.Name{File: removal.File, Path: removal.Path}] = true
 	}
-	names, snapshot := slices.Clone(found.removals), p.tree.At(id.CommitIndex(found.report.CommitIndex))
+	names := slices.Clone(found.removals)
 	for file := range found.targets.filePaths {
-		if last := found.subtree.lineages[file]; !last.isAlive() && uint64(last.current.Index) > confirmed.report.CommitIndex {
-			names = append(names, location.Name{File: file, Path: p.findLastPath(ctx, snapshot, file)})
+		hasArrived := confirmed.isCovered[file] // A new file may have had a temporary name first.
+		for _, later := range slices.Backward(found.subtree.lineages[file].revisions) {
+			if uint64(later.Index) <= confirmed.report.CommitIndex {
+				continue
+			}
+			laterNames, err := p.findNamesAt(ctx, later.Index, file, found.targets.parent)
+			if err != nil {
+				return err
+			}
+			if hasArrived {
+				names = append(names, laterNames...)
+			}
+			hasArrived = hasArrived || slices.ContainsFunc(laterNames, func(name location.Name) bool { return found.targets.covers(name.Path) })
 		}
 	}
 	for _, name := range names {
-		if name.Path != "" && !found.targets.covers(name.Path) && !isConfirmed[location.Name{File: name.File, Path: name.Path}] {
+		if !found.targets.covers(name.Path) && !isConfirmed[location.Name{File: name.File, Path: name.Path}] {
 			return errkind.Stale.Errorf("%q: the file was moved or linked to %q after the plan was made", found.targets.path, name.Path)
 		}
 	}
-	return ctx.Err()
+	return nil
+}
+
+// findNamesAt returns the names that file had at index. likelyDirectory may be zero.
+func (p *Purger) findNamesAt(ctx context.Context, index id.CommitIndex, file, likelyDirectory id.Identity) ([]location.Name, error) {
+	past := p.tree.At(index)
+	node, err := past.Load(ctx, file)
+	if err != nil || !node.Exists() {
+		return nil, err
+	}
+	return location.FindNames(ctx, past, []tree.Node{node}, cmp.Or(likelyDirectory, id.RootIdentity))
 }
 
 var errChecked = errors.New("the removals were only checked")

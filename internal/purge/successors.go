@@ -12,9 +12,11 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/policy"
 	"github.com/pumalo/pumalo/internal/retention"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // A save by rename gives a file a new identity. If that one moves out of a directory, the directory's purge covers the
@@ -32,10 +34,14 @@ type successorRecord struct {
 }
 
 // findKeptSuccessor returns the first kept file that has replaced file, through any number of saves by rename, or zero.
-// It starts at the names of file that are baseName, if it has had any.
-func (s *subtree) findKeptSuccessor(file id.Identity, baseName string) id.Identity {
+// It starts at the names of file that are that of conflict, if it has had any.
+func (s *subtree) findKeptSuccessor(file id.Identity, conflict namespace.StoredConflict) id.Identity {
+	baseName := path.Base(conflict.Path)
 	if s.byIdentity[file] == nil {
-		return id.Identity{}
+		if s.targets.covers(conflict.Path) {
+			return id.Identity{}
+		}
+		return s.findKeptHolder(file, baseName)
 	}
 	pending := slices.DeleteFunc(slices.Clone(s.byIdentity[file].names), func(name *insideName) bool { return path.Base(name.path) != baseName })
 	if len(pending) == 0 {
@@ -47,6 +53,9 @@ func (s *subtree) findKeptSuccessor(file id.Identity, baseName string) id.Identi
 			continue
 		}
 		if isVisited[name] = true; !s.isCovered[name.member.identity] {
+			if name.member.wasOutsideBefore(conflict.Index) { // It is another file, and no save of this one.
+				continue
+			}
 			return name.member.identity
 		}
 		for _, later := range name.member.names {
@@ -58,6 +67,29 @@ func (s *subtree) findKeptSuccessor(file id.Identity, baseName string) id.Identi
 			if next := s.findNextHolder(heldPath, name.first); next != nil {
 				pending = append(pending, next)
 			}
+		}
+	}
+	return id.Identity{}
+}
+
+// wasOutsideBefore reports whether m existed at index, and had its first name outside.
+func (m *member) wasOutsideBefore(index id.CommitIndex) bool {
+	first := m.revisions[len(m.revisions)-1].Index
+	return first < index && !slices.ContainsFunc(m.names, func(name *insideName) bool { return name.first <= first })
+}
+
+// findKeptHolder is for the purge of a file, which may be a backup. It returns the first kept file that has taken name from
+// file in one of its directories, or zero.
+func (b *planner) findKeptHolder(file id.Identity, name string) id.Identity {
+	for _, directory := range b.lineages[file].directories {
+		hasHeld := false
+		for _, entry := range slices.Backward(b.lineages[directory].entries) {
+			if entry.Name != name || entry.Kind != version.KindFile {
+				continue
+			} else if hasHeld && !b.isCovered[entry.Identity] {
+				return entry.Identity
+			}
+			hasHeld = hasHeld || entry.Identity == file
 		}
 	}
 	return id.Identity{}

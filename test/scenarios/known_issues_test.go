@@ -2,6 +2,7 @@ package scenarios
 
 // knownIssues has the file in journal/bugs of each scenario that is expected to fail.
 var knownIssues = map[string]string{
+	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection": "restore-lists-collected-history",
 	"caveats/locks_on_a_directory_have_one_holder":                                              "directory-locks-are-local",
 	"guarded_files/append_above_the_join_limit_is_one_version":                                  "huge-append-is-split",

@@ -35,10 +35,11 @@ type Report struct {
 	ConflictCount      int64                  `protobuf:"varint,7,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
 	ByteCount          int64                  `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"` // of one copy
 	Snapshots          []string               `protobuf:"bytes,9,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	KeptPaths          [][]byte               `protobuf:"bytes,10,rep,name=kept_paths,json=keptPaths,proto3" json:"kept_paths,omitempty"`          // last names at or below the path of what stays, because it has had a path outside
-	OutsidePaths       [][]byte               `protobuf:"bytes,16,rep,name=outside_paths,json=outsidePaths,proto3" json:"outside_paths,omitempty"` // those paths
-	RelatedPaths       [][]byte               `protobuf:"bytes,17,rep,name=related_paths,json=relatedPaths,proto3" json:"related_paths,omitempty"` // of the swap, backup and temporary files that may have a purged file's content
-	CommitIndex        uint64                 `protobuf:"varint,18,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`   // of the tree that the plan describes
+	KeptPaths          [][]byte               `protobuf:"bytes,10,rep,name=kept_paths,json=keptPaths,proto3" json:"kept_paths,omitempty"`                           // last names at or below the path of what stays, because it has had a path outside
+	OutsidePaths       [][]byte               `protobuf:"bytes,16,rep,name=outside_paths,json=outsidePaths,proto3" json:"outside_paths,omitempty"`                  // those paths
+	RelatedPaths       [][]byte               `protobuf:"bytes,17,rep,name=related_paths,json=relatedPaths,proto3" json:"related_paths,omitempty"`                  // of the swap, backup and temporary files that may have a purged file's content
+	KeptConflictPaths  [][]byte               `protobuf:"bytes,19,rep,name=kept_conflict_paths,json=keptConflictPaths,proto3" json:"kept_conflict_paths,omitempty"` // of the conflicts of purged files that stay with the file that replaced those
+	CommitIndex        uint64                 `protobuf:"varint,18,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`                    // of the tree that the plan describes
 	// The rest is set only by the purge itself.
 	SharingFiles     []*SharingFile `protobuf:"bytes,11,rep,name=sharing_files,json=sharingFiles,proto3" json:"sharing_files,omitempty"`
 	UnsavedCopyCount int64          `protobuf:"varint,12,opt,name=unsaved_copy_count,json=unsavedCopyCount,proto3" json:"unsaved_copy_count,omitempty"`
@@ -163,6 +164,13 @@ func (x *Report) GetRelatedPaths() [][]byte {
 	return nil
 }
 
+func (x *Report) GetKeptConflictPaths() [][]byte {
+	if x != nil {
+		return x.KeptConflictPaths
+	}
+	return nil
+}
+
 func (x *Report) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
@@ -262,7 +270,7 @@ var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\fpumalo.purge\"\xb0\x05\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\fpumalo.purge\"\xe0\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1d\n" +
 	"\n" +
@@ -279,7 +287,8 @@ const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"kept_paths\x18\n" +
 	" \x03(\fR\tkeptPaths\x12#\n" +
 	"\routside_paths\x18\x10 \x03(\fR\foutsidePaths\x12#\n" +
-	"\rrelated_paths\x18\x11 \x03(\fR\frelatedPaths\x12!\n" +
+	"\rrelated_paths\x18\x11 \x03(\fR\frelatedPaths\x12.\n" +
+	"\x13kept_conflict_paths\x18\x13 \x03(\fR\x11keptConflictPaths\x12!\n" +
 	"\fcommit_index\x18\x12 \x01(\x04R\vcommitIndex\x12>\n" +
 	"\rsharing_files\x18\v \x03(\v2\x19.pumalo.purge.SharingFileR\fsharingFiles\x12,\n" +
 	"\x12unsaved_copy_count\x18\f \x01(\x03R\x10unsavedCopyCount\x12\x1d\n" +

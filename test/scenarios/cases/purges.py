@@ -108,7 +108,7 @@ def control_purge_keeps_the_conflict_of_a_file_that_was_saved_in_place_and_moved
     check_purge_keeps_conflict(cluster, "junk/f", "echo winner >junk/f", "echo next >junk/f; mv junk/f shot")
 
 
-def check_purge_after_prompt(cluster, script):
+def run_purge_around(cluster, script):
     cluster.run_script("mkdir shot junk; echo draft >junk/f")
     environment = dict(os.environ, PUMALO_SOCKET=str(cluster.directory / "peer2/peer.sock"))
     purge = subprocess.Popen([os.environ["PUMALO"], "purge", "/junk/f", "--accept-data-loss"], env=environment,
@@ -116,8 +116,13 @@ def check_purge_after_prompt(cluster, script):
     output = b""
     while b"Type yes" not in output and (chunk := purge.stdout.read1()):
         output += chunk
-    cluster.run_script(script + "; echo new work >shot/final")
+    cluster.run_script(script)
     purge.communicate(b"yes\n", timeout=60)
+    return purge
+
+
+def check_purge_after_prompt(cluster, script):
+    run_purge_around(cluster, script + "; echo new work >shot/final")
     expect_equal(read_file(cluster.a / "shot/final"), "new work\n")
 
 
@@ -145,3 +150,110 @@ def test_owner_lists_many_removed_files_within_ten_seconds(cluster):
 
 def control_root_lists_many_removed_files_within_ten_seconds(cluster):
     check_listing_of_removed_files(cluster, 0)
+
+
+def require_purge(cluster, path):
+    result = cluster.run_command("purge", path, "--yes", "--accept-data-loss")
+    expect(result.returncode == 0, f"the purge of {path} exited {result.returncode}: {result.stderr}")
+
+
+def read_conflicts(cluster):
+    return [cluster.run_command("get", "--version", conflict["version_id"]).stdout for conflict in cluster.run_json("conflicts")]
+
+
+# A file with two names, which a snapshot has at an earlier path.
+
+def check_purge_of_renamed_file(cluster, link_script):
+    cluster.run_script(f"echo secret >draft; $PUMALO snapshot create nightly; mv draft final; {link_script}")
+    version_id = cluster.run_json("stat", "/final")["version_id"]
+    require_purge(cluster, "/final")
+    expect_equal(cluster.run_command("get", "--version", version_id).stdout, "")
+
+
+def test_purge_removes_a_linked_file_that_was_renamed_since_a_snapshot(cluster):
+    check_purge_of_renamed_file(cluster, "ln final delivery")
+
+
+def control_purge_removes_a_file_that_was_renamed_since_a_snapshot(cluster):
+    check_purge_of_renamed_file(cluster, ":")
+
+
+# A save that is refused after the purge, of a file that the purge keeps.
+
+def check_later_refusal_is_listed(cluster, winning_script):
+    editor = start_stale_editor(cluster, "junk/f", winning_script + "; mv junk/f shot")
+    require_purge(cluster, "/junk")
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    expect_equal(read_conflicts(cluster), ["refused work"])
+
+
+def test_purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out(cluster):
+    check_later_refusal_is_listed(cluster, "sed -i s/base/winner/ junk/f")
+
+
+def control_purge_keeps_a_later_refusal_of_a_file_that_was_saved_in_place_and_moved_out(cluster):
+    check_later_refusal_is_listed(cluster, "echo winner >junk/f")
+
+
+# The purge of a backup only.
+
+def check_purge_of_backup_keeps_conflict(cluster, backup_script):
+    expect_equal(start_stale_editor(cluster, "shot/f", "echo winner >shot/f").call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script(backup_script + " shot/f shot/f~; echo next >shot/f", COLLEAGUE)
+    require_purge(cluster, "/shot/f~")
+    expect_equal((cluster.b / "shot/f").read_text(), "next\n")
+    expect_equal(read_conflicts(cluster), ["refused work"])
+    require_purge(cluster, "/shot/f")
+    expect_equal(read_conflicts(cluster), [])
+
+
+def test_purge_of_a_renamed_backup_keeps_the_conflict_of_its_file(cluster):
+    check_purge_of_backup_keeps_conflict(cluster, "mv")
+
+
+def test_purge_lists_a_kept_conflict_and_removes_it_by_that_path(cluster):
+    expect_equal(start_stale_editor(cluster, "junk/f", "echo winner >junk/f").call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script("rm junk/f; echo unrelated >junk/f; mv junk/f shot")
+    expect_equal(cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")["kept_conflict_paths"], ["/junk/f"])
+    require_purge(cluster, "/junk/f")
+    expect_equal((read_conflicts(cluster), read_file(cluster.b / "shot/f")), ([], "unrelated\n"))
+
+
+def control_purge_of_a_copied_backup_keeps_the_conflict_of_its_file(cluster):
+    check_purge_of_backup_keeps_conflict(cluster, "cp")
+
+
+# An unrelated file takes the name of a deleted file that has a conflict.
+
+def check_conflict_of_deleted_file_is_purged(cluster, name):
+    cluster.run_script("mkdir -m 777 shot junk; umask 0; echo 'title: the secret plot' >junk/f; echo template >shot/template")
+    editor = cluster.start_process(cluster.a / "junk/f")
+    editor.require("descriptor = os.open(path, os.O_RDWR); os.read(descriptor, 99); os.pwrite(descriptor, b'T', 0)")
+    cluster.run_script("echo winner >$B/junk/f", COLLEAGUE)
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script(f"rm junk/f; ln shot/template junk/{name}")
+    require_purge(cluster, "/junk")
+    expect_equal(read_conflicts(cluster), [])
+
+
+def test_purge_removes_the_conflict_of_a_deleted_file_whose_name_an_older_file_took(cluster):
+    check_conflict_of_deleted_file_is_purged(cluster, "f")
+
+
+def control_purge_removes_the_conflict_of_a_deleted_file_whose_name_stayed_unused(cluster):
+    check_conflict_of_deleted_file_is_purged(cluster, "g")
+
+
+# A file has another path only for a part of the prompt.
+
+def check_purge_refuses_an_unlisted_path(cluster, later_script):
+    purge = run_purge_around(cluster, "mv junk/f shot/final; echo new work >shot/final; $PUMALO snapshot create delivery; " + later_script)
+    expect_equal((purge.returncode, cluster.run_command("get", "/shot/final", "-", "--at", "delivery").stdout), (3, "new work\n"))
+
+
+def test_purge_keeps_a_file_that_moved_out_and_back_during_its_prompt(cluster):
+    check_purge_refuses_an_unlisted_path(cluster, "mv shot/final junk/f")
+
+
+def control_purge_keeps_a_file_that_moved_out_and_was_deleted_during_its_prompt(cluster):
+    check_purge_refuses_an_unlisted_path(cluster, "rm shot/final")
