@@ -7,5 +7,3 @@
 
 | Remaining case | Bug |
 |---|---|
-| Writes fail once 128 MiB of unsaved writes on one peer cannot be stored | [No space](no-space-during-compaction.md) |
-| A save goes without its always-on copy after 1-3 s | [Placement](copies-stay-in-too-few-zones.md) |
