@@ -15,7 +15,6 @@ import (
 
 const (
 	leaveTimeout            = 3 * time.Second
-	neighborPollInterval    = 30 * time.Second
 	maxNeighborSaveInterval = time.Minute
 )
 
@@ -43,7 +42,6 @@ func getMachineID() string {
 
 func (p *peer) joinOverlay(ctx context.Context) error {
 	p.setPhase("joining the overlay")
-	p.ring.ServeMembership()
 	if p.agent.FindSeeds(ctx); ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -58,29 +56,18 @@ func (p *peer) joinOverlay(ctx context.Context) error {
 		}
 		return nil
 	})
-	if p.ring.PollNeighbors(ctx, p.listNeighborAddresses()); ctx.Err() != nil {
-		return ctx.Err()
-	}
 	p.startTask(p.agent.Run)
 	p.startTask(p.saveNeighbors)
-	p.startTask(func(ctx context.Context) {
-		for goroutine.Sleep(ctx, goroutine.AddJitter(neighborPollInterval)) {
-			p.ring.PollNeighbors(ctx, p.listNeighborAddresses())
-		}
-	})
 	return nil
-}
-
-func (p *peer) listNeighborAddresses() (addresses []string) {
-	for _, neighbor := range p.overlay.GetNeighbors() {
-		addresses = append(addresses, neighbor.Address)
-	}
-	return addresses
 }
 
 func (p *peer) saveNeighbors(ctx context.Context) {
 	for interval := 250 * time.Millisecond; ; interval = min(2*interval, maxNeighborSaveInterval) {
-		p.addresses.updatePeerAddresses(p.listNeighborAddresses())
+		var addresses []string
+		for _, neighbor := range p.overlay.GetNeighbors() {
+			addresses = append(addresses, neighbor.Address)
+		}
+		p.addresses.updatePeerAddresses(addresses)
 		if !goroutine.Sleep(ctx, interval) {
 			return
 		}

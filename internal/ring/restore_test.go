@@ -143,51 +143,6 @@ func TestClientThatKnewTheOldRingDoesNotUseTheRestoredOne(t *testing.T) {
 	})
 }
 
-func TestClientFollowsMostNeighborsToARestoredRing(t *testing.T) {
-	const restoredVersion, oldVersion = 1, 2
-	for _, testCase := range []struct {
-		restoredCount, neighborCount int
-		expectedVersion              uint64
-	}{
-		{0, 4, oldVersion}, {1, 1, oldVersion}, {2, 2, oldVersion}, {2, 4, oldVersion}, {3, 6, oldVersion},
-		{3, 3, restoredVersion}, {3, 4, restoredVersion}, {4, 6, restoredVersion},
-	} {
-		t.Run(fmt.Sprint(testCase.restoredCount, " of ", testCase.neighborCount), func(t *testing.T) {
-			runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
-				f.incrementCounter()
-				backup, old := f.takeBackup(), f.Members[0]
-				f.incrementCounter()
-				old.Kill()
-				restored := f.AddMember()
-				require.NoError(f.t, f.restoreAlone(restored, backup))
-				restored.Start()
-				time.Sleep(time.Second)
-				old.Start()
-
-				newPeerClient := func(name string, member *ringtest.Member) *ringclient.Client {
-					endpoint := f.Network.NewEndpoint(name, rpc.RolePeer)
-					f.t.Cleanup(func() { _ = endpoint.Close() })
-					client := ringclient.New(ringclient.Config{Transport: endpoint, Addresses: []string{member.Name}})
-					f.t.Cleanup(client.Close)
-					client.ServeMembership()
-					return client
-				}
-				neighbors := []string{"peer1", "peer2", "peer3", "peer4", "peer5", "peer6"}[:testCase.neighborCount]
-				for index, name := range neighbors {
-					member := old
-					if index < testCase.restoredCount {
-						member = restored
-					}
-					require.NoError(f.t, newPeerClient(name, member).CheckMajority(f.newContext()))
-				}
-				f.client = newPeerClient("returning-peer", old)
-				f.client.PollNeighbors(f.t.Context(), neighbors)
-				require.Equal(f.t, newVersion(testCase.expectedVersion), f.readPointer(f.identity).Version)
-			})
-		})
-	}
-}
-
 func TestBackupOfADamagedStateFailsOrIsRestorable(t *testing.T) {
 	for _, pattern := range []string{".sst", "OPTIONS", "MANIFEST"} {
 		for percent := 1; percent < 100; percent += 14 {

@@ -273,7 +273,10 @@ func (c *Client) observeMembership(membership *ringpb.Membership) {
 	previous := d.membership.Load()
 	isReplaced := previous != nil && membership.Supersedes(previous)
 	if isReplaced && c.config.OnRingReplaced != nil && c.GetObservedIndex() != 0 {
-		c.closeForRingLocked(membership)
+		c.endLifetime()
+		d.addresses = membership.ListAddresses()
+		d.replaceStandbyLocked(nil)
+		d.replaceLeaderLocked(nil, errClientClosed)
 		defer c.config.OnRingReplaced()
 	} else if previous == nil || isReplaced || membership.ClusterId == previous.ClusterId && membership.Version > previous.Version {
 		d.membership.Store(membership)
@@ -285,20 +288,8 @@ func (c *Client) observeMembership(membership *ringpb.Membership) {
 		}
 	}
 	d.mutex.Unlock()
-	c.notifyAddresses()
-}
 
-// closeForRingLocked ends the client's calls, and leaves the addresses of replacement for notifyAddresses.
-func (c *Client) closeForRingLocked(replacement *ringpb.Membership) {
-	d := &c.discovery
-	c.endLifetime()
-	d.addresses = replacement.ListAddresses()
-	d.replaceStandbyLocked(nil)
-	d.replaceLeaderLocked(nil, errClientClosed)
-}
-
-func (c *Client) notifyAddresses() {
-	if d := &c.discovery; c.config.OnMembersChanged != nil {
+	if c.config.OnMembersChanged != nil {
 		d.notifySemaphore <- struct{}{}
 		defer func() { <-d.notifySemaphore }()
 		if addresses := slices.Sorted(slices.Values(d.getAddresses())); !slices.Equal(addresses, d.notifiedAddresses) {

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from harness import expect, read_file, save_file, set_cluster_size, wait_until
+from harness import expect, read_file, save_file, set_cluster_size
 from operations import allocate_address, list_names, run_ring_command, stop_nodes
 
 
@@ -59,40 +59,6 @@ def test_restarted_peer_does_not_return_to_the_replaced_ring(cluster):
 
 def control_restarted_peer_without_the_replaced_ring(cluster):
     check_peer_restart_after_restore(cluster, False)
-
-
-def test_peer_that_missed_a_restore_follows_its_neighbors(cluster):
-    backup_path = cluster.directory / "backup"
-    save_file(cluster.a / "scene", "take 1")
-    run_ring_command(cluster, "backup", backup_path)
-    with run_ring_from_backup(cluster, backup_path, absent_peer="peer3"):
-        save_file(cluster.a / "scene", "take 2")
-        for name in ("peer2", "peer4", "peer5"):  # Each has then met the new ring.
-            cluster.run_json("stat", "/scene", peer=name)
-        cluster.manage("start", *list_names(cluster, "ring"), "peer3")
-        expect(wait_until(lambda: cluster.run_command("get", "/scene", "-", peer="peer3").stdout == "take 2", 90), "peer3 still uses the replaced ring")
-
-
-def test_restarted_neighbors_keep_a_peer_from_the_replaced_ring(cluster):
-    backup_path, neighbors = cluster.directory / "backup", ["peer1", "peer2", "peer4", "peer5"]
-    save_file(cluster.a / "scene", "take 1")
-    run_ring_command(cluster, "backup", backup_path)
-    with run_ring_from_backup(cluster, backup_path, absent_peer="peer3") as new_member:
-        save_file(cluster.a / "scene", "take 2")
-        for name in neighbors:  # Each has then met the new ring.
-            cluster.run_json("stat", "/scene", peer=name)
-        new_member.kill()
-        new_member.wait()
-        stop_nodes(cluster, *neighbors, number=signal.SIGKILL)
-        cluster.manage("start", *neighbors)
-        cluster.manage("start", *list_names(cluster, "ring"), "peer3")
-        address_book = cluster.directory / "peer3/credentials/addresses.json"
-        expect(wait_until(lambda: "ring_id" in address_book.read_text(), 90), "peer3 has not learned of the restored ring")
-        with subprocess.Popen(new_member.args, stderr=subprocess.DEVNULL) as restarted_member:
-            try:
-                expect(wait_until(lambda: cluster.run_command("get", "/scene", "-", peer="peer3").stdout == "take 2", 90), "peer3 does not use the restored ring")
-            finally:
-                restarted_member.kill()
 
 
 def restore_ring(cluster, backup_path):
