@@ -55,6 +55,8 @@ func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uin
 
 func (workstation) WasKilled(threadID uint32) bool { return process.WasKilled(threadID) }
 
+func (workstation) IsExiting(threadID uint32) bool { return process.IsExiting(threadID) }
+
 func (workstation) WatchExit(processID uint32) openfile.ExitWatch {
 	return process.WatchExit(processID)
 }
@@ -83,11 +85,6 @@ func (workstation) HasOneThread(threadID uint32) bool { return process.HasOneThr
 
 func (workstation) MultiplexesThreads(processID uint32) bool {
 	return process.MultiplexesThreads(processID)
-}
-
-func (workstation) ReadThreadActivity(processID, excludedID uint32) (openfile.ThreadActivity, error) {
-	activity, err := process.ReadThreadActivity(processID, excludedID)
-	return openfile.ThreadActivity(activity), err
 }
 
 func (w workstation) UsesBindMount(threadID uint32, treePath string) bool {

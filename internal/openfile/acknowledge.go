@@ -267,9 +267,6 @@ func (h *Handle) Release(ctx context.Context) error {
 	t, editMu := h.file.table, &h.file.group.editMu
 	h.file.resolveMappedOrigin()
 	for _, lock := range h.findAssignedLocks() {
-		t.mu.Lock()
-		lock.isReleasing = true
-		t.mu.Unlock()
 		_ = t.saveGuardedFiles(ctx, lock, byteRange{0, endOfFile}) // Each failure is logged and listed.
 	}
 	if h.isWritable() {

@@ -120,7 +120,7 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 	switch {
 	case !o.current.Exists() && o.retry == nil:
 		// The file was replaced since the lookup. A second attempt that finds it again has not used a name.
-		t.RecordRepeatedOpen(o.openerThreadID, o.intent.Truncates)
+		t.RecordRepeatedOpen(o.threadID, o.intent.Truncates)
 		return ErrRepeatOpen
 	case !o.current.Exists() || o.isUnchecked:
 		return nil

@@ -28,11 +28,9 @@ type changeSet struct {
 	writeCount  int
 	// base is the content that the changes replace.
 	base namespace.Base
-	// guards are the locks that the writers held as they wrote, and initialGuards those of the first write of data.
-	guards, initialGuards []*heldLock
-	// editCount counts the changes, mapped ones too. guardedThreads made the latest ones under a lock.
-	editCount      int
-	guardedThreads []guardedThread
+	// guards are the locks that the writers held as they wrote.
+	guards           []*heldLock
+	mainThreadWrites []mainThreadWrite
 
 	written rangeSet
 	// writtenBytes counts a byte as often as it was written.

@@ -228,11 +228,9 @@ func (*fakeKernel) HasOneThread(uint32) bool { return true }
 
 func (*fakeKernel) MultiplexesThreads(uint32) bool { return false }
 
-func (*fakeKernel) ReadThreadActivity(uint32, uint32) (ThreadActivity, error) {
-	return ThreadActivity{}, nil
-}
-
 func (*fakeKernel) ListChildren(uint32) []uint32 { return nil }
+
+func (*fakeKernel) IsExiting(uint32) bool { return false }
 
 func (*fakeKernel) UsesBindMount(uint32, string) bool { return false }
 

@@ -48,8 +48,6 @@ type heldLock struct {
 	writtenSinceClose []*File
 	// releaserID is the holder's thread that unlocked or closed last, under Table.mu.
 	releaserID uint32
-	// isReleasing reports that the last close has returned, and isDelayed that the lock then had to wait for other threads.
-	isReleasing, isDelayed bool
 	// examined has the processes that adoptInheritedLocks has checked. It exists once isOfDescription is set.
 	examined map[*process]bool
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.

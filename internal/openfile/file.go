@@ -194,6 +194,9 @@ func (f *File) getNode() tree.Node {
 func (f *File) getHandles() []*Handle {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
+	if f.openState == nil {
+		return nil
+	}
 	return slices.Clone(f.handles)
 }
 

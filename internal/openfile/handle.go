@@ -61,8 +61,6 @@ type Handle struct {
 	getName     func() Name
 	directory   id.Identity // that had the name at the open
 	openTime    time.Time
-	// openerThreadID made the open.
-	openerThreadID uint32
 	// openIndex is the newest commit that the peer knew when it opened the file at openPath.
 	openIndex id.CommitIndex
 	openPath  string
@@ -99,8 +97,6 @@ type Handle struct {
 	changes       *changeSet
 	// writerThreadID makes the present write.
 	writerThreadID uint32
-	// guardIdentity is a file whose lock has been found to guard the writes through the handle, which saves the next wait.
-	guardIdentity id.Identity
 	// wasOpenerKilled reports a death by a signal. openerExit is set once mapped writes may outlast the opener.
 	wasOpenerKilled bool
 	openerExit      ExitWatch

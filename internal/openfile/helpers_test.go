@@ -53,11 +53,9 @@ func (*passiveWorkstation) HasOneThread(uint32) bool         { return true }
 
 func (*passiveWorkstation) MultiplexesThreads(uint32) bool { return false }
 
-func (*passiveWorkstation) ReadThreadActivity(uint32, uint32) (ThreadActivity, error) {
-	return ThreadActivity{}, nil
-}
-
 func (*passiveWorkstation) ListChildren(uint32) []uint32 { return nil }
+
+func (*passiveWorkstation) IsExiting(uint32) bool { return false }
 
 func (*passiveWorkstation) UsesBindMount(uint32, string) bool { return false }
 

@@ -41,7 +41,6 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	h.usesLocks = true
 	t.mu.Unlock()
 	lock.CacheID = f.ID
-	f.waitForDelayedReleases()
 	held := h.findOwnLock(getOwner(lock))
 	request := &LockRequest{handle: h, locker: locker.process, lock: lock, isFirst: held == nil}
 	if held != nil && (lock.Type == filelock.Shared || lock.IsFlock) {

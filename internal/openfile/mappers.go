@@ -24,7 +24,7 @@ const (
 func (f *File) getMappedInodeNumber() (inodeNumber uint64, wasMapped bool) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	return f.inodeNumber, f.wasMapped
+	return f.inodeNumber, f.openState != nil && f.wasMapped
 }
 
 // detectMapping reports whether the process has a shared mapping of a File that is known to be mapped, and records that.
@@ -77,7 +77,7 @@ func (f *File) findSurvivingMapper() bool {
 	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if f.mappedOrigin == originCurrentMappers {
+	if f.openState != nil && f.mappedOrigin == originCurrentMappers {
 		if f.mappedOrigin = originKilledMappers; mayHaveSurvivor {
 			f.mappedOrigin = originAnyOpener
 		}
@@ -88,7 +88,7 @@ func (f *File) findSurvivingMapper() bool {
 // resolveMappedOrigin precedes a call that could publish the pages that a killed process's exit has sent.
 func (f *File) resolveMappedOrigin() {
 	f.table.mu.Lock()
-	isUnresolved := f.mappedOrigin == originCurrentMappers
+	isUnresolved := f.openState != nil && f.mappedOrigin == originCurrentMappers
 	f.table.mu.Unlock()
 	if isUnresolved {
 		f.findSurvivingMapper()

@@ -62,7 +62,8 @@ func (r *openRetry) reserveFileLocked(t *Table, group *fileGroup, node tree.Node
 // opening is one call of Open.
 type opening struct {
 	*Handle
-	current tree.Node
+	threadID uint32
+	current  tree.Node
 	// retry is set for the second attempt of a call.
 	retry *openRetry
 	// mayKeepVersion and mustTruncateInPlace are set once no other File can serve the call.
@@ -73,7 +74,7 @@ type opening struct {
 // that the file has at any later time.
 func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName func() Name, readCurrent func() (tree.Node, error)) (*Handle, error) {
 	t, name := f.table, getName()
-	o := opening{Handle: &Handle{file: f, openerThreadID: caller.ThreadID, intent: intent, credentials: caller.Credentials, getName: getName, directory: name.Directory, openTime: time.Now()}}
+	o := opening{threadID: caller.ThreadID, Handle: &Handle{file: f, intent: intent, credentials: caller.Credentials, getName: getName, directory: name.Directory, openTime: time.Now()}}
 	o.openIndex, o.openPath = t.tree.Ring.GetObservedIndex(), name.Path
 	if o.opener = t.findProcess(caller, intent.Writes); intent.Writes {
 		t.waitForLostLocks(o.opener)
@@ -129,7 +130,7 @@ func (o *opening) addHandleToBusyFile(ctx context.Context, caller Caller, name N
 		if !errors.Is(err, errFileBusy) {
 			return err
 		}
-		t.RecordRepeatedOpen(o.openerThreadID, o.intent.Truncates)
+		t.RecordRepeatedOpen(o.threadID, o.intent.Truncates)
 		return ErrRepeatOpen
 	}
 	// The call has reached the inode through a bind mount, or reopens a descriptor or a running program through /proc.

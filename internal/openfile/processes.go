@@ -129,6 +129,14 @@ func (t *Table) linkChildren(caller Caller) {
 	}
 }
 
+// linkChildrenAtExit is linkChildren for a caller that may only descend from a holder, like the shell of a background job.
+func (t *Table) linkChildrenAtExit(caller Caller) {
+	if len(t.System.ListChildren(caller.ThreadID)) > 0 && t.System.IsExiting(caller.ThreadID) {
+		t.findProcess(caller, true)
+		t.linkChildren(caller)
+	}
+}
+
 func (t *Table) loadProcess(processID uint32) *process {
 	now := time.Now()
 	t.mu.Lock()

@@ -45,14 +45,23 @@ func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity
 	t.mu.Unlock()
 	for file, guards := range predecessors {
 		isHandled := func(guard *heldLock) bool { return slices.Contains(guards, guard) }
+		var size int64
+		var lastByte []byte
 		_ = visitGuardedFiles([]*File{file}, func(f *File) error {
 			for _, changes := range slices.Clone(f.changeSets) {
 				if changes.isAbandoned && slices.ContainsFunc(changes.guards, isHandled) {
 					f.abandonChanges(ctx, changes, namespace.ConflictKilled)
 				}
 			}
+			if state, view := f.getView(); view == viewClean && !state.HasUnsavedContent && state.Size > 0 {
+				parts, _ := f.read(ctx, make([]byte, 1), state.Size-1, 1) // The successor's own read reports a failure.
+				size, lastByte = state.Size, slices.Concat(parts...)
+			}
 			return nil
 		})
+		if len(lastByte) > 0 { // As in replacePages, this undoes a truncation of the kernel's size.
+			t.Kernel.StorePages(file.ID, size-1, lastByte)
+		}
 		t.Kernel.InvalidatePages(file.ID, 0) // A release that came first does not wait for this.
 		t.mu.Lock()
 		if t.abandonedGuards[file] = slices.DeleteFunc(t.abandonedGuards[file], isHandled); len(t.abandonedGuards[file]) == 0 {

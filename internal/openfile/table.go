@@ -51,6 +51,8 @@ type System interface {
 	ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error)
 	// WasKilled reports whether the thread is exiting because of a signal.
 	WasKilled(threadID uint32) bool
+	// IsExiting reports whether the thread is exiting, for any reason. It does not block.
+	IsExiting(threadID uint32) bool
 	// WatchExit keeps the exit status of a process for after it is gone.
 	WatchExit(processID uint32) ExitWatch
 	// ListChildren returns the processes whose parent is the thread, if the kernel shows them. It does not block.
@@ -63,8 +65,6 @@ type System interface {
 	HasOneThread(threadID uint32) bool
 	// MultiplexesThreads reports whether the process moves its tasks between threads. It does not block.
 	MultiplexesThreads(processID uint32) bool
-	// ReadThreadActivity describes the threads of the process other than excludedID. It may block like ReadProcess.
-	ReadThreadActivity(processID, excludedID uint32) (ThreadActivity, error)
 	// IsMappedWritable reports whether any process has a writable shared mapping of inodeNumber. It may wait likewise.
 	IsMappedWritable(inodeNumber uint64) bool
 	// HoldsDescriptor reports whether the process provably has a descriptor for inodeNumber whose open flags and

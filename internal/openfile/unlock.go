@@ -11,7 +11,8 @@ import (
 
 // A lock ends, or becomes shared, only after the writes that it has guarded are saved. The next holder would otherwise read
 // what they replace. Those are the holder's appends and its writes to the locked file. Its other writes all count if it has
-// one thread or is exiting. Otherwise unlock_threads.go chooses them.
+// one thread or is exiting. Otherwise another task may be halfway through an unrelated file, and only those of a
+// main thread that ends the lock itself count: it belongs to no pool. journal/bugs/unlock-by-threads-saves-no-other-file.md has the attempts at more.
 
 // recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
 // publishes no writes of its holders' children, and a shared lock guards only its own file.
@@ -74,7 +75,7 @@ func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released b
 	t.mu.Lock()
 	releaserID := held.releaserID
 	t.mu.Unlock()
-	selection := t.selectGuardedWrites(ctx, held, files, holderIDs, releaserID, t.System.HasOneThread)
+	selection := t.selectGuardedWrites(held, holderIDs, releaserID, t.System.HasOneThread)
 	return visitGuardedFiles(files, func(f *File) error {
 		t.mu.Lock()
 		isWrittenLater := slices.Contains(held.writtenSinceClose, f)
@@ -90,12 +91,17 @@ func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released b
 type guardedWrites struct {
 	// sequentialIDs are the processes that have one thread, all of whose writes count.
 	sequentialIDs []uint32
-	finished      finishedChanges
+	// mainThreadID is that of a process with several, whose own writes count, or zero.
+	mainThreadID uint32
 }
 
-// selectGuardedWrites may wait for the threads of the given processes. The caller holds no mutex.
-func (t *Table) selectGuardedWrites(ctx context.Context, held *heldLock, files []*File, processIDs []uint32, releaserID uint32, isSequential func(processID uint32) bool) guardedWrites {
-	selection := guardedWrites{finished: finishedChanges{}}
+// mainThreadWrite states that the main thread of a process, which has the process's ID, has written under lock.
+type mainThreadWrite struct {
+	lock     *heldLock
+	threadID uint32
+}
+
+func (t *Table) selectGuardedWrites(held *heldLock, processIDs []uint32, releaserID uint32, isSequential func(processID uint32) bool) (selection guardedWrites) {
 	t.mu.Lock()
 	isDatabase := len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
 	t.mu.Unlock()
@@ -105,8 +111,8 @@ func (t *Table) selectGuardedWrites(ctx context.Context, held *heldLock, files [
 	for _, processID := range processIDs {
 		if isSequential(processID) {
 			selection.sequentialIDs = append(selection.sequentialIDs, processID)
-		} else {
-			t.addFinishedChanges(ctx, selection.finished, held, files, processID, releaserID)
+		} else if processID == releaserID && !t.System.MultiplexesThreads(processID) {
+			selection.mainThreadID = processID
 		}
 	}
 	return selection
@@ -135,15 +141,13 @@ func containsAny(values, candidates []uint32) bool {
 // saveWritesUnderLock publishes what the given processes have written to the File under the lock.
 func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processIDs []uint32, selection guardedWrites) error {
 	err := f.saveAppendsUnderLock(ctx, held, processIDs)
-	mapperIDs := processIDs
 	if f.GetIdentity() != held.identity {
-		if processIDs = selection.sequentialIDs; !selection.finished.contains(f.findMappedChanges()) {
-			mapperIDs = processIDs
-		}
+		processIDs = selection.sequentialIDs
 	}
-	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(mapperIDs, opener.id) })
+	mapped := f.claimMappedChanges(func(opener *process) bool { return slices.Contains(processIDs, opener.id) })
 	for _, changes := range slices.Clone(f.changeSets) {
-		isSelected := changes == mapped || containsAny(changes.writerIDs, processIDs) || selection.finished.contains(changes)
+		isSelected := changes == mapped || containsAny(changes.writerIDs, processIDs) ||
+			slices.Contains(changes.mainThreadWrites, mainThreadWrite{held, selection.mainThreadID})
 		if isSelected && !changes.isAbandoned && slices.Contains(changes.guards, held) {
 			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
 		}
@@ -159,7 +163,11 @@ func (h *Handle) prepareLocksForClose(ctx context.Context, caller Caller, lockOw
 		t.mu.Lock()
 		isHolder := slices.ContainsFunc(held.holders, func(holder *process) bool { return holder.id == caller.ProcessID })
 		t.mu.Unlock()
-		if !isHolder || held.owner == (lockOwner{id: lockOwnerID}) {
+		if held.owner == (lockOwner{id: lockOwnerID}) {
+			continue
+		}
+		if !isHolder {
+			t.linkChildrenAtExit(caller)
 			continue
 		}
 		t.writeBackMappings(held, caller.ProcessID)
@@ -187,10 +195,15 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 	}
 	if !t.System.WasKilled(caller.ThreadID) {
 		processIDs := []uint32{caller.ProcessID}
-		selection := t.selectGuardedWrites(ctx, held, files, processIDs, caller.ThreadID, func(uint32) bool { return t.System.HasOneThread(caller.ThreadID) })
+		selection := t.selectGuardedWrites(held, processIDs, caller.ThreadID, func(uint32) bool { return t.System.HasOneThread(caller.ThreadID) })
 		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, processIDs, selection) })
 	}
-	return visitGuardedFiles(deleteValue(files, h.file), func(f *File) error {
+	files = deleteValue(files, h.file)
+	for _, f := range files {
+		f.resolveMappedOrigin()
+	}
+	return visitGuardedFiles(files, func(f *File) error {
+		f.abandonKilledMappings()
 		for _, changes := range f.findWrittenChanges(caller.ProcessID) {
 			if !changes.handle.isWALFile(nil) {
 				changes.handle.recordWriterDeath(ctx, changes, caller.ProcessID, false, changes.hasMappedWrites) // Its own close decides on a mapping.

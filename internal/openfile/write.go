@@ -178,14 +178,15 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	}
 	changes.hasOwnContent = change.affected != byteRange{0, endOfFile}
 	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && !changes.hasOwnContent)
-	if changes.editCount++; changes.writtenBytes == change.byteCount { // No earlier change has written a byte.
-		changes.initialGuards = guards
-	}
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil {
 		changes.recordWriter(change.writer)
-		changes.recordThread(guards, h.writerThreadID)
+	}
+	if change.writer != nil && change.writer.id != 0 && change.writer.id == h.writerThreadID {
+		for _, lock := range guards {
+			changes.mainThreadWrites = appendMissing(changes.mainThreadWrites, mainThreadWrite{lock, h.writerThreadID})
+		}
 	}
 	changes.isAbandoned = changes.isAbandoned && change.writer == nil && !change.isMapped
 	f.recordModification(h.credentials)

@@ -18,5 +18,5 @@ The first attempt saved every such file, also at the close of a duplicate. The r
 a lock while another was halfway through an unrelated file. All other files are now saved only for a process that has one thread or is exiting, and never by
 SQLite's locks. The writes of children and those under a shared lock stay out too. A release arrives after its close has returned, so it skips a file that was written since.
 
-Cost: an unlock by a single-threaded process publishes any file that it has written under that lock, also an unfinished one. [A later fix](unlock-by-threads-saves-no-other-file.md)
-covers processes with several threads.
+Cost: an unlock by a single-threaded process publishes any file that it has written under that lock, also an unfinished one. A process with
+several threads gets that [only for its main thread](unlock-by-threads-saves-no-other-file.md).

@@ -15,6 +15,6 @@ file, and so are its ancestors. The oldest that has one becomes a holder, unless
 appends to logs.
 
 That missed the child beside any other opener of the lock file, such as a waiter. An exit closes its descriptors before it orphans its children, so each close by a holder now
-records them as its own (`linkChildren`). They are then fenced as descendants.
+records them as its own (`linkChildren`). They are then fenced as descendants. The exit of any other process that has the description does the same, for a background job.
 
 Cost: a read of `/proc` for each writing process while such a lock exists, and for each child at such a close.

@@ -12,4 +12,6 @@ Both share the kernel's pages. The bytes left them only at the release of the ki
 The first attempt marked the writes as abandoned before the lock ended, which kept them only from later opens. The peer now remembers the locks under which they were written. The next such lock lists
 them as a conflict, restores the file's view and drops its pages before it returns (internal/openfile/successor.go).
 
+An independent tester (a model) showed that this missed the kernel's size after a truncation, and mapped pages if the lock file was closed first. Both are covered now (`TestScenarios/lock_threads`).
+
 Cost: that lock waits for the commit of the conflict.

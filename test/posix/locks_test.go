@@ -175,16 +175,11 @@ for index, (take, end) in enumerate([
     subprocess.run(["flock", "--shared", B + "/lock", "true"], check=True)
     for name in files: assert_content(B + name, b"guarded")
     holder.kill()`,
-		"saves the files that a process with several threads has guarded": `
+		"saves the files that the main thread of several has guarded": `
 WRITE, UNLOCK = "os.pwrite(d, b'new', 0)", "fcntl.flock(lock, fcntl.LOCK_UN)"
 for index, (flags, steps) in enumerate([
     ("os.O_RDWR", f"{WRITE}; {UNLOCK}"),
     ("TRUNCATE", f"{WRITE}; os.close(lock)"),
-    ("os.O_RDWR", f"mapping = mmap.mmap(d, 3); mapping[:] = b'new'; {UNLOCK}"),
-    ("os.O_RDWR", f"pool.submit(lambda: {WRITE}).result(); {UNLOCK}"),
-    ("os.O_RDWR", f"{WRITE}; pool.submit(os.close, lock).result()"),
-    ("TRUNCATE", f"signal.signal(signal.SIGURG, print); {WRITE}; {UNLOCK}"), # as in Go
-    ("TRUNCATE", f"signal.signal(signal.SIGURG, print); pool.submit(lambda: {WRITE}).result(); {UNLOCK}"),
 ]):
     save_file(A + f"/f{index}", b"old")
     holder = Process().run("import concurrent.futures, mmap; pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result()")

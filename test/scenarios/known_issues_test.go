@@ -6,6 +6,7 @@ var knownIssues = map[string]string{
 	"administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection": "restore-lists-collected-history",
 	"caveats/locks_on_a_directory_have_one_holder":                                              "directory-locks-are-local",
 	"guarded_files/append_above_the_join_limit_is_one_version":                                  "huge-append-is-split",
+	"lock_threads/unlock_saves_the_write_of_a_worker":                                           "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                              "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                               "appends-after-a-truncation-wait",

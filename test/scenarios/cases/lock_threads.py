@@ -1,5 +1,7 @@
 """Unlocks by processes with several threads, and second opens under a lock."""
-from harness import expect_equal, read_file, save_file
+import subprocess
+
+from harness import expect, expect_equal, read_file, save_file
 
 LOCK = "lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT); fcntl.{}(lock, fcntl.LOCK_EX)"
 START_POOL = "import concurrent.futures, threading, time; pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result()"
@@ -80,3 +82,148 @@ def test_unlock_saves_the_releasers_write_beside_another_threads(cluster):
 
 def control_unlock_saves_the_releasers_write(cluster):
     check_own_write_beside_another_thread(cluster, False)
+
+
+def check_tasks_of_a_pool(cluster, unlocks):
+    """Two unrelated asyncio tasks make their blocking calls through the default executor."""
+    save_file(cluster.a / "scene", "old scene")
+    process = cluster.start_process(cluster.a / "scene")
+    process.require(f"""
+import asyncio
+async def run_tasks():
+    lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)
+    await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
+    await asyncio.sleep(0.05)
+    output = await asyncio.to_thread(os.open, path, os.O_WRONLY | os.O_TRUNC)
+    await asyncio.sleep(0.05)
+    await asyncio.to_thread(os.write, output, b'new')
+    await asyncio.sleep(0.05)
+    if {unlocks}:
+        await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_UN)
+    os.kill(os.getpid(), 9)
+""")
+    process.call("asyncio.run(run_tasks())")
+    process.popen.wait()
+    expect_equal(read_file(cluster.b / "scene"), "old scene")
+
+
+def test_unlock_through_a_pool_publishes_no_unfinished_rewrite(cluster):
+    check_tasks_of_a_pool(cluster, True)
+
+
+def control_killed_pool_publishes_no_unfinished_rewrite(cluster):
+    check_tasks_of_a_pool(cluster, False)
+
+
+def check_successor(cluster, write_code, opens_lock_first):
+    """The exit closes the descriptors in the order of their numbers."""
+    opens = ["descriptor = os.open(path, os.O_RDWR)", "lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)"]
+    for index in range(8):
+        path = cluster.a / f"data{index}"
+        save_file(path, "oldold")
+        killed, successor = cluster.start_process(path), cluster.start_process(path)
+        for process in killed, successor:
+            process.require("; ".join(reversed(opens) if opens_lock_first else opens))
+        killed.require(f"import mmap; fcntl.lockf(lock, fcntl.LOCK_EX); {write_code}")
+        killed.popen.kill()
+        successor.require("fcntl.lockf(lock, fcntl.LOCK_EX); seen = os.pread(descriptor, 6, 0); os.pwrite(descriptor, b'Z', 5); os.close(descriptor)")
+        saved = read_file(cluster.b / path.name).encode()
+        expect_equal(successor.call(f"assert seen[:5] == {saved[:5]}, (seen, {saved})"), "ok")
+        successor.popen.kill()
+
+
+def test_successor_of_a_killed_mapper_reads_what_it_saves_onto(cluster):
+    check_successor(cluster, "mapping = mmap.mmap(descriptor, 6); mapping[:3] = b'new'", True)
+
+
+def control_successor_of_a_killed_mapper_that_opened_the_lock_last(cluster):
+    check_successor(cluster, "mapping = mmap.mmap(descriptor, 6); mapping[:3] = b'new'", False)
+
+
+def test_successor_of_a_killed_truncation_reads_what_it_saves_onto(cluster):
+    check_successor(cluster, "os.ftruncate(descriptor, 2)", True)
+
+
+def control_successor_of_a_killed_write_reads_what_it_saves_onto(cluster):
+    check_successor(cluster, "os.write(descriptor, b'new')", True)
+
+
+def check_background_job_is_fenced(cluster, has_other_opener):
+    """The job inherits the locked descriptor, and outlives both its shell and flock."""
+    save_file(cluster.b / "data", "base")
+    if has_other_opener:
+        cluster.start_process(cluster.a / "lock").require("descriptor = os.open(path, os.O_RDONLY | os.O_CREAT)")
+    script = f"exec 8<&0; (read _ <&8; printf late | dd of={cluster.a}/data status=none) &"
+    holder = subprocess.Popen(["flock", cluster.a / "lock", "sh", "-c", script], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    holder.wait()
+    rival = cluster.start_process(cluster.b / "lock")
+    rival.require("descriptor = os.open(path, os.O_RDWR)")
+    expect_equal(rival.call("fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)"), "EAGAIN")
+    with cluster.pause_nodes("peer1"):
+        rival.require("fcntl.flock(descriptor, fcntl.LOCK_EX)")
+    holder.communicate("\n")
+    expect_equal(read_file(cluster.c / "data"), "base")
+
+
+def test_expired_lock_fences_a_background_job_beside_another_opener(cluster):
+    check_background_job_is_fenced(cluster, True)
+
+
+def control_expired_lock_fences_a_background_job(cluster):
+    check_background_job_is_fenced(cluster, False)
+
+
+def test_successor_of_a_killed_rewrite_reads_what_it_saves_onto(cluster):
+    check_successor(cluster, "os.ftruncate(descriptor, 0); os.write(descriptor, b'new')", True)
+
+
+def check_worker_that_logs(cluster, shares_mutex):
+    """A log handler holds its mutex around its flock. The worker never pauses, but logs between its two writes."""
+    save_file(cluster.a / "data", "oldold")
+    process = cluster.start_process(cluster.a / "data")
+    process.require(f"{START_POOL}; mutex = threading.Lock(); mutex.acquire(); {LOCK.format('flock')}")
+    process.require(f"""
+descriptor = os.open(path, os.O_WRONLY)
+def finish_update():
+    with mutex if {shares_mutex} else threading.Lock():
+        time.sleep(0.1)
+    os.write(descriptor, b'new')
+pool.submit(os.write, descriptor, b'new').result()
+update = pool.submit(finish_update)
+fcntl.flock(lock, fcntl.LOCK_UN); mutex.release(); update.result()
+""")
+    content = read_file(cluster.b / "data")
+    expect(content in ("oldold", "newnew"), f"expected the content of one save, got {content!r}")
+
+
+def test_unlock_publishes_no_file_of_a_thread_that_waits_for_the_releaser(cluster):
+    check_worker_that_logs(cluster, True)
+
+
+def control_unlock_publishes_no_file_of_an_independent_thread(cluster):
+    check_worker_that_logs(cluster, False)
+
+
+def check_write_of_a_worker(cluster, last_step):
+    save_file(cluster.a / "counter", "0")
+    process = cluster.start_process(cluster.a / "counter")
+    process.require(f"{START_POOL}; {LOCK.format('flock')}; descriptor = os.open(path, os.O_WRONLY)")
+    process.require(f"pool.submit(os.write, descriptor, b'1').result(); {last_step}; fcntl.flock(lock, fcntl.LOCK_UN)")
+    expect_equal(cluster.run_script("flock $B/counter.lock cat $B/counter").stdout, "1")
+
+
+def test_unlock_saves_the_write_of_a_worker(cluster):
+    check_write_of_a_worker(cluster, "pass")
+
+
+def control_sync_saves_the_write_of_a_worker(cluster):
+    check_write_of_a_worker(cluster, "os.fsync(descriptor)")
+
+
+def test_unlock_publishes_no_file_of_another_goroutine_on_its_thread(cluster):
+    """The handler for SIGURG is that of Go, whose main thread runs any goroutine."""
+    save_file(cluster.a / "scene", "old scene")
+    process = cluster.start_process(cluster.a / "scene")
+    process.require(f"{START_POOL}; import signal; signal.signal(signal.SIGURG, print); {LOCK.format('flock')}")
+    process.require("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'new'); fcntl.flock(lock, fcntl.LOCK_UN)")
+    expect_equal(read_file(cluster.b / "scene"), "old scene")
