@@ -100,7 +100,8 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 	if !known.isKnown() {
 		return
 	}
-	isNewer := known.Base != next.Base && !h.file.table.isOwnVersion(h.credentials, node)
+	// The user's own save may have been merged with a colleague's that came between.
+	isNewer := known.Base != next.Base && (!h.file.table.isOwnVersion(h.credentials, node) || next.ContentSequence > known.ContentSequence+1)
 	next.isUnconfirmed = (isNewer || known.isUnconfirmed) && node.Root.Content.Size > 0 && r.lock.Start < sqlitePendingByte
 	if !next.isUnconfirmed {
 		h.reload = nil
