@@ -11,4 +11,5 @@ var knownIssues = map[string]string{
 	"guarded_files/appends_after_a_first_truncation_are_committed":                              "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                               "appends-after-a-truncation-wait",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
+	"ring_recovery/peer_that_missed_a_restore_reads_no_old_version":                             "peer-misses-a-restored-ring",
 }

@@ -61,6 +61,17 @@ def control_restarted_peer_without_the_replaced_ring(cluster):
     check_peer_restart_after_restore(cluster, False)
 
 
+def test_peer_that_missed_a_restore_reads_no_old_version(cluster):
+    backup_path = cluster.directory / "backup"
+    save_file(cluster.a / "scene", "take 1")
+    run_ring_command(cluster, "backup", backup_path)
+    with run_ring_from_backup(cluster, backup_path, absent_peer="peer3"):
+        save_file(cluster.a / "scene", "take 2")
+        cluster.manage("start", *list_names(cluster, "ring"), "peer3")
+        content = cluster.run_command("get", "/scene", "-", peer="peer3").stdout
+        expect(content in ("take 2", ""), f"peer3 read {content!r} after the acknowledged save of 'take 2'")
+
+
 def restore_ring(cluster, backup_path):
     """Follows "Every disk is lost" in docs/administration.md."""
     members = list_names(cluster, "ring")
