@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,13 +135,26 @@ func TestPrefetchAndWarmFillTheCacheAndAScanDoesNot(t *testing.T) {
 	})
 }
 
+// Three holders serve 33 MiB at 1 MiB/s each. Hedges go to random holders, so the time has a long tail, up to that in
+// which each holder serves every block.
 func TestServingIsRateLimited(t *testing.T) {
-	runCluster(t, options{PeerCount: 3, Configure: func(_ int, config *peerConfig) { config.Replication.ServeBytesPerSecond = 1 << 20 }}, func(t *testing.T, c *cluster) {
-		hashes := uploadBlocks(t, c.Peers[0], 132, 256<<10)
-		duration := measureLoad(t, c.AddPeer(), hashes, 12)
-		require.Greater(t, duration, 9*time.Second)
-		require.Less(t, duration, 25*time.Second)
+	t.Parallel()
+	durations := make([]time.Duration, 3)
+	t.Cleanup(func() { // after the parallel subtests
+		slices.Sort(durations)
+		assert.Less(t, durations[1], 25*time.Second, "median")
 	})
+	limitRate := func(_ int, config *peerConfig) { config.Replication.ServeBytesPerSecond = 1 << 20 }
+	for index := range durations {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			runCluster(t, options{PeerCount: 3, Configure: limitRate}, func(t *testing.T, c *cluster) {
+				hashes := uploadBlocks(t, c.Peers[0], 132, 256<<10)
+				durations[index] = measureLoad(t, c.AddPeer(), hashes, 12)
+				require.Greater(t, durations[index], 9*time.Second)
+				require.Less(t, durations[index], 34*time.Second)
+			})
+		})
+	}
 }
 
 func TestFindHoldersOutlastsOneLostRequest(t *testing.T) {
