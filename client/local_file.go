@@ -137,6 +137,7 @@ func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, o
 	if err != nil {
 		return nil, addPath(err, path)
 	}
+	c.advanceLastRead(path, saved.Identity, saved.Sequence)
 	if directory, name := filepath.Split(file.Name()); name == string(saved.Name) && saved.Base != nil {
 		_ = transfer.RecordSavedFile(cmp.Or(directory, "."), saved.Base) // without it, a later publish is refused
 	}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"sync"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -39,6 +40,7 @@ func (c *Client) Put(ctx context.Context, path string, content io.Reader, option
 	if err != nil {
 		return nil, addPath(err, path)
 	}
+	c.advanceLastRead(path, saved.Identity, saved.Sequence)
 	return decodeFileInfo(saved), nil
 }
 
@@ -152,10 +154,22 @@ func (c *Client) RenameNoReplace(ctx context.Context, oldPath, newPath string) e
 }
 
 func (c *Client) sendRename(ctx context.Context, request *localapipb.RenameRequest) error {
-	if err := c.callWrite(ctx, localapipb.RenameMethod, request, &localapipb.Empty{}); err != nil {
+	moved := &localapipb.LastRead{}
+	if err := c.callWrite(ctx, localapipb.RenameMethod, request, moved); err != nil {
 		return fmt.Errorf("%q to %q: %w", request.OldPath, request.NewPath, err)
 	}
+	c.advanceLastRead(string(request.NewPath), moved.Identity, moved.Sequence)
 	return nil
+}
+
+// advanceLastRead records the client's own change of a path that it has read. An empty identity forgets the read.
+func (c *Client) advanceLastRead(path string, identity []byte, sequence uint64) {
+	c.lastReads.ComputeIfPresent(getPathKey(path), func(*localapipb.LastRead) (*localapipb.LastRead, otter.ComputeOp) {
+		if len(identity) == 0 {
+			return nil, otter.InvalidateOp
+		}
+		return &localapipb.LastRead{Identity: bytes.Clone(identity), Sequence: sequence}, otter.WriteOp
+	})
 }
 
 // Remove removes a file, symbolic link or empty directory. Its versions stay readable for the retention period.

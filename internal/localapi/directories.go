@@ -14,8 +14,8 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// maxAttributeChanges bounds the versions that are searched for the author of a file's content.
-const maxAttributeChanges = 64
+// maxOwnVersions bounds the versions between a client's read and its rename that are checked for other authors.
+const maxOwnVersions = 256
 
 func init() {
 	addMethod(localapipb.MkdirMethod, (*Server).handleMkdir)
@@ -63,7 +63,7 @@ func (s *Server) createDirectoryWithParents(ctx context.Context, caller *rpc.Cal
 	return err
 }
 
-func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *localapipb.RenameRequest) (*localapipb.Empty, error) {
+func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *localapipb.RenameRequest) (*localapipb.LastRead, error) {
 	s.recordActivity(activity.Change, request.NewPath, 0)
 	source, err := requireExisting(s.resolveEntry(ctx, caller, request.OldPath))
 	if err != nil {
@@ -86,12 +86,15 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 			return nil, err
 		}
 	}
-	_, err = s.Namespace.Rename(ctx, credentials, getEntry(source), replaced, mode)
-	return &localapipb.Empty{}, err
+	outcome, err := s.Namespace.Rename(ctx, credentials, getEntry(source), replaced, mode)
+	if err != nil || !outcome.Node.Exists() {
+		return &localapipb.LastRead{}, err
+	}
+	return &localapipb.LastRead{Identity: outcome.Node.Identity[:], Sequence: outcome.Node.Root.Sequence}, nil
 }
 
 // findReplacedBase returns the content that a rename may replace after lastRead: that of current if the client has read it,
-// or if its user saved it through this peer, and otherwise none.
+// or if its user has made every save since through this peer, and otherwise none.
 func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Credentials, lastRead *localapipb.LastRead, current tree.Node,
 ) (namespace.Base, error) {
 	noContent := namespace.Base{ContentSequence: 1} // No file has the zero identity.
@@ -100,18 +103,31 @@ func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Cr
 		return noContent, nil
 	case current.IsLost() || current.Root.Kind != version.KindFile: // A read follows a symlink, and a rename does not.
 		return namespace.Base{}, nil
-	case bytes.Equal(lastRead.Identity, current.Identity[:]) && current.Root.ContentSequence <= lastRead.Sequence:
-		return namespace.GetBase(current), nil
 	}
-	saved := current.Root
-	for count := 0; saved.Sequence != saved.ContentSequence && saved.Replaced.IsZero(); count++ {
+	own, hasOtherAuthor := s.Namespace.GetAuthor(credentials), false
+	for root, count := current.Root, 0; count < maxOwnVersions; count++ {
+		isReadFile := bytes.Equal(lastRead.Identity, root.Identity[:])
+		if isReadFile && root.ContentSequence <= lastRead.Sequence {
+			return namespace.GetBase(current), nil
+		}
+		if own != (tree.Author{User: root.Author, Host: root.Host}) {
+			if hasOtherAuthor = true; root.ContentSequence == root.Sequence || !root.Replaced.IsZero() {
+				break
+			}
+		}
+		previous := root.Parent
+		if !root.Replaced.IsZero() && !isReadFile {
+			previous = root.Replaced
+		}
+		if previous.IsZero() && (len(lastRead.Identity) == 0 || !hasOtherAuthor) { // The user created the file.
+			return namespace.GetBase(current), nil
+		}
 		var err error
-		if saved, err = s.Namespace.Tree.Versions.LoadRoot(ctx, saved.Parent); err != nil || count == maxAttributeChanges {
-			return noContent, ctx.Err()
+		if previous.IsZero() {
+			break
+		} else if root, err = s.Namespace.Tree.Versions.LoadRoot(ctx, previous); err != nil {
+			break
 		}
 	}
-	if s.Namespace.GetAuthor(credentials) != (tree.Author{User: saved.Author, Host: saved.Host}) {
-		return noContent, nil
-	}
-	return namespace.GetBase(current), nil
+	return noContent, ctx.Err()
 }

@@ -3,12 +3,15 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestRenameRefusesATargetThatWasSavedSinceItsRead` in test/endtoend
+- **Test:** `TestRenameRefusesATargetThatWasSavedSinceItsRead`, `TestRenameReplacesWhatTheSameClientPutAtThePath` in test/endtoend
 
 A program read a file, put a temporary one and called `Rename`. A save in between was replaced, although the mount refuses the same calls.
 
 A `Client` now remembers what it last read at each path, and sends that with a `Rename` onto it. As on the mount, the peer refuses it unless the content is unchanged, deleted, or the
 same user's from that workstation. The temporary file stays.
+
+The first attempt checked only the author of the newest content, and did not advance the record at the client's own `Rename`. A second tester (a model) found that an own append hid a colleague's save, and that
+a second `Rename` of a colleague's file was refused. The peer now checks every save since the read, up to 256 versions, and `Put` and `Rename` advance the record.
 
 `pumalo mv`, and a `Client` that has not read the target, have no earlier version to be stale against, like [`cp`](save-without-a-read-is-unchecked.md). `mv -n` never replaces.
 

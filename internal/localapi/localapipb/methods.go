@@ -39,7 +39,7 @@ var (
 	WriteMethod      = NewBulkMethod(706, "Write")  // WriteRequest -> Empty
 	PutMethod        = NewBulkMethod(707, "Put")    // PutRequest -> FileInfo
 	MkdirMethod      = NewMethod(708, "Mkdir")      // MkdirRequest -> Empty
-	RenameMethod     = NewMethod(709, "Rename")     // RenameRequest -> Empty
+	RenameMethod     = NewMethod(709, "Rename")     // RenameRequest -> LastRead, of the moved file
 	RemoveMethod     = NewMethod(710, "Remove")     // RemoveRequest -> RemoveResponse
 	LocateMethod     = NewBulkMethod(711, "Locate") // BlockPageRequest -> LocateResponse
 	WarmMethod       = NewMethod(712, "Warm")       // BlockPageRequest -> WarmResponse
