@@ -65,18 +65,31 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	}
 	f, writer := h.file, h.beginWrite(caller)
 	actualOffset, err := h.write(ctx, writer, data, offset, mode)
+	if err == nil && mode == WriteAppending && h.Caching != BypassPages {
+		f.finalizeCachedAppend(ctx)
+	}
 	if f.group.editMu.Unlock(); err == nil && isVoidJournalHeader(data, offset) {
 		err = h.saveSQLiteCommit(ctx, writer)
 	}
 	switch {
 	case h.Caching == BypassPages:
 		f.invalidateReaderPages(min(offset, actualOffset))
-	case err != nil, actualOffset != offset, mode == WriteAppending:
-		// The kernel has cached bytes that were refused, or whose offset is not final because O_APPEND was set after the
-		// open. It may hold those pages locked until this call returns.
+	case err != nil, actualOffset != offset:
+		// The kernel has cached bytes that were refused or are elsewhere. It may hold those pages locked until this call returns.
 		go f.table.Kernel.InvalidatePages(f.ID, min(offset, actualOffset))
 	}
 	return err
+}
+
+// finalizeCachedAppend treats an append that the kernel has cached, because O_APPEND was set after the open, as read.
+// Dropping its pages in the background would race with the next write, and let a reader cache zeros in its place.
+func (f *File) finalizeCachedAppend(ctx context.Context) {
+	if f.outdateCacheUnlessRead() {
+		return
+	}
+	if f.tryCommitAppends(ctx); f.appends != nil {
+		f.appends.wasRead.Store(true)
+	}
 }
 
 // CheckAppend fails if an append of byteCount bytes is known to fail.
@@ -97,15 +110,20 @@ func (h *Handle) AppendOrFail(ctx context.Context, caller Caller, data []byte, o
 
 // invalidateReaderPages drops the cached pages from offset on, which a write has bypassed.
 func (f *File) invalidateReaderPages(offset int64) {
-	f.table.mu.Lock()
-	hasReader := f.hasHandleLocked((*Handle).isReadable)
-	if !hasReader {
-		f.cache = cacheOutdated
-	}
-	f.table.mu.Unlock()
-	if hasReader {
+	if !f.outdateCacheUnlessRead() {
 		f.table.Kernel.InvalidatePages(f.ID, offset)
 	}
+}
+
+// outdateCacheUnlessRead makes the next open drop the cached pages, and reports true, if no handle is readable.
+func (f *File) outdateCacheUnlessRead() bool {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if f.hasHandleLocked((*Handle).isReadable) {
+		return false
+	}
+	f.cache = cacheOutdated
+	return true
 }
 
 func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset int64, mode WriteMode) (actualOffset int64, err error) {

@@ -213,7 +213,7 @@ descriptor = os.open(sys.argv[1], os.O_WRONLY | int(sys.argv[2]))
 fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)  # as GNU make does to its standard output
 for index in range(1500):
     os.write(descriptor, b"%02999d\\n" % index)
-    time.sleep(0.001)
+    time.sleep(0.00002 * (index % 20))
 """
 
 
