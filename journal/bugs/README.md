@@ -7,27 +7,23 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 1 | [`..` leads to the old parent if a program renames its working directory just after another workstation moved it](parent-is-old-after-own-rename.md) |
-| 1 | [A purge can fail an unrelated save that is in progress on a paused workstation whose disk is over 90% full](purge-beside-a-nearly-full-disk.md) |
-| 1 | [A purge of a file also removes a name and a save that the file received during the prompt](purge-removes-a-path-that-moved-during-its-prompt.md) |
-| 1 | [A purge of a directory can destroy the refused saves of files that it keeps](purge-removes-conflicts-of-kept-files.md) |
-| 1 | [In a process with several threads, a lock ends before its writes to another file are saved](unlock-by-threads-saves-no-other-file.md) |
+| 1 | [A save that is refused after a purge is not listed, if its file had been replaced by one that moved out of the purged directory](purge-drops-a-later-refusal-of-a-replaced-file.md) |
+| 1 | [A lock ends before the writes of a worker thread or a goroutine to another file are saved](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
-| 2 | [A running task can read a file for up to 30 s after a `chmod` has closed it](chmod-reaches-a-task-late.md) |
 | 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
-| 2 | [After a purge, only its owner keeps the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
-| 2 | [Several fixed bugs remain at extreme sizes, on older kernels, or for files that release 0.2.0 wrote](remaining-cases-of-fixed-bugs.md) |
-| 2 | [`pumalo mv` and `Rename` replace a version that their caller never read](rename-replaces-unread-version.md) |
-| 2 | [The next local holder of a separate lock file can read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
+| 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published](killed-mapper-on-older-kernels.md) |
+| 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
+| 2 | [A workstation that was off during a ring restore can use members of the replaced ring that run again](peer-misses-a-restored-ring.md) |
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
-| 3 | [The commands do not follow a relative symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
+| 2 | [A known version ID opens a hard link in a private directory, if 0.2.0 made it and `pumalo du` has not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
-| 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep takes tens of seconds](history-of-deep-trees-is-slow.md) |
+| 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
+| 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's attributes](long-publish-starves.md) |
 | 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
-| 3 | [Three storage tests check looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
-| 3 | [Three failures in tests were never explained: a block that no peer served, a low copy count in `fsck`, and stale answers under skewed clocks](unexplained-failures.md) |
+| 3 | [After a ring restore, `fsck` and `purge` fail until the history that was collected since the backup has expired again](restore-lists-collected-history.md) |
+| 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
 
 ## No fix exists
 
@@ -50,6 +46,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
 | 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
 | 3 | [A commit is lost if every ring member reboots, two of its three disks were rolled back, and the third stays away](two-rolled-back-ring-disks.md) |
+| 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED`, where the manual named only `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
 ## Fixed
 
@@ -63,6 +60,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A colleague's save counted as the user's own, and `import --overwrite` reverted it](colleagues-save-counts-as-own.md) |
 | 1 | [Commands trusted any mount's socket and its replies, and followed symlinks that replaced local directories](commands-trust-sockets-and-local-paths.md) |
 | 1 | [After one damaged segment header, every restart of a ring member deleted its live Raft log](damaged-segment-header-deletes-live-log.md) |
+| 1 | [Writes to `result.out` landed at the wrong offset, and its saves were not whole](data-files-are-taken-for-logs.md) |
 | 1 | [An unlock or a rename published old bytes, `cp` copied zeros, and `futimens` was undone, while a mapping had dirty pages](dirty-mapped-pages-are-missed.md) |
 | 1 | [Two `O_EXCL` opens of one name both succeeded](exclusive-create-has-two-winners.md) |
 | 1 | [A running peer whose disk had failed or filled still counted as a copy, and `status` said "No problems."](failed-disk-counts-as-a-copy.md) |
@@ -79,16 +77,20 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A ring backup that was older than the retention period restored a tree whose root directory was gone](old-backup-names-collected-versions.md) |
 | 1 | [One member with a restored or foreign state took peers away from a healthy majority](one-member-splits-the-ring.md) |
 | 1 | [One peer with another `bucket_bits` made garbage collection delete current files on every peer](other-bucket-bits-delete-current-files.md) |
+| 1 | [`..` led to the old parent if a program renamed its working directory just after another workstation moved it](parent-is-old-after-own-rename.md) |
 | 1 | [`..` led to the old parent after another workstation had moved the working directory](parent-of-a-moved-directory-is-old.md) |
 | 1 | [A confirmed purge, `quota` and a path through `/proc` still acted on another directory](path-still-leads-elsewhere.md) |
 | 1 | [A pinned mount exited 0 although its tree had just expired, and then gave `EIO` for good](pinned-mount-is-never-pinned.md) |
 | 1 | [A write to a preallocated `*.log` landed at the end of the file](preallocated-log-written-at-end.md) |
 | 1 | [`publish` and `import --overwrite` reverted a colleague's save when the local copy had no matching record](publish-without-record-reverts-saves.md) |
+| 1 | [A purge could fail an unrelated save that was in progress on a paused workstation whose disk was over 90% full](purge-beside-a-nearly-full-disk.md) |
 | 1 | [Purging a directory destroyed the snapshots of files outside it that were once linked inside](purge-destroys-history-of-linked-files.md) |
 | 1 | [A purge of an unrelated file destroyed a save in progress on a paused workstation](purge-destroys-open-save.md) |
 | 1 | [A purge removed what its prompt had not shown, and a refused one had already deleted files](purge-exceeds-or-abandons-its-plan.md) |
 | 1 | [A purge destroyed the conflicts of files that had moved out, and left those of a renamed directory](purge-matches-conflicts-by-old-path.md) |
 | 1 | [A purge destroyed the snapshots of a directory that had been renamed away and deleted](purge-reaches-renamed-directory.md) |
+| 1 | [A purge of a file also removed a name and a save that the file had received during the prompt](purge-removes-a-path-that-moved-during-its-prompt.md) |
+| 1 | [A purge of a directory destroyed the refused saves of files that it kept](purge-removes-conflicts-of-kept-files.md) |
 | 1 | [A passing read error deleted an intact last copy for good](read-error-deletes-last-copy.md) |
 | 1 | [`ring recover` accepted a member whose disk was lost, and `ring status` pointed to it](recover-accepts-emptied-member.md) |
 | 1 | [`rm -r` continued in another directory when its path was retargeted](recursive-rm-changes-directory.md) |
@@ -100,6 +102,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [After a ring restore, `@INDEX` of a lost commit showed another tree, and a second restore reused indexes](restore-reuses-commit-indexes.md) |
 | 1 | [Retired peers counted as switched off, which stopped repair and left the archive short while `status` showed it complete](retired-peers-count-as-absent.md) |
 | 1 | [A save of content that was already stored was acknowledged on corrupt copies](save-acknowledged-on-corrupt-copies.md) |
+| 1 | [A saved append was erased by an earlier truncating open, if another truncation came between](second-truncation-revives-the-first.md) |
 | 1 | [One slow `unlink` deleted two files, and a slow `rename` or `chmod` committed and then failed](slow-change-is-applied-twice.md) |
 | 1 | [SQLite rolled back a committed transaction after its process was killed](sqlite-commit-is-undone-by-a-kill.md) |
 | 1 | [After a ring restore, a stale save silently overwrote a colleague's new save](stale-save-after-ring-restore.md) |
@@ -114,6 +117,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A change that had failed with an unknown outcome could commit inside the next holder's lock](change-commits-after-its-unlock.md) |
 | 2 | [`symlink` and `stat` failed with `ESTALE` after another workstation changed a file's owner](changed-owner-gives-estale.md) |
 | 2 | [`publish` and `put` saved a source that changed while it was read](changing-source-is-saved.md) |
+| 2 | [A running task could read a file for up to 30 s after a `chmod` had closed it](chmod-reaches-a-task-late.md) |
 | 2 | [A `chmod` reached the files of a pinned mount 30 s late](chmod-reaches-pinned-mount-late.md) |
 | 2 | [After a pause of the ring, `--at TIME` showed saves that began after TIME](commit-time-lags-after-pause.md) |
 | 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
@@ -122,18 +126,24 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
 | 2 | [Exact space figures and metrics showed whether a saved guess equals another user's file](exact-space-confirms-a-guess.md) |
 | 2 | [Exit code 4 said that nothing was changed after `rm`, `mv`, `mkdir` or `restore` had changed something](exit-4-after-a-change.md) |
+| 2 | [After a failed disk sync and a restart, a peer could lose a copy of a block that it had confirmed](failed-deletion-removes-a-later-copy.md) |
+| 2 | [A local follower read zeros in place of appends, if their writer had set `O_APPEND` after its open](follower-of-a-cached-append-reads-zeros.md) |
+| 2 | [After many saves, earlier versions stayed readable although the file had become private](former-owner-reads-an-often-saved-file.md) |
 | 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
 | 2 | [`fsck --read-data` verified the page cache and not the disk](fsck-reads-the-page-cache.md) |
 | 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
 | 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
 | 2 | [`import` made a hard link to another user's private file](import-links-private-file.md) |
 | 2 | [An import finished a read-only directory too early, and a later publish undid a `chmod` of an unfinished one](incomplete-directory-mark.md) |
+| 2 | [A waiting `mkdir` or `chmod` returned `EINTR`, and its change committed](interrupted-change-commits.md) |
 | 2 | [A killed process's partial writes to a mapping were published if its parent collected it at once](killed-mapper-is-published.md) |
 | 2 | [Without a ring majority, a peer showed a snapshot that it had seen deleted](lagging-minority-shows-deleted-snapshot.md) |
 | 2 | [`last-known` brought back a file that the same peer had removed from a contended directory](last-known-shows-removed-file.md) |
 | 2 | [Hard links and renamed parents defeated checkouts and quotas](links-defeat-checkouts-and-quotas.md) |
+| 2 | [On one workstation, appends were reordered, and a process did not see its own write by path](local-writes-hide-in-an-older-inode.md) |
 | 2 | [A reader got half of each version after another local process took a lock](lock-mixes-versions-for-a-reader.md) |
 | 2 | [`log` gave a commit index that restored another version, and past retention a version of another name](log-lists-wrong-commit-or-version.md) |
+| 2 | [A rewrite silently replaced a colleague's locked write, after the process's own locked save had been merged with it](merged-save-counts-as-a-read.md) |
 | 2 | [The metrics port named directories inside private ones](metrics-name-private-directories.md) |
 | 2 | [`open` of an existing path failed with `ESTALE` after another workstation had moved a directory of it](moved-directory-gives-estale.md) |
 | 2 | [Hard links that moved into a checked-out directory could be changed by others](moved-links-escape-checkout.md) |
@@ -146,6 +156,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [At the end of a stall of the ring, "2s ago" named an older tree, and a past time was "in the future"](present-time-is-old-after-stall.md) |
 | 2 | [An owner could not read their old versions after a colleague's private file had taken the name](private-successor-closes-owners-history.md) |
 | 2 | [Editing a local copy changed the groups and modes of files in the tree](publish-changes-permissions.md) |
+| 2 | [After a purge, only its owner kept the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
 | 2 | [`df` ignored quotas, a deleted file could not be restored under one, and one user's snapshots blocked root's](quota-and-limits-block-the-wrong-calls.md) |
@@ -153,6 +164,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A holder that was paused, or on the other side of a partition, said that acknowledged versions do not exist](reachable-holder-denies-missed-saves.md) |
 | 2 | [Refusals and reports revealed paths and sizes in private directories](refusals-reveal-private-paths.md) |
 | 2 | [An append that a checkout or quota refused failed other users' calls, and was committed after the check-in](refused-append-fails-other-users.md) |
+| 2 | [Open files that a full cluster had refused made every write on their workstation fail, also after space was freed](refused-files-fail-other-writes.md) |
+| 2 | [The Go client's `Rename` replaced a colleague's save that its caller had not read](rename-replaces-unread-version.md) |
 | 2 | [A repeated `publish` reverted a colleague's attributes, or dropped the user's own `chmod`](repeated-publish-changes-attributes.md) |
 | 2 | [`restore` gave linked files the wrong content, or separated them](restore-and-hard-links.md) |
 | 2 | [`restore` of one file recreated its private directory as 0755](restore-opens-private-parent.md) |
@@ -161,10 +174,12 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
+| 2 | [While the always-on peers were slow, saves were acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
 | 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |
 | 2 | [`status` forgot a block without an intact copy once its holders had restarted](status-forgets-corrupt-block.md) |
+| 2 | [The next local holder of a separate lock file could read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
 | 2 | [A running task saw later saves and deletes, and a nested task left the outer tree](task-tree-moves.md) |
 | 2 | [A typed or printed time selected another version](time-selects-another-version.md) |
 | 2 | [`import --overwrite` recreated deleted files at its second run or in a replaced directory, and `publish` a purged one](transfer-recreates-deleted-file.md) |
@@ -178,20 +193,26 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A checkout blocked a private subdirectory, and files whose link had been removed](checkout-blocks-too-much.md) |
 | 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
 | 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
+| 3 | [The commands did not follow a symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
 | 3 | [`conflicts PATH` missed conflicts when either path had a symlink](conflicts-path-through-symlink.md) |
 | 3 | [A bucket that was placed while a zone was absent kept its copies in fewer zones](copies-stay-in-too-few-zones.md) |
 | 3 | [An `fcntl` deadlock over several files and workstations waited for ever](deadlock-across-files-never-ends.md) |
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
 | 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
 | 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
-| 3 | [The fault test reported a client's save over its own late put as not linearizable](fault-test-takes-own-put-for-a-colleagues.md) |
+| 3 | [The fault test reported the error of a call that its own stop signal had interrupted](fault-test-interrupts-its-own-calls.md) |
+| 3 | [The fault test reported a client's save over its own late save as not linearizable](fault-test-takes-own-put-for-a-colleagues.md) |
+| 3 | [A change in a directory that several workstations use failed with `EIO` in a short outage of the ring](forwarded-change-fails-in-a-short-outage.md) |
+| 3 | [When the always-on peers filled up, a bucket could lose both of its copies there while others kept two](full-always-on-peers-drop-last-copies.md) |
 | 3 | [A full local disk damaged the fetch record, and later exports were refused](full-disk-damages-fetch-record.md) |
 | 3 | [A ring member exited when its disk filled during a write of Pebble's manifest, and panicked on other errors of that write](full-disk-ends-ring-member.md) |
 | 3 | [A second reader could use the settings of a mount while `INIT` stored them](fuse-init-race.md) |
 | 3 | [A peer that missed a sweep handed its garbage back, and the recipients could not be drained](garbage-blocks-a-drain.md) |
+| 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep took tens of seconds](history-of-deep-trees-is-slow.md) |
 | 3 | [Under umask 077, `init` created a configuration directory that the member's user could not read](init-follows-umask.md) |
 | 3 | [A large publish over slow links between ring members stopped all commits until it gave up](large-entry-delays-heartbeats.md) |
 | 3 | [A second publish of over about 5,450 files with few changes always failed](large-publish-exceeds-request-limit.md) |
+| 3 | [Opening an LMDB database failed with `ESTALE` while another local user committed](lmdb-open-is-stale.md) |
 | 3 | [A non-blocking lock spun for 30 s and failed beside a busy appender](lock-spins-beside-an-appender.md) |
 | 3 | [A file with lost blocks could not be deleted](lost-file-cannot-be-deleted.md) |
 | 3 | [After an orderly shutdown, four of five members could neither read nor write](majority-waits-after-a-shutdown.md) |
@@ -207,6 +228,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A 22 s pause of a majority that included the leader expired healthy workstations' locks](paused-leader-expires-locks.md) |
 | 3 | [`TestPlansOfTwoPartitionsMerge` failed 9 of 260 runs](plan-merge-test-fails-at-random.md) |
 | 3 | [`publish` refused the directory's own link or `chmod`, and any file after about 60 `get`s](publish-refuses-its-own-saves.md) |
+| 3 | [`tar` and `publish` failed with "file changed" on a log that nobody wrote to meanwhile](read-changes-the-times-of-a-log.md) |
+| 3 | [A process got `ESTALE` when it removed a file that it had followed to its end, or a directory with a file that it had polled](reader-cannot-remove-a-file.md) |
 | 3 | [A rebooted ring member never returned if all others had moved while it was off](rebooted-member-misses-moved-ring.md) |
 | 3 | [`ring recover` on a disk in a spare machine gave a ring that nobody could join](recover-ignores-configured-address.md) |
 | 3 | [Reads failed with `EACCES` or `EDQUOT` beside appends that a checkout or quota had refused](refused-appends-fail-readers.md) |
@@ -215,8 +238,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
 | 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
 | 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
+| 3 | [A test of corrupt slices panicked in one run of 128, which made CI refuse a submission](slice-test-fails-at-random.md) |
 | 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
 | 3 | [Smaller faults of the commands: a blocked `get`, a snapshot limit, `mv` of a symlink, long paths and huge files](small-faults-of-commands.md) |
+| 3 | [Three storage tests checked looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
 | 3 | [A task lost its ignored signals, and a killed task its output](task-loses-signals-and-output.md) |
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |

@@ -2,14 +2,14 @@ package scenarios
 
 // knownIssues has the file in journal/bugs of each scenario that is expected to fail.
 var knownIssues = map[string]string{
-	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection": "restore-lists-collected-history",
 	"caveats/locks_on_a_directory_have_one_holder":                                              "directory-locks-are-local",
 	"guarded_files/append_above_the_join_limit_is_one_version":                                  "huge-append-is-split",
-	"lock_threads/unlock_saves_the_write_of_a_worker":                                           "unlock-by-threads-saves-no-other-file",
-	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                              "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                               "appends-after-a-truncation-wait",
-	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
+	"lock_threads/unlock_saves_the_write_of_a_worker":                                           "unlock-by-threads-saves-no-other-file",
+	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
+	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"ring_recovery/peer_that_missed_a_restore_reads_no_old_version":                             "peer-misses-a-restored-ring",
+	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
 }
