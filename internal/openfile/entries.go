@@ -125,7 +125,7 @@ func (t *Table) Unlink(ctx context.Context, caller Caller, name Name) error {
 	return t.unlink(ctx, caller, name, false)
 }
 
-// UnlinkInRemovedTree is Unlink for a caller that removes a whole directory. That is no save, so only a scene file is stale.
+// UnlinkInRemovedTree is Unlink for a caller that removes a whole directory. It lists a stale file, and refuses only a scene file.
 func (t *Table) UnlinkInRemovedTree(ctx context.Context, caller Caller, name Name) error {
 	return t.unlink(ctx, caller, name, true)
 }
@@ -143,6 +143,12 @@ func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemove
 	for isOutdated := false; ; isOutdated = true {
 		if err := c.examineRemoval(ctx, removed, isOutdated); err != nil {
 			return c.keepTemporaryFile(ctx, err, removed)
+		}
+		// Any process may put another tree there, so the version is listed now.
+		if isInRemovedTree && removed.unread != nil {
+			if err := t.recordOverwrite(ctx, c.credentials, name, removed.unread); err != nil {
+				return err
+			}
 		}
 		outcome, err := c.removeName(removed.rule, func() (namespace.Outcome, error) { return t.Namespace.Unlink(ctx, c.credentials, removed.getEntry()) })
 		if err == nil {
@@ -299,7 +305,7 @@ func (c entryChange) examineRemoval(ctx context.Context, used *usedName, isOutda
 	isStale := errkind.Of(err) == errkind.Stale
 	hasContent := current != nil && current.node.Root.Content.Size > 0 && !c.isUsedBySQLite(used.Name) && !c.isWriting(used, current.node)
 	// A log is removed by those who follow it, and a name that the caller has removed before may be a queue.
-	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase || used.isInRemovedTree) {
+	if isStale && used.rule != namespace.RuleScene && (!hasContent || used.rule == namespace.RuleLog || used.known.Base == absentBase || used.isInRemovedTree || c.hasFollowed(current.node)) {
 		err = nil
 	}
 	if used.unread = nil; hasContent && (isStale || used.known.isUnconfirmed) {

@@ -30,8 +30,9 @@ type reload struct {
 	read rangeSet
 	// isLocked reports that the handle has taken a lock, under which the reads of the user's other processes count too.
 	isLocked bool
-	// extendedBase is the opener's base, if node only extends that.
-	extendedBase namespace.Base
+	// isExtension reports that the handle has moved on to node. The kernel reads whole pages for it, so reading all of node
+	// lets the opener remove that, and not replace it.
+	isExtension bool
 }
 
 type completedReload struct {
@@ -115,20 +116,30 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 	h.opener.bases.setContent(next)
 }
 
-// expectExtensionReads lets each handle advance its opener's base by reading the bytes that next adds to previous.
+// expectExtensionReads lets each handle record that it reads the bytes that next adds to previous.
 func (f *File) expectExtensionReads(previous, next tree.Node) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	for _, h := range f.handles {
 		known := h.opener.bases.getContent(previous.Identity)
 		if known.Base == namespace.GetBase(previous) && !known.isUnconfirmed {
-			h.reload = &reload{node: next, extendedBase: known.Base}
+			h.reload = &reload{node: next, isExtension: true}
 			h.reload.read.add(0, previous.Root.Content.Size)
 		} else if h.reload != nil && namespace.GetBase(h.reload.node) == namespace.GetBase(previous) {
-			h.reload.node, h.reload.extendedBase = next, known.Base
+			h.reload.node, h.reload.isExtension = next, true
 			h.reload.read.remove(previous.Root.Content.Size, endOfFile)
 		}
 	}
+}
+
+func getFollowedKey(identity id.Identity) uint64 { return hashKey('f', identity, "") }
+
+// hasFollowed reports whether a descriptor of the caller has followed a file to the end of node.
+func (c entryChange) hasFollowed(node tree.Node) bool {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	entry := c.bases.find(getFollowedKey(node.Identity))
+	return entry.Flags != 0 && entry.ContentSequence == node.Root.ContentSequence
 }
 
 // IsReloadEnd reports whether a read up to end would reach the last byte of a version that the handle is reloading.
@@ -181,8 +192,12 @@ func (h *Handle) advanceReloadLocked(start, end int64) {
 	if pending.read.add(start, end); !pending.read.contains(0, content.Size) {
 		return
 	}
+	if pending.isExtension {
+		h.opener.bases.setMarker(getFollowedKey(reloaded.Identity), reloaded, true)
+		return
+	}
 	h.reload = nil
-	if known := h.opener.bases.getContent(reloaded.Identity); known.Base == reloaded || (known.isKnown() && known.Base == pending.extendedBase) {
+	if h.opener.bases.getContent(reloaded.Identity).Base == reloaded {
 		h.opener.bases.setContent(base{Base: reloaded})
 		h.opener.lastReload = completedReload{reloaded, content, time.Now()}
 	}

@@ -7,9 +7,9 @@
 
 Both came with [the refusal of stale removals](stale-save-is-only-listed.md), and worked in release 0.2.0.
 
-A descriptor moves on to a version that extends its own, but reading the new bytes did not advance its process's base. Now it does, once that descriptor has read them all.
+A descriptor moves on to a version that extends its own, but reading the new bytes did not count. Once that descriptor has read them all, its process may now remove the file. A first fix advanced the base instead; the kernel reads whole pages, so a read of the header let a stale save pass (`TestScenarios/removals/header_read_of_an_extended_file_allows_no_save`).
 
 `shutil.rmtree` stopped halfway at a progress file that a worker had saved once more. An `unlink` of a bare name through a directory's descriptor, which is how such functions remove a tree and
-no editor saves, is now refused only for a scene file. If the process uses the name again, the unread version is listed as overwritten.
+no editor saves, is now refused only for a scene file. The unread version is listed as overwritten at once. A first fix listed it only when the process used that name again, which missed a tree that was renamed into its place.
 
-Cost: a save by that kind of `unlink` is listed and not refused. A function that removes a tree by paths is still refused, and so is a follower that got the new bytes from pages that another process had read.
+Cost: a save by that kind of `unlink` is listed and not refused, and so is a mere removal. A function that removes a tree by paths is still refused, and so is a follower that got the new bytes from pages that another process had read.

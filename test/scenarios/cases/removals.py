@@ -21,6 +21,12 @@ def test_follower_removes_a_file_that_it_has_read_to_the_end(cluster):
         expect_equal(follower.call(removal), "ok")
 
 
+def test_header_read_of_an_extended_file_allows_no_save(cluster):
+    follower = start_follower(cluster, "results.csv")
+    follower.require("os.pread(reader.fileno(), 1, 0); reader.close()")
+    expect_equal(follower.call("open(path, 'w')"), "ESTALE")
+
+
 def poll_file(cluster, name):
     cluster.run_script(f"mkdir job; printf 50 >$B/job/{name}")
     coordinator = cluster.start_process(cluster.a / "job")
@@ -33,8 +39,7 @@ def test_directory_with_a_polled_file_can_be_removed(cluster):
     coordinator = poll_file(cluster, "progress")
     expect_equal(coordinator.call("os.unlink(name)"), "ESTALE")
     expect_equal(coordinator.call("shutil.rmtree(path)"), "ok")
-    coordinator.require("os.mkdir(path); print(50, file=open(name, 'w'))")
-    expect("job/progress" in cluster.run_command("conflicts").stdout, "the unread version is not listed after its name was used again")
+    expect("job/progress" in cluster.run_command("conflicts").stdout, "the unread version is not listed")
 
 
 def control_directory_with_an_unread_scene_is_not_removed(cluster):
