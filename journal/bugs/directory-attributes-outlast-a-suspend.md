@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** none: it needs a suspend of the whole machine
+- **Test:** `TestDirectoryAttributesAreCurrentAfterASuspend` in internal/mount, which models the suspend by a lease that ends unnoticed
 
 The kernel keeps a directory's attributes under a read lease. Its timeouts stop during a suspend, while the lease expires.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/interleavings/stat_beside_a_remote_rmdir_shows_real_attributes`. The root's part was shown with a TCP relay, and has no test here
+- **Test:** `TestScenarios/interleavings/stat_beside_a_remote_rmdir_shows_real_attributes`, `TestRootAttributesAreNotOutdatedWhileTheirHoldersAreUnreachable` in test/posix
 
 Beside a remote `rmdir`, 25 of 27,700 `lstat` calls gave mode 0777 and the year 1970. A peer that reached the ring but no holder showed the root's mode from before a `chmod`.
 

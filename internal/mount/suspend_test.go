@@ -1,0 +1,55 @@
+package mount_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/testenv"
+)
+
+// A suspend is modeled by its effect: the lease ends with no invalidation, and the kernel's timeout has not run out.
+func TestDirectoryAttributesAreCurrentAfterASuspend(t *testing.T) {
+	testenv.RequireRoot(t)
+	if err := mount.CheckAvailable(); err != nil {
+		testenv.SkipMissing(t, "the test needs a mount: %v", err)
+	}
+	cluster, directory := namespacetest.Start(t, namespacetest.Options{PeerCount: 3}), t.TempDir()
+	peer := cluster.Namespaces[0]
+	profiles := profile.New(profile.Config{Transport: peer.Transport, Overlay: peer.Overlay, Tree: peer.Tree})
+	defer profiles.Close()
+	server, err := mount.Mount(mount.Config{
+		Directory: directory, Namespace: peer, Profiles: profiles, SocketPath: filepath.Join(t.TempDir(), "peer.sock"), Logger: slog.New(slog.DiscardHandler),
+		WatchPointer: func(id.Identity, id.Version, uint64, func()) time.Duration { return time.Hour },
+	})
+	require.NoError(t, err)
+	defer func() {
+		assert.NoError(t, server.Close())
+		assert.NoError(t, mount.Detach(directory))
+	}()
+	testenv.ExpectFailure(t, "directory-attributes-outlast-a-suspend", 2*time.Minute, func(ctx context.Context) error {
+		for _, mode := range []uint32{0o755, 0o700} {
+			if _, err := cluster.Namespaces[1].EditAttributes(ctx, namespace.NewCredentials(0, 0, nil), id.RootIdentity, namespace.Attributes{Mode: &mode}.Apply); err != nil {
+				return err
+			}
+			if info, err := os.Stat(directory); err != nil {
+				return err
+			} else if info.Mode().Perm() != os.FileMode(mode) {
+				return fmt.Errorf("stat gives mode %o, expected %o", info.Mode().Perm(), mode)
+			}
+		}
+		return nil
+	})
+}
