@@ -248,7 +248,11 @@ func (r *request) resumeChange(entries []changedEntry) (*runningChange, error) {
 		return nil, nil
 	}
 	isSame := change.request.inode.identity == r.inode.identity && change.request.operation == r.operation &&
-		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool { return first.isSameName(second.dentry) })
+		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool {
+			// LINK has no name for its source, whose entry is the one that any process looked up last.
+			isSameSource := r.operation == linkOperation && first.child != nil && first.child == second.child
+			return isSameSource || first.isSameName(second.dentry)
+		})
 	if isSame && change.remove() {
 		return change, nil
 	}

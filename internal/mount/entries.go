@@ -64,9 +64,11 @@ func (fs *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, 
 	return fs.serveCreate(interrupt, header, name, node, out)
 }
 
+const linkOperation = "link"
+
 // Link implements fuse.RawFileSystem.
 func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.serve(interrupt, &input.InHeader, "link", func(r *request) error {
+	return fs.serve(interrupt, &input.InHeader, linkOperation, func(r *request) error {
 		if err := r.beginChange(); err != nil {
 			return err
 		}

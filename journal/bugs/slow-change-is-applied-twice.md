@@ -15,4 +15,7 @@ A change is now detached only if its paths, read from the caller's memory, are p
 mount. Every lookup of the second walk gets the first one's answer (internal/mount/repeated_walk.go). If a searched directory's mode or owner has
 changed, or the walk diverges all the same, the call gets `EIO` and no second change runs.
 
+The fault test then saw a slow `link` fail with `EIO`, without a fault. Its source was compared by the name that any process had looked up last, such as the new one. It is now compared by inode
+(`TestScenarios/waiting_changes/slow_link_succeeds_beside_a_lookup_of_another_name`).
+
 Cost: a change through a symlink, a bind mount or `..`, and `chmod .`, keep the directory locked while they wait, as in the last release.

@@ -39,6 +39,17 @@ def control_fast_rename_reports_its_commit(cluster):
     check_rename_through_retargeted_symlink(cluster, has_outage=False)
 
 
+def test_slow_link_succeeds_beside_a_lookup_of_another_name(cluster):
+    cluster.run_script("mkdir first second third; echo content >first/f; ln first/f second/f")
+    linker, reader = cluster.start_process(cluster.a), cluster.start_process(cluster.a / "second/f")
+    with cluster.pause_nodes(*SILENT_PEERS):
+        wait_for_link = start_call(linker, "os.link(f'{path}/first/f', f'{path}/third/f')")
+        time.sleep(2)
+        wait_for_lookup = start_call(reader, "os.stat(path)")
+        time.sleep(1)
+    expect_equal((wait_for_link(), wait_for_lookup(), read_file(cluster.b / "third/f")), ("ok", "ok", "content\n"))
+
+
 def check_unlinks_beside_directory_replacement(cluster, paused_names):
     """Each process unlinks files in order, while another workstation replaces their parent with an equal tree."""
     process_count, file_count = 8, 40
