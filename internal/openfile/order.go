@@ -95,16 +95,22 @@ func (c *changeSet) mustFollow(s save, saved tree.Node) bool {
 // followSavedChanges updates the other sets after s has published its changes as saved. source has their bytes. A set that
 // cannot be updated fails.
 func (f *File) followSavedChanges(ctx context.Context, s save, source version.Content, saved tree.Node) {
+	var emptiedSets []*changeSet
 	for _, other := range f.listGroupChanges() {
 		if other == s.changes || !other.mustFollow(s, saved) {
 			continue
 		}
-		file, err := other.handle.file, other.followChanges(ctx, s.changes, source, saved)
-		if err == nil && file != f && other.isEmptiedBy(s) {
-			err = file.rebuildView(ctx) // Later appends go to the end of that view.
+		hadContent := !other.isOnlyTruncation()
+		if err := other.followChanges(ctx, s.changes, source, saved); err != nil {
+			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
+		} else if hadContent && other.handle.file != f && other.isEmptiedBy(s) {
+			emptiedSets = append(emptiedSets, other)
 		}
-		if err != nil {
-			_ = file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
+	}
+	// Later appends go to the end of such a set's view, which has the changes of the File's other sets too.
+	for _, other := range emptiedSets {
+		if err := other.handle.file.rebuildView(ctx); err != nil {
+			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{})
 		}
 	}
 }

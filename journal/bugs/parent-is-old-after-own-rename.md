@@ -15,4 +15,4 @@ A GETATTR is now proof only within the call that looked the name up, and otherwi
 that attempt takes its locks, so `getcwd` follows too. Where the move still fails, the peer walks the caller's path through the tree, with its symlinks. The last check before `ESTALE` no
 longer reads the ring under the lock of renames; no delay from that had been reproduced.
 
-Cost: such a rename lists the directory's ancestors. The peer cannot read the paths of io_uring, so those are not checked after a failed move.
+Cost: such a rename lists the directory's ancestors. After a failed move, the paths of io_uring, which the peer cannot read, and a symlink to `/proc/self/cwd/..` are not checked.

@@ -11,5 +11,6 @@ var knownIssues = map[string]string{
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
 	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"ring_recovery/peer_that_missed_a_restore_reads_no_old_version":                             "peer-misses-a-restored-ring",
+	"local_writers/append_does_not_survive_a_later_truncation":                                  "pending-append-survives-a-truncation",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
 }

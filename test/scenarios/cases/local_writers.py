@@ -33,3 +33,23 @@ def test_allocation_survives_the_truncation_of_its_earlier_write(cluster):
     allocator.require("os.posix_fallocate(descriptor, 60, 20); os.close(descriptor)")
     truncator.require("os.close(descriptor)")
     expect_equal((cluster.b / "cache").read_bytes(), b"x" * 30 + bytes(50))
+
+
+def check_append_around_truncations(cluster, first_code, holder_code):
+    save_file(cluster.a / "report", "old")
+    holder, appender = (cluster.start_process(cluster.a / "report") for _ in range(2))
+    holder.require("descriptor = os.open(path, os.O_RDWR | os.O_TRUNC)")
+    appender.require(f"descriptor = os.open(path, os.O_WRONLY | os.O_APPEND); {first_code}")
+    holder.require(holder_code)
+    cluster.run_script(": >report")
+    appender.require("os.write(descriptor, b'later'); os.close(descriptor)")
+    holder.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "later")
+
+
+def test_allocation_does_not_survive_two_later_truncations(cluster):
+    check_append_around_truncations(cluster, "os.posix_fallocate(descriptor, 0, 6)", "os.ftruncate(descriptor, 0)")
+
+
+def test_append_does_not_survive_a_later_truncation(cluster):
+    check_append_around_truncations(cluster, "os.write(descriptor, b'removed')", "pass")
