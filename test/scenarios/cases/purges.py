@@ -219,6 +219,13 @@ def test_purge_lists_a_kept_conflict_and_removes_it_by_that_path(cluster):
     expect_equal((read_conflicts(cluster), read_file(cluster.b / "shot/f")), ([], "unrelated\n"))
 
 
+def test_purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took(cluster):
+    expect_equal(start_stale_editor(cluster, "shot/f", "echo winner >shot/f; echo other >shot/template").call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script("cd shot; mv f leaked; mv template f", COLLEAGUE)
+    require_purge(cluster, "/shot/leaked")
+    expect_equal(read_conflicts(cluster), [])
+
+
 def control_purge_of_a_copied_backup_keeps_the_conflict_of_its_file(cluster):
     check_purge_of_backup_keeps_conflict(cluster, "cp")
 
