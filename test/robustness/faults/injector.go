@@ -105,7 +105,7 @@ func (i *Injector) runRound(round []Fault) error {
 	var group errgroup.Group
 	for _, fault := range round {
 		nodes := fault.selectNodes(i)
-		record := history.Operation{Kind: history.Fault, Method: fault.Name, Restarts: fault.restarts}
+		record := history.Operation{Kind: history.Fault, Method: fault.Name, Restarts: fault.restarts, LosesData: fault.losesData}
 		if !fault.isTransparent {
 			record.Nodes = listNames(nodes)
 		}

@@ -112,6 +112,10 @@ type Operation struct {
 	Nodes     []string      `json:"nodes,omitempty"`
 	// Restarts states that a Fault may have ended the processes of its Nodes.
 	Restarts bool `json:"restarts,omitempty"`
+	// LosesData states that a Fault may have destroyed or rolled back what its Nodes had on disk.
+	LosesData bool `json:"loses_data,omitempty"`
+	// IsConfirmed states that a change under a Lock, or its release, was called after Return and succeeded.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
 }
 
 // IsChange reports whether the operation may modify its key.

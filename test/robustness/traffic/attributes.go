@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"path"
@@ -15,6 +16,8 @@ const (
 	xattrName = "user.value"
 	// variableModeBits leave the owner's access as it is.
 	variableModeBits = 0o077
+	// An owner's value is its user ID, and groupIDFactor times that is its group ID.
+	maxOwnerID, groupIDFactor = 60_000, 2
 )
 
 // attribute is a register on a file or directory, which neither a save nor a change of another attribute may reset.
@@ -32,17 +35,23 @@ var (
 	modeAttribute       = attribute{"mode", func() history.Value { return rand.N[history.Value](variableModeBits + 1) }, setMode, getMode}
 	extendedAttribute   = attribute{"xattr", drawInlineValue, setXattr, getXattr}
 	accessTimeAttribute = attribute{"atime", drawInlineValue, setAccessTime, getAccessTime}
+	ownerAttribute      = attribute{"owner", func() history.Value { return 2 + rand.N[history.Value](maxOwnerID) }, setOwner, getOwner}
 )
 
 // listAttributes returns the registers on filePath. A file has no time, which would be committed with its open writes.
-func listAttributes(filePath string) []attribute {
+func listAttributes(filePath string) (attributes []attribute) {
 	switch parent := path.Dir(filePath); {
 	case path.Base(parent) == namesDirectory:
-		return []attribute{modeAttribute, extendedAttribute, accessTimeAttribute}
+		attributes = []attribute{modeAttribute, extendedAttribute, accessTimeAttribute}
 	case path.Base(path.Dir(parent)) == lockedDirectory:
-		return []attribute{modeAttribute, extendedAttribute}
+		attributes = []attribute{modeAttribute, extendedAttribute}
+	default:
+		return nil
 	}
-	return nil
+	if unix.Geteuid() == 0 {
+		attributes = append(attributes, ownerAttribute)
+	}
+	return attributes
 }
 
 func (a attribute) formatKey(filePath string) string { return filePath + "#" + a.name }
@@ -82,6 +91,19 @@ func getMode(filePath string) (history.Value, error) {
 	var status unix.Stat_t
 	err := unix.Stat(filePath, &status)
 	return history.Value(status.Mode&^unix.S_IFMT ^ getInitialMode(filePath)), err
+}
+
+func setOwner(filePath string, value history.Value) error {
+	return unix.Chown(filePath, int(value), groupIDFactor*int(value))
+}
+
+func getOwner(filePath string) (history.Value, error) {
+	var status unix.Stat_t
+	err := unix.Stat(filePath, &status)
+	if err == nil && status.Uid != 0 && status.Gid != groupIDFactor*status.Uid {
+		err = fmt.Errorf("%w: no chown set user %d and group %d", errInvalidContent, status.Uid, status.Gid)
+	}
+	return history.Value(status.Uid), err
 }
 
 func setXattr(filePath string, value history.Value) error {

@@ -81,7 +81,7 @@ func (w *worker) auditKey(key string) *history.Operation {
 		return w.readName(key, w.Mount != "")
 	case parentsDirectory:
 		filePath += parentValuePath
-	case publishedDirectory, shotsDirectory:
+	case publishedDirectory, shotsDirectory, importedDirectory:
 		filePath += scenePath
 	}
 	read, _ := w.readValue(key, filePath, w.Mount != "")

@@ -30,7 +30,7 @@ func (w *worker) stepGuardedFile(directory string) {
 		time.Sleep(rand.N(maxHoldDuration))
 		if lock.Return = w.getTime(); isRead {
 			w.waitForMount()
-			w.saveSharedFile(key, base, "under a lock")
+			lock.IsConfirmed = w.saveSharedFile(key, base, "under a lock")
 		}
 		return nil
 	}))

@@ -51,8 +51,10 @@ func (w *worker) stepLockedFile(directory string) {
 			w.overwriteDescriptor(lock.Method, key, descriptor, requestTime, func(descriptor int, content []byte) error {
 				writeErr := replaceContent(descriptor, content)
 				lock.Return = w.getTime()
+				unlockErr := method.unlock(descriptor)
+				lock.IsConfirmed = unlockErr == nil
 				w.Recorder.End(lock, history.Succeeded)
-				return cmp.Or(writeErr, method.unlock(descriptor))
+				return cmp.Or(writeErr, unlockErr)
 			})
 			return nil
 		})

@@ -90,21 +90,21 @@ func (w *worker) readCommittedValue(key string) (value history.Value, versionID 
 }
 
 // saveSharedFile replaces base, by rename or in place.
-func (w *worker) saveSharedFile(key string, base history.Value, purpose string) {
-	w.recordMountSave(history.Swap, key, base, purpose, drawPercent(50))
+func (w *worker) saveSharedFile(key string, base history.Value, purpose string) (isAcknowledged bool) {
+	return w.recordMountSave(history.Swap, key, base, purpose, drawPercent(50))
 }
 
-func (w *worker) recordMountSave(kind history.Kind, key string, base history.Value, purpose string, renames bool) {
+func (w *worker) recordMountSave(kind history.Kind, key string, base history.Value, purpose string, renames bool) (isAcknowledged bool) {
 	value, temporaryPath := drawValue(multiBlockSize), drawTemporaryPath(key)
 	if !renames {
-		w.recordChange(kind, "mount O_TRUNC, "+purpose, key, base, value, func(*history.Operation) error { return writeFile(key, unix.O_TRUNC, encodeContent(value)) })
-		return
+		save := w.recordChange(kind, "mount O_TRUNC, "+purpose, key, base, value, func(*history.Operation) error { return writeFile(key, unix.O_TRUNC, encodeContent(value)) })
+		return save.Outcome == history.Succeeded
 	}
 	if err := writeFile(temporaryPath, unix.O_CREAT, encodeContent(value)); err != nil {
 		w.recoverMount(err)
-		return
+		return false
 	}
-	w.renameOntoKey(kind, "mount rename, "+purpose, temporaryPath, key, base, value)
+	return w.renameOntoKey(kind, "mount rename, "+purpose, temporaryPath, key, base, value)
 }
 
 // failedDeferredCreateMethod is the rename of a file that was created with O_TRUNC alone, and whose close has failed.
@@ -113,7 +113,7 @@ const failedDeferredCreateMethod = "mount rename, failed deferred create"
 // errNeverCommitted is a failure without any effect, which says nothing of the key.
 var errNeverCommitted = errors.New("the temporary file disappeared with its failed save")
 
-func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key string, base, value history.Value) {
+func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key string, base, value history.Value) (isAcknowledged bool) {
 	rename := w.recordChange(kind, method, key, base, value, func(*history.Operation) error {
 		err := unix.Rename(temporaryPath, key)
 		if method == failedDeferredCreateMethod && errors.Is(err, unix.ENOENT) {
@@ -125,6 +125,7 @@ func (w *worker) renameOntoKey(kind history.Kind, method, temporaryPath, key str
 		_ = unix.Unlink(temporaryPath) // only saves space
 		w.readRefusedSave(rename)
 	}
+	return rename.Outcome == history.Succeeded
 }
 
 // saveIgnoringClose renames its temporary file even if close has failed, as many programs do. key must then get the whole

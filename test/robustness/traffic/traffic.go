@@ -91,6 +91,7 @@ const (
 	createdDirectory   = "created"
 	logsDirectory      = "logs"
 	publishedDirectory = "published"
+	importedDirectory  = "imported"
 	// Every user may write in these.
 	shotsDirectory    = "shots"
 	sharedDirectory   = "shared"
@@ -140,6 +141,7 @@ func (w *worker) listWorkloads() []workload {
 		{entriesDirectory, 1, w.stepEntry}, {createdDirectory, 10, w.stepNewFile}, {logsDirectory, 2, w.stepLog},
 		{publishedDirectory, 20, w.stepPublish}, {"", 2, w.stepVersionRead}, {"", 4, w.stepPinnedRead}, {"", 4, w.stepLastKnownRead},
 		{"", 10, w.stepSnapshotRead}, {namesDirectory, 2, w.stepName}, {"", 60, w.stepRestore}, {burstsDirectory, 20, w.stepBurst},
+		{importedDirectory, 10, w.stepImport}, {publishedDirectory, 20, w.stepExport},
 	}
 	if w.Mount != "" {
 		workloads = append(workloads, workload{namesDirectory, 4, w.stepAttribute}, workload{lockedDirectory, 4, w.stepFileAttribute},

@@ -43,6 +43,12 @@ func (t timeline) hasRestarted(peer string, start, end time.Duration) bool {
 	})
 }
 
+func (t timeline) hasLostData(peer string, start, end time.Duration) bool {
+	return slices.ContainsFunc(t, func(fault *history.Operation) bool {
+		return fault.LosesData && timeline{fault}.hasRestarted(peer, start, end)
+	})
+}
+
 // checkRetainedReads requires that a read of a retained version succeeds, unless its own peer or too many other nodes
 // were impaired. It applies only to a history whose faults are recorded.
 func checkRetainedReads(operations []*history.Operation, faults timeline) (details []string) {

@@ -17,7 +17,7 @@ const directoryEntryLifetime = time.Second
 var outageCodes = []string{"EIO", "ENOSPC", "ECONNABORTED", "ENOTCONN", "ErrUnavailable", "ErrOutcomeUnknown", "ErrOverloaded", "ErrNoSpace"}
 
 // checkErrors rejects invalid content, and every error that the manual does not name for the call.
-func checkErrors(operations []*history.Operation) (details []string) {
+func checkErrors(operations []*history.Operation, faults timeline) (details []string) {
 	removalsByKey := groupByKey(operations, history.Remove)
 	usesByKey := groupByKey(operations, history.Read, history.Swap, history.Rename, history.Write)
 	for _, operation := range operations {
@@ -30,7 +30,7 @@ func checkErrors(operations []*history.Operation) (details []string) {
 		case operation.RetainedUntil != 0 && operation.Return >= operation.RetainedUntil && code == "ErrExpired":
 		case slices.Contains(pastReadKinds, operation.Kind) && (isNotFound(operation) || code == "ErrExpired" || code == "EFAULT" || code == "not mounted"): // see checkRetainedReads
 		case code == "ESTALE" && isReplacedTwice(operation, removalsByKey[operation.Key]):
-		case code == "ESTALE" && operation.Method == "mount unlink" && isSavedSinceRead(operation, usesByKey[operation.Key]):
+		case code == "ESTALE" && operation.Method == "mount unlink" && isSavedSinceRead(operation, usesByKey[operation.Key], faults):
 		default:
 			details = append(details, code+": "+operation.String())
 		}
@@ -57,19 +57,26 @@ func checkErrorsHaveFaults(operations []*history.Operation, faults timeline) (de
 	return details
 }
 
-// isSavedSinceRead reports whether another client may have saved the key of removal since its own client last read that
-// through the mount. uses are the reads and saves of the key.
-func isSavedSinceRead(removal *history.Operation, uses []*history.Operation) bool {
-	var lastReadCall time.Duration
-	for _, use := range uses {
-		hasRead := use.Method == "mount read" && use.Outcome == history.Succeeded && use.Value != history.Absent
-		if hasRead && use.Client == removal.Client && use.Return <= removal.Call {
-			lastReadCall = max(lastReadCall, use.Call)
+// isSavedSinceRead reports whether the client of removal has used its key through the mount, and another client may have saved
+// that since it last read or saved it. uses are the reads and saves of the key.
+func isSavedSinceRead(removal *history.Operation, uses []*history.Operation, faults timeline) bool {
+	ownUses := slices.DeleteFunc(slices.Clone(uses), func(use *history.Operation) bool {
+		foundNoFile := use.Outcome == history.Succeeded && use.Value == history.Absent
+		return use.Client != removal.Client || !use.UsesMount() || use.Call > removal.Return || foundNoFile
+	})
+	if len(ownUses) == 0 {
+		return false
+	}
+	var lastBaseCall time.Duration
+	for _, use := range ownUses {
+		setsBase := use.Outcome == history.Succeeded && (use.Method == "mount read" || use.IsChange())
+		if setsBase && use.Return <= removal.Call && !faults.hasLostData(removal.Peer, use.Call, removal.Return) {
+			lastBaseCall = max(lastBaseCall, use.Call)
 		}
 	}
-	since := lastReadCall
-	for _, use := range uses { // Of two overlapping calls of one process, either may set its base.
-		if use.Client == removal.Client && use.Return >= lastReadCall {
+	since := lastBaseCall
+	for _, use := range ownUses { // Of two overlapping calls of one process, either may set its base.
+		if use.Return >= lastBaseCall {
 			since = min(since, use.Call)
 		}
 	}

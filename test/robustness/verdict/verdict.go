@@ -40,7 +40,7 @@ func Check(operations []*history.Operation, evidenceDirectory string) Report {
 		{"P1: a new pinned mount is current", checkPins(operations)},
 		{"P2: refused saves are kept", checkRefusedSaves(operations, faults)},
 		{"P2: one line of versions", checkVersionLines(operations)},
-		{"P3: valid content and documented errors", checkErrors(operations)},
+		{"P3: valid content and documented errors", checkErrors(operations, faults)},
 		{"no failure without a fault", checkErrorsHaveFaults(operations, faults)},
 		{"P3: descriptors keep their version", checkDescriptors(operations)},
 		{"P3: pinned reads", checkPinnedReads(operations)},

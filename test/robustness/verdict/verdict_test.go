@@ -27,6 +27,15 @@ var (
 	lateSave  = operation{Kind: history.Swap, Method: "mount O_TRUNC", Expected: first, Value: second, Outcome: history.Unknown}
 	mountSave = operation{Kind: history.Swap, Method: "mount rename", Expected: first, Value: third}
 
+	mountRead     = operation{Kind: history.Read, Method: "mount read", Value: first}
+	colleagueSave = operation{Kind: history.Write, Value: second, Client: "colleague"}
+	unrelatedCall = operation{Kind: history.Stat, Method: "mount stat", Outcome: history.Failed}
+	staleUnlink   = operation{Kind: history.Remove, Method: "mount unlink", Outcome: history.Failed, ErrorCode: "ESTALE"}
+
+	longLock      = withLateReturn(operation{Kind: history.Lock})
+	confirmedLock = withLateReturn(operation{Kind: history.Lock, IsConfirmed: true})
+	lateLock      = operation{Kind: history.Lock, Since: 29 * time.Second, Call: 30 * time.Second}
+
 	appendFirst, appendSecond = operation{Kind: history.Append, Value: first}, operation{Kind: history.Append, Value: second}
 
 	publishFirst  = operation{Kind: history.Write, Value: first, CommitIndex: 10}
@@ -100,8 +109,13 @@ func newFault(nodes ...string) operation {
 	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes, Restarts: true})
 }
 
-func newPause(peer string) operation {
-	return withLateReturn(operation{Kind: history.Fault, Nodes: []string{peer}})
+func newPause(nodes ...string) operation {
+	return withLateReturn(operation{Kind: history.Fault, Nodes: nodes})
+}
+
+func withDataLoss(fault operation) operation {
+	fault.LosesData = true
+	return fault
 }
 
 func newLongFault(duration time.Duration) operation {
@@ -206,10 +220,13 @@ var violationCases = []struct {
 	{"pinned mount gone without a restart", "P4", []operation{newFault("peer1"), newPinnedMountRead(0, "not mounted")}, 0, newFault("peer2")},
 	{"restore of a retained version refused", "documented errors", []operation{{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: 1}},
 		0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ErrExpired", RetainedUntil: time.Hour}},
-	{"unlink refused after a read of the current version", "documented errors", []operation{
-		{Kind: history.Write, Value: first, Client: "colleague"}, {Kind: history.Stat, Method: "mount stat", Outcome: history.Failed},
-		{Kind: history.Remove, Method: "mount unlink", Outcome: history.Failed, ErrorCode: "ESTALE"},
-	}, 1, operation{Kind: history.Read, Method: "mount read", Value: first}},
+	{"unlink refused after a read of the current version", "documented errors", []operation{create, mountRead, colleagueSave, unrelatedCall, staleUnlink},
+		3, withMethod(readSecond, "mount read")},
+	{"unlink refused to a client that never used the name", "documented errors", []operation{create, mountRead, colleagueSave, staleUnlink}, 1, unrelatedCall},
+	{"unlink refused to a client that saved last", "documented errors", []operation{create, mountRead, colleagueSave, unrelatedCall, staleUnlink},
+		3, operation{Kind: history.Write, Method: "mount rename", Value: third}},
+	{"unlink refused although the peer kept the base", "documented errors", []operation{withDataLoss(newFault("peer1")), create, colleagueSave, withMethod(readSecond, "mount read"), staleUnlink},
+		0, newFault("peer1")},
 	{"attribute change refused", "documented errors", []operation{publishFirst}, 0, operation{Kind: history.Write, Outcome: history.Failed, ErrorCode: "ESTALE"}},
 	{"refused bytes lost", "refused saves", []operation{newFault("peer1"), {Kind: history.ReadRefused, Expected: first, RetainedUntil: time.Hour}}, 0, newFault("peer2")},
 	{"write without a majority", "P5", []operation{withLateReturn(operation{Kind: history.NoMajority}), withOutcome(create, history.Unknown)}, 1, create},
@@ -219,6 +236,13 @@ var violationCases = []struct {
 	{"lock that expires early", "locks", []operation{newPause("peer1"), withLateReturn(operation{Kind: history.Lock}), {Kind: history.Lock, Call: 15 * time.Second}}, 2, operation{Kind: history.Lock, Call: 14 * time.Second}},
 	{"lock that expires soon after a fault", "locks", []operation{withLateReturn(operation{Kind: history.Lock}), withCall(newPause("peer1"), 15*time.Second), {Kind: history.Lock, Call: 30 * time.Second}},
 		1, withCall(newPause("peer1"), 16*time.Second)},
+	{"lock that expires in a fault of a ring minority", "locks", []operation{newPause("ring1", "ring2", "ring3"), longLock, lateLock}, 0, newPause("ring1", "ring2")},
+	{"change under an expired lock", "locks", []operation{newPause("peer1"), longLock, lateLock}, 1, confirmedLock},
+	{"change under a lock that a restart ended", "locks", []operation{withDataLoss(newFault("peer1")), confirmedLock, lateLock}, 0, newFault("peer1")},
+	{"change under a lock that expired before its reply", "locks", []operation{newPause("peer1"), withCall(confirmedLock, 29*time.Second), withCall(longLock, 30*time.Second)},
+		2, withCall(confirmedLock, 30*time.Second)},
+	{"second holder after a lock of unknown length", "locks", []operation{newPause("peer2"), longLock, {Kind: history.Lock, Call: time.Second, Return: time.Second}, withCall(lateLock, 2*time.Minute)},
+		3, lateLock},
 	{"two lock holders", "locks", []operation{{Kind: history.Lock}, {Kind: history.Lock}}, 0, withLateReturn(operation{Kind: history.Lock})},
 }
 
