@@ -42,6 +42,8 @@ const (
 	shortTimeout = time.Second
 
 	faultFreeDuration = 15 * time.Second
+	// expiryMargin is how long the traffic runs before and after the fault that expires its locks.
+	expiryMargin = 3 * time.Second
 )
 
 var (
@@ -63,6 +65,14 @@ type run struct {
 func TestRandomFaults(t *testing.T) {
 	runWithTraffic(t, func(injector *faults.Injector) error {
 		return injector.Run(t.Context(), selectFaults(t, injector.Random), time.Now().Add(*durationFlag))
+	})
+}
+
+func TestTrafficThroughALockExpiry(t *testing.T) {
+	runWithTraffic(t, func(injector *faults.Injector) error {
+		time.Sleep(expiryMargin)
+		defer time.Sleep(expiryMargin)
+		return injector.RunOnce(t.Context(), faults.LongPauseOfWorkstations)
 	})
 }
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,8 +183,14 @@ func TestTaskFailsWithItsPeerAndNeverSeesTheLocalDisk(t *testing.T) {
 	sh.MustRun(`mkdir $A/out; echo scene >$A/scene`)
 	task := startTask(t, sh, `--write $A/out`)
 	cluster.Kill("peer1")
-	require.Regexp(t, "not connected|connection abort", task.runLine(`cat $A/scene`)) // The kernel may still be ending the connection.
-	require.Regexp(t, "not connected|connection abort", task.runLine(`touch $A/out/frame`), "not connected")
+	for _, line := range []string{`cat $A/scene`, `touch $A/out/frame`} {
+		output := task.runLine(line)
+		// The kernel aborts a request that was queued before it ended the connection.
+		for deadline := time.Now().Add(testcluster.Timeout); strings.Contains(output, "connection abort") && time.Now().Before(deadline); {
+			output = task.runLine(line)
+		}
+		require.Contains(t, output, "not connected")
+	}
 	sh.AssertFailure(`pumalo run -- true`, 4, "Start the peer")
 	cluster.Restart("peer1")
 	sh.AssertOutput(`pumalo run -- cat $A/scene`, "scene")

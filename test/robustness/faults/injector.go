@@ -70,11 +70,7 @@ func (f Fault) NeedsFirewall() bool { return f.resources&firewall != 0 }
 // and then in random orders. Half of the time it combines one with another. Profiles and earlier readers are
 // unreliable throughout.
 func (i *Injector) Run(ctx context.Context, faults []Fault, deadline time.Time) error {
-	i.ctx, i.settings = ctx, map[string]faulthook.Settings{}
-	if err := i.editSettings(i.Cluster.GetPeers(), func(settings *faulthook.Settings) { settings.HasUnreliableHints = true }); err != nil {
-		return err
-	}
-	if err := i.waitForRecovery(false); err != nil {
+	if err := i.prepareCluster(ctx); err != nil {
 		return err
 	}
 	for queue := slices.Clone(faults); time.Now().Before(deadline); queue = queue[1:] {
@@ -94,6 +90,25 @@ func (i *Injector) Run(ctx context.Context, faults []Fault, deadline time.Time) 
 		}
 	}
 	return i.waitForRecovery(true)
+}
+
+// RunOnce is Run for a single round of fault.
+func (i *Injector) RunOnce(ctx context.Context, fault Fault) error {
+	if err := i.prepareCluster(ctx); err != nil {
+		return err
+	}
+	if err := i.runRound([]Fault{fault}); err != nil {
+		return err
+	}
+	return i.waitForRecovery(false)
+}
+
+func (i *Injector) prepareCluster(ctx context.Context) error {
+	i.ctx, i.settings = ctx, map[string]faulthook.Settings{}
+	if err := i.editSettings(i.Cluster.GetPeers(), func(settings *faulthook.Settings) { settings.HasUnreliableHints = true }); err != nil {
+		return err
+	}
+	return i.waitForRecovery(false)
 }
 
 func (i *Injector) runRound(round []Fault) error {

@@ -15,6 +15,9 @@ const (
 	longDuration = 21 * time.Second
 )
 
+// LongPauseOfWorkstations expires the locks of one or two mounts.
+var LongPauseOfWorkstations = Fault{Name: "long pause of workstations", resources: peerProcesses, selectNodes: selectMountedPeers, inject: suspendWorkstations, minDuration: longDuration}
+
 // List returns every fault. The first four are those that every run should include, and the others are shuffled.
 func List(random *rand.Rand) []Fault {
 	first := []Fault{
@@ -35,7 +38,7 @@ func List(random *rand.Rand) []Fault {
 		{Name: "long pause of peers", resources: peerProcesses, selectNodes: selectPeers, inject: suspendWorkstations, minDuration: longDuration},
 		{Name: "restart workstations' peers", resources: peerProcesses, selectNodes: selectMountedPeers, inject: killNodes, restarts: true},
 		{Name: "full disk on all peers", resources: peerProcesses, selectNodes: selectAllPeers, inject: fillDisks, minDuration: 2 * time.Second, restarts: true},
-		{Name: "long pause of workstations", resources: peerProcesses, selectNodes: selectMountedPeers, inject: suspendWorkstations, minDuration: longDuration},
+		LongPauseOfWorkstations,
 		{Name: "long two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: longDuration},
 		{Name: "two-way partition", resources: firewall, selectNodes: selectSide, inject: partitionBothWays, minDuration: time.Second},
 		{Name: "one-way partition", resources: firewall, selectNodes: selectSide, inject: partitionOneWay, minDuration: time.Second},
