@@ -320,3 +320,12 @@ The rule for locks now needs a fault that began at least 15 s before the overlap
 
 In the second run all holders of some buckets were wiped, and after three minutes 66 of 416 recreated buckets were still unverified. They followed
 about 40 s later. No bucket was verified during two minutes that overlap a collection of 102 s. The cause is not isolated.
+
+## Stricter rules for locks and unlink
+
+A lock's holder whose later change or unlock succeeded may now overlap no other holder, whatever the fault, unless its peer lost its disk. A fault of a ring minority no longer excuses an expiry. An
+`unlink` may be stale only for a client that has used the name, and did not save it last. The traffic gained `chown`, export and import, and the default run a pause that expires locks.
+
+With those rules, ten default runs and ten without faults were clean. One of the first ten lock expiries found a [false `EIO` from `link`](bugs/slow-change-is-applied-twice.md).
+A 15-minute run had 597,982 calls and no violation, but only 12 faults: with over ten runnable threads for each core, one `fsck --read-data` took 141 s. The run before it had exceeded the three minutes for a
+recovery at the same fault of the same seed, probably for that reason.

@@ -80,3 +80,12 @@ which the planted-bug test does not count.
   one replaced, one removed and two replaced peers of 24, and rejected a threshold that was one too high and a code of 24 on 23 peers.
 - 294 of 1,000 seeds ended without a message. A ring member with a full disk had begun to call `os.Exit` instead of
   panicking, which ended the whole simulator. An exit now ends only that node's process, and all 1,000 then passed.
+
+## Two failing seeds
+
+315 seeds passed on b96f2f4, and 254 of 256 on dc9d292. Neither failure lost data or gave a wrong answer.
+
+| Seed | Report | Trace |
+|---|---|---|
+| 179 | A member never votes again | A wiped member was removed before it had fetched the state. It kept running, joined again as any empty member does, and the simulator then destroyed its machine. The simulator assumes that a removed member stays out; the manual has it stopped and revoked |
+| 575 | An archived block is on no reachable peer | All twelve peers started at one instant, and five formed an overlay of their own, which the simulator always permits and a running ring does not. The read failed 1.2 s later, when its peer knew ten of the others. With a probe added, it succeeded after one more second, when it knew all eleven |

@@ -5,11 +5,9 @@
 - **Found by:** an independent tester (a model), by reading
 - **Test:** none; it concerns the tests
 
-No attempt was made at these yet:
+These remain:
 
-- The fault test allows two holders of a lock from 15 s on, and any impaired ring member excuses that. Its default run expires no lock, and has no `chown`, import or export.
-- It excuses `ESTALE` from an `unlink` also if the client never used the name, or saved it last itself. An independent tester (a model) found that this hides no lost data.
 - Under faults, the save model's oracle lets one conflict without content list its workstation's earlier writes of that path. The model never runs the unlock of a process with several threads, and its first 100 seeds do not expose an idle opener that claims mapped writes. Seed 128 reported as lost the unsaved writes to an empty file that another local user then truncated, which a local disk discards too.
-- The in-sync model omits the standby's own witness, and the restart model has no membership change.
+- The largest in-sync model omits the standby's own witness. With it, the search had not ended after 30 CPU minutes and 15 GB. The restart model checks a membership change only by its quorums, not interleaved with elections.
 - The upgrade tests need an earlier program, and the long runs a flag. Linux 6.1 is not in CI.
-- The last long fault run and the last 1,000 simulation seeds predate most of the present code.
+- The last long fault run had only 12 faults, on an overloaded machine, and the simulation has run only 564 seeds on recent code. [Two of those failed](../simulation.md#two-failing-seeds), and the simulator has not been changed for them.
