@@ -12,22 +12,6 @@ import (
 // probeInterval is the least time between two probes of one peer, and the timeout of each.
 const probeInterval = 5 * time.Second
 
-// pingInterval is the least time between two pings of one peer.
-const pingInterval = 200 * time.Millisecond
-
-// StartPing sends target an empty store request, if one is due. HasAnsweredSince then shows whether it runs.
-func (t *Table) StartPing(target *Peer) {
-	now, dueTime := t.GetUptime(), target.nextPingTime.Load()
-	if target == t.Self || int64(now) < dueTime || !target.nextPingTime.CompareAndSwap(dueTime, int64(now+pingInterval)) {
-		return
-	}
-	go func() {
-		ctx, cancel := context.WithTimeout(t.lifetime, probeInterval)
-		defer cancel()
-		_ = t.CallPeer(ctx, target, replicationpb.StoreMethod, &replicationpb.StoreRequest{Target: target.ID[:]}, &replicationpb.StoreResponse{})
-	}()
-}
-
 // CallPeer calls target, and records whether it is down.
 func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message) error {
 	err := t.transport.Call(ctx, target.Address, method, request, response)

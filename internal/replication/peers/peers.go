@@ -35,12 +35,9 @@ type Peer struct {
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
 	AlwaysOnRetryTime atomic.Int64
-	// SecondCopyRetryTime is the uptime until which this peer, which was slow, gets only a block's first always-on copy.
-	SecondCopyRetryTime atomic.Int64
 
 	isDown                    atomic.Bool
 	nextProbeTime, answerTime atomic.Int64 // uptimes
-	nextPingTime              atomic.Int64
 }
 
 // Table has the Peer of each contact that is in use. It is safe for concurrent use.

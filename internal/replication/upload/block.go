@@ -34,10 +34,6 @@ const (
 	// alwaysOnRetryDelay is how long no save waits for an always-on peer that was full or timed out.
 	alwaysOnRetryDelay = 30 * time.Second
 
-	// maxAlwaysOnWait is how long a block waits for its first always-on copy on peers that run, well within a save's timeout.
-	maxAlwaysOnWait = 10 * time.Second
-	pingsPerTimeout = 4
-
 	// directoryMaxAge is how old the list of always-on peers may be for a block whose bucket has moved.
 	directoryMaxAge = time.Second
 )
@@ -268,38 +264,19 @@ func (b *outgoingBlock) advanceLocked() {
 	}
 }
 
-// waitForAlwaysOnCopyLocked finishes a block that has three copies, unless an always-on one may still arrive in time. For
-// the first of those, the timeout starts again while a target answers other calls.
+// waitForAlwaysOnCopyLocked finishes a block that has three copies, unless an always-on one may still arrive in time.
 func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
-	table := b.upload.uploader.Peers
-	now, timeout := table.GetUptime(), alwaysOnTimeouts[b.lane]
+	now := b.upload.uploader.Peers.GetUptime()
 	pending := sliceutil.Filter(b.attempts, func(attempt copyAttempt) bool { return attempt.isPending() && attempt.isAlwaysOn() })
-	hasCopy := slices.ContainsFunc(b.attempts, func(attempt copyAttempt) bool { return attempt.status == copySynced && attempt.isAlwaysOn() })
-	isRunning := func(attempt copyAttempt) bool {
-		return table.HasAnsweredSince(attempt.target, b.alwaysOnDeadline-timeout)
-	}
 	if b.alwaysOnDeadline == 0 {
-		b.alwaysOnDeadline = now + timeout
-	} else if !hasCopy && now >= b.alwaysOnDeadline && slices.ContainsFunc(pending, isRunning) {
-		b.alwaysOnDeadline = min(now+timeout, b.startTime+maxAlwaysOnWait)
+		b.alwaysOnDeadline = now + alwaysOnTimeouts[b.lane]
 	}
 	if len(pending) > 0 && now < b.alwaysOnDeadline {
-		delay := min(max(b.getMinimumHedgeDelay(), now-b.startTime), b.alwaysOnDeadline-now)
-		if !hasCopy {
-			delay = min(delay, timeout/pingsPerTimeout)
-			for _, attempt := range pending {
-				table.StartPing(attempt.target)
-			}
-		}
-		b.hedgeTimer.Reset(delay)
+		b.hedgeTimer.Reset(min(max(b.getMinimumHedgeDelay(), now-b.startTime), b.alwaysOnDeadline-now))
 		return
 	}
 	for _, attempt := range pending {
-		retryTime := &attempt.target.AlwaysOnRetryTime
-		if hasCopy {
-			retryTime = &attempt.target.SecondCopyRetryTime
-		}
-		retryTime.Store(int64(now + alwaysOnRetryDelay))
+		attempt.target.AlwaysOnRetryTime.Store(int64(now + alwaysOnRetryDelay))
 	}
 	b.upload.uploader.missedAlwaysOnCopies.Inc()
 	b.finishLocked(nil)

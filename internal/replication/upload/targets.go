@@ -68,11 +68,7 @@ func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers
 		return nil
 	}
 	now := uploader.Peers.GetUptime()
-	isSecondCopy := uploader.Peers.CountAlwaysOnCopies(counted) > 0
 	isUp := func(target *peers.Peer) bool {
-		if isSecondCopy && int64(now) < target.SecondCopyRetryTime.Load() {
-			return false
-		}
 		return target.IsAlwaysOn.Load() && int64(now) >= target.AlwaysOnRetryTime.Load() && b.isUsableLocked(target, counted) && !uploader.Peers.IsDown(target)
 	}
 	isPrompt := func(target *peers.Peer) bool { return isUp(target) && !target.WriteBackoff.IsActive(now) }
