@@ -1,0 +1,92 @@
+"""Readers beside appends whose O_APPEND was set by fcntl, and the file size that the successor of a killed lock holder gets."""
+import json
+import os
+import subprocess
+import sys
+
+from harness import expect, expect_equal, read_file, save_file
+
+SET_APPEND = "descriptor = os.open(path, os.O_WRONLY | {}); fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)"
+
+
+def check_reader_after_a_ring_pause(cluster, open_flags):
+    """The reader makes no call while the ring is paused."""
+    path = cluster.a / "build.txt"
+    save_file(path, "first,")
+    reader, appender = cluster.start_process(path), cluster.start_process(path)
+    reader.require("descriptor = os.open(path, os.O_RDONLY); content = os.read(descriptor, 99)")
+    appender.require(SET_APPEND.format(open_flags))
+    cluster.run_script("printf remote, >>$B/build.txt")
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    with cluster.pause_nodes(*(node["name"] for node in nodes if not node["name"].startswith("peer"))):
+        appender.require("os.write(descriptor, b'local,')")
+    appender.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.c / path.name), "first,remote,local,")
+    expect_equal(reader.call("content += os.read(descriptor, 99); assert b'first,remote,local,'.startswith(content), content"), "ok")
+
+
+def test_idle_reader_gets_the_saved_order_after_a_cached_append_during_a_ring_pause(cluster):
+    check_reader_after_a_ring_pause(cluster, 0)
+
+
+def control_idle_reader_gets_the_saved_order_after_an_uncached_append_during_a_ring_pause(cluster):
+    check_reader_after_a_ring_pause(cluster, os.O_APPEND)
+
+
+APPENDER_SOURCE = """
+import fcntl, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | int(sys.argv[2]))
+fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+for index in range(1000):
+    os.write(descriptor, b"%s%098d\\n" % (sys.argv[3].encode(), index))
+    if sys.argv[3] == "b":
+        os.fsync(descriptor)
+    time.sleep(0.00002 * (index % 20))
+"""
+
+
+def check_follower_of_two_workstations(cluster, open_flags):
+    save_file(cluster.a / "build.txt", "")
+    with open(cluster.a / "build.txt", "rb", buffering=0) as follower:
+        appenders = [subprocess.Popen([sys.executable, "-c", APPENDER_SOURCE, mount / "build.txt", str(flags), tag])
+                     for mount, flags, tag in ((cluster.a, open_flags, "a"), (cluster.b, os.O_APPEND, "b"))]
+        followed = bytearray()
+        while any(appender.poll() is None for appender in appenders):
+            followed += follower.read(1 << 20)
+    saved = (cluster.c / "build.txt").read_bytes()
+    expect(followed, "the follower read nothing")
+    wrong_line_count = sum(line != saved_line for line, saved_line in zip(followed.splitlines(), saved.splitlines()))
+    expect_equal(wrong_line_count, 0)
+
+
+def test_follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender(cluster):
+    check_follower_of_two_workstations(cluster, 0)
+
+
+def control_follower_reads_the_saved_lines_of_an_uncached_and_a_remote_appender(cluster):
+    check_follower_of_two_workstations(cluster, os.O_APPEND)
+
+
+def check_size_for_a_successor(cluster, write_code):
+    contents = []
+    for index in range(40):
+        path = cluster.a / f"data{index}"
+        save_file(path, "oldold")
+        killed, successor = cluster.start_process(path), cluster.start_process(path)
+        for process in killed, successor:
+            process.require("descriptor = os.open(path, os.O_RDWR); lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)")
+        killed.require(f"fcntl.lockf(lock, fcntl.LOCK_EX); {write_code}")
+        killed.popen.kill()
+        successor.require("fcntl.lockf(lock, fcntl.LOCK_EX); os.lseek(descriptor, 0, os.SEEK_END); os.write(descriptor, b'Z'); os.close(descriptor)")
+        successor.popen.kill()
+        contents.append(read_file(cluster.b / path.name))
+    wrong_contents = [content for content in contents if content != "oldoldZ"]
+    expect(not wrong_contents, f"expected 'oldoldZ', got {wrong_contents[:1]} in {len(wrong_contents)} of {len(contents)} files")
+
+
+def test_successor_of_a_killed_extension_writes_at_the_saved_size(cluster):
+    check_size_for_a_successor(cluster, "os.pwrite(descriptor, b'new', 6)")
+
+
+def control_successor_of_a_killed_overwrite_writes_at_the_saved_size(cluster):
+    check_size_for_a_successor(cluster, "os.pwrite(descriptor, b'new', 0)")
