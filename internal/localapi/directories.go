@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -13,9 +14,6 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
-
-// maxOwnVersions bounds the versions between a client's read and its rename that are checked for other authors.
-const maxOwnVersions = 256
 
 func init() {
 	addMethod(localapipb.MkdirMethod, (*Server).handleMkdir)
@@ -87,8 +85,8 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 		}
 	}
 	outcome, err := s.Namespace.Rename(ctx, credentials, getEntry(source), replaced, mode)
-	if err != nil || !outcome.Node.Exists() {
-		return &localapipb.LastRead{}, err
+	if err != nil || !outcome.Node.Exists() || source.Node.Identity == target.Node.Identity { // Nothing has moved.
+		return cmp.Or(request.LastRead, &localapipb.LastRead{}), err
 	}
 	return &localapipb.LastRead{Identity: outcome.Node.Identity[:], Sequence: outcome.Node.Root.Sequence}, nil
 }
@@ -104,30 +102,27 @@ func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Cr
 	case current.IsLost() || current.Root.Kind != version.KindFile: // A read follows a symlink, and a rename does not.
 		return namespace.Base{}, nil
 	}
-	own, hasOtherAuthor := s.Namespace.GetAuthor(credentials), false
-	for root, count := current.Root, 0; count < maxOwnVersions; count++ {
-		isReadFile := bytes.Equal(lastRead.Identity, root.Identity[:])
-		if isReadFile && root.ContentSequence <= lastRead.Sequence {
-			return namespace.GetBase(current), nil
-		}
-		if own != (tree.Author{User: root.Author, Host: root.Host}) {
-			if hasOtherAuthor = true; root.ContentSequence == root.Sequence || !root.Replaced.IsZero() {
-				break
-			}
-		}
-		previous := root.Parent
+	own, wasMovedByOther := s.Namespace.GetAuthor(credentials), false
+	for root := current.Root; ; {
+		isReadFile, isOwn := bytes.Equal(lastRead.Identity, root.Identity[:]), own == tree.Author{User: root.Author, Host: root.Host}
+		previousVersion := root.Parent
 		if !root.Replaced.IsZero() && !isReadFile {
-			previous = root.Replaced
+			previousVersion = root.Replaced
 		}
-		if previous.IsZero() && (len(lastRead.Identity) == 0 || !hasOtherAuthor) { // The user created the file.
+		switch {
+		case isReadFile && root.ContentSequence <= lastRead.Sequence:
+			return namespace.GetBase(current), nil
+		case !isOwn && (root.ContentSequence == root.Sequence || !root.Replaced.IsZero()), previousVersion.IsZero() && wasMovedByOther:
+			return noContent, nil
+		case previousVersion.IsZero(): // The user created the file.
 			return namespace.GetBase(current), nil
 		}
-		var err error
-		if previous.IsZero() {
-			break
-		} else if root, err = s.Namespace.Tree.Versions.LoadRoot(ctx, previous); err != nil {
-			break
+		previous, err := s.Namespace.Tree.Versions.LoadRoot(ctx, previousVersion)
+		if err != nil {
+			return noContent, ctx.Err()
 		}
+		// A version that changes neither content nor attributes is a rename.
+		wasMovedByOther = wasMovedByOther || !isOwn && root.HasSameAttributes(previous) && root.ModifyTime.Equal(previous.ModifyTime) && root.LinkCount == previous.LinkCount
+		root = previous
 	}
-	return noContent, ctx.Err()
 }

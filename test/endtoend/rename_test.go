@@ -18,19 +18,21 @@ func TestRenameRefusesATargetThatWasSavedSinceItsRead(t *testing.T) {
 		before, after string // the editor's read
 		isStale       bool
 	}{
-		"in-place":          {`echo base >$B/$F`, `echo colleague >$B/$F`, true},
-		"by-rename":         {`echo base >$B/$F`, `sed -i s/base/colleague/ $B/$F`, true},
-		"then-own-chmod":    {`echo base >$B/$F`, `echo colleague >$B/$F; chmod 600 $A/$F`, true},
-		"then-own-append":   {`echo base >$B/$F`, `printf colleague >$B/$F; echo >>$A/$F`, true},
-		"own-file-moved-in": {`echo base >$B/$F; echo colleague >$A/$F.own`, `rm $B/$F; mv $B/$F.own $B/$F`, true},
-		"own-by-rename":     {`echo base >$B/$F`, `sed -i s/base/own/ $A/$F; rm $A/$F; echo own >$A/$F; sed -i s/own/again/ $A/$F`, false},
-		"created":           {`:`, `echo colleague >$B/$F`, true},
-		"unchanged":         {`echo base >$B/$F`, `:`, false},
-		"unused":            {`:`, `:`, false},
-		"chmod":             {`echo base >$B/$F`, `chmod 600 $B/$F`, false},
-		"deleted":           {`echo base >$B/$F`, `rm $B/$F`, false},
-		"own-then-chmod":    {`echo base >$B/$F`, `echo own >$A/$F; chmod 600 $B/$F`, false},
-		"symlink-to-file":   {`echo base >$B/$F.real; ln -s $F.real $B/$F`, `echo colleague >$B/$F.real`, false},
+		"in-place":              {`echo base >$B/$F`, `echo colleague >$B/$F`, true},
+		"by-rename":             {`echo base >$B/$F`, `sed -i s/base/colleague/ $B/$F`, true},
+		"then-own-chmod":        {`echo base >$B/$F`, `echo colleague >$B/$F; chmod 600 $A/$F`, true},
+		"then-own-append":       {`echo base >$B/$F`, `printf colleague >$B/$F; echo >>$A/$F`, true},
+		"own-file-moved-in":     {`echo base >$B/$F; echo colleague >$A/$F.own`, `rm $B/$F; mv $B/$F.own $B/$F`, true},
+		"own-by-rename":         {`echo base >$B/$F`, `sed -i s/base/own/ $A/$F; rm $A/$F; echo own >$A/$F; sed -i s/own/again/ $A/$F`, false},
+		"own-create-then-chmod": {`echo base >$B/$F`, `rm $A/$F; echo own >$A/$F; chmod 600 $B/$F`, false},
+		"many-own-appends":      {`echo base >$B/$F`, `for count in {1..300}; do echo $count >>$A/$F; done`, false},
+		"created":               {`:`, `echo colleague >$B/$F`, true},
+		"unchanged":             {`echo base >$B/$F`, `:`, false},
+		"unused":                {`:`, `:`, false},
+		"chmod":                 {`echo base >$B/$F`, `chmod 600 $B/$F`, false},
+		"deleted":               {`echo base >$B/$F`, `rm $B/$F`, false},
+		"own-then-chmod":        {`echo base >$B/$F`, `echo own >$A/$F; chmod 600 $B/$F`, false},
+		"symlink-to-file":       {`echo base >$B/$F.real; ln -s $F.real $B/$F`, `echo colleague >$B/$F.real`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sh, target := sh.WithTest(t).WithVariable("F", name), "/"+name
@@ -73,6 +75,7 @@ func TestRenameReplacesWhatTheSameClientPutAtThePath(t *testing.T) {
 	sh.MustRun(`echo colleague >$B/latest`)
 	info, err := editor.Stat(t.Context(), "/latest")
 	require.NoError(t, err)
+	require.NoError(t, editor.Rename(t.Context(), "/latest", "/latest"))
 	require.ErrorIs(t, editor.Rename(t.Context(), "/3", "/latest"), client.ErrStale)
 	_, err = editor.Put(t.Context(), "/latest", strings.NewReader("own"), client.PutOptions{Replaces: info.VersionID})
 	require.NoError(t, err)
