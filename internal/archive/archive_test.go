@@ -222,14 +222,10 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		hashes := f.archiveBlocks(1000, 1000)
 		workstations := slices.Clone(f.Peers[f.alwaysOnCount:])
-		// Repair replaces the first two peers to leave and the last to return, and rebalancing refills those two. Any peers may
-		// be these, and placement is random, so each of the two kinds of copying is bounded by the three largest shares.
-		var absentBytes, threePeersBytes, copiedBytes int64
-		slices.SortFunc(workstations, func(a, b *testPeer) int { return int(b.Store.GetUsage().LiveBytes - a.Store.GetUsage().LiveBytes) })
-		for index, peer := range workstations {
-			if absentBytes += peer.Store.GetUsage().LiveBytes; index < 3 {
-				threePeersBytes = absentBytes
-			}
+		// Repair replaces the first two peers to leave and the last to return, and rebalancing refills those two.
+		var absentBytes, copiedBytes int64
+		for _, peer := range workstations {
+			absentBytes += peer.Store.GetUsage().LiveBytes
 		}
 		// A store that shrinks offsets nothing.
 		storedBytes := map[*testPeer]int64{}
@@ -259,7 +255,9 @@ func TestGradualEveningAndMorningCopyLittle(t *testing.T) {
 				rebalancedBytes += total - rebalancedBefore[registry]
 			}
 			t.Logf("copied %.1f%% of the absent bytes, and rebalanced about %.1f%%", 100*float64(copiedBytes)/float64(absentBytes), 100*float64(rebalancedBytes)/float64(absentBytes))
-			assert.Less(t, max(rebalancedBytes, copiedBytes-rebalancedBytes), max(absentBytes/10, threePeersBytes), "a tenth, or the share of three peers")
+			maxBytes := max(absentBytes/10, 3*absentBytes/int64(len(workstations)))
+			assert.Less(t, copiedBytes-rebalancedBytes, maxBytes, "repair: a tenth, or the share of three peers")
+			assert.Less(t, rebalancedBytes, maxBytes, "rebalancing")
 		}
 		f.waitForWholeCopies(hashes, time.Minute)
 	})
