@@ -141,3 +141,12 @@ def test_interrupted_mkdir_is_not_committed(cluster):
         result = wait_for_result()
         cluster.run_script(f"mkdir $B/later{attempt}")
         expect(result in ("ok", "EIO") or process.call("os.stat(f'{path}/{index}')") == "ENOENT", f"mkdir failed with {result}, and its directory exists")
+
+
+def test_call_in_progress_gets_enotconn_when_its_peer_is_killed(cluster):
+    process = cluster.start_process(cluster.a / "missing")
+    cluster.signal_nodes(signal.SIGSTOP, "peer1")
+    get_result = start_call(process, "os.stat(path)")
+    time.sleep(2)
+    cluster.signal_nodes(signal.SIGKILL, "peer1")
+    expect_equal(get_result(), "ENOTCONN")
