@@ -11,9 +11,13 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A lock ends before the writes of a worker thread or a goroutine to another file are saved](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
 | 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
+| 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
 | 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published](killed-mapper-on-older-kernels.md) |
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
 | 2 | [A workstation that was off during a ring restore can use members of the replaced ring that run again](peer-misses-a-restored-ring.md) |
+| 2 | [An append of the last second can survive a later truncation, while a third process has the file open with `O_TRUNC`](pending-append-survives-a-truncation.md) |
+| 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
+| 2 | [The next local holder of a separate lock file can see the size that a killed holder left, and save zeros](successor-sees-a-killed-holders-size.md) |
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a hard link in a private directory, if 0.2.0 made it and `pumalo du` has not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
@@ -23,7 +27,9 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's attributes](long-publish-starves.md) |
 | 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
 | 3 | [After a ring restore, `fsck` and `purge` fail until the history that was collected since the backup has expired again](restore-lists-collected-history.md) |
+| 3 | [About one seed in 280 fails the simulation, without lost data or a wrong answer](simulation-fails-rare-seeds.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
+| 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED` instead of `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
 ## No fix exists
 
@@ -46,7 +52,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
 | 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
 | 3 | [A commit is lost if every ring member reboots, two of its three disks were rolled back, and the third stays away](two-rolled-back-ring-disks.md) |
-| 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED`, where the manual named only `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
 ## Fixed
 
@@ -174,7 +179,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
-| 2 | [While the always-on peers were slow, saves were acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
 | 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |

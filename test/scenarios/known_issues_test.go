@@ -10,10 +10,11 @@ var knownIssues = map[string]string{
 	"kernel_caches/follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender":            "follower-misreads-cached-appends",
 	"kernel_caches/idle_reader_gets_the_saved_order_after_a_cached_append_during_a_ring_pause":  "follower-misreads-cached-appends",
 	"kernel_caches/successor_of_a_killed_extension_writes_at_the_saved_size":                    "successor-sees-a-killed-holders-size",
+	"local_writers/append_does_not_survive_a_later_truncation":                                  "pending-append-survives-a-truncation",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                           "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
 	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"ring_recovery/peer_that_missed_a_restore_reads_no_old_version":                             "peer-misses-a-restored-ring",
-	"local_writers/append_does_not_survive_a_later_truncation":                                  "pending-append-survives-a-truncation",
+	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":                    "waiting-call-gets-econnaborted",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                          "bind-mounted-file-is-outdated",
 }
