@@ -100,10 +100,9 @@ func (f *File) followSavedChanges(ctx context.Context, s save, source version.Co
 		if other == s.changes || !other.mustFollow(s, saved) {
 			continue
 		}
-		hadContent := !other.isOnlyTruncation()
 		if err := other.followChanges(ctx, s.changes, source, saved); err != nil {
 			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
-		} else if hadContent && other.handle.file != f && other.isEmptiedBy(s) {
+		} else if other.handle.file != f && other.isEmptiedBy(s) {
 			emptiedSets = append(emptiedSets, other)
 		}
 	}

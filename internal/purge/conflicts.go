@@ -132,13 +132,7 @@ func (l conflictLocator) judgeFiles(ctx context.Context, conflict namespace.Stor
 		if !l.isCovered[file] {
 			continue
 		}
-		var successor id.Identity
-		if l.subtree.byIdentity[file] != nil {
-			successor = l.subtree.findKeptSuccessor(file, conflict)
-		} else if successor, err = l.subtree.findKeptHolder(ctx, file, conflict); err != nil {
-			return false, false, err
-		}
-		if !successor.IsZero() {
+		if successor := l.subtree.findKeptSuccessor(file, conflict); !successor.IsZero() {
 			l.keepForSuccessor(conflict, successor)
 			return false, true, nil
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -38,6 +37,12 @@ type successorRecord struct {
 // It starts at the names of file that are that of conflict, if it has had any.
 func (s *subtree) findKeptSuccessor(file id.Identity, conflict namespace.StoredConflict) id.Identity {
 	baseName := path.Base(conflict.Path)
+	if s.byIdentity[file] == nil {
+		if s.targets.covers(conflict.Path) {
+			return id.Identity{}
+		}
+		return s.findKeptHolder(file, baseName)
+	}
 	pending := slices.DeleteFunc(slices.Clone(s.byIdentity[file].names), func(name *insideName) bool { return path.Base(name.path) != baseName })
 	if len(pending) == 0 {
 		pending = slices.Clone(s.byIdentity[file].names)
@@ -73,30 +78,21 @@ func (m *member) wasOutsideBefore(index id.CommitIndex) bool {
 	return first < index && !slices.ContainsFunc(m.names, func(name *insideName) bool { return name.first <= first })
 }
 
-// findKeptHolder is findKeptSuccessor for the purge of a file, which may be a backup. It returns the first kept file that has
-// taken the name of conflict from file, or zero. One that had another name before the conflict is no save of file.
-func (b *planner) findKeptHolder(ctx context.Context, file id.Identity, conflict namespace.StoredConflict) (id.Identity, error) {
-	if b.targets.covers(conflict.Path) {
-		return id.Identity{}, nil
-	}
+// findKeptHolder is for the purge of a file, which may be a backup. It returns the first kept file that has taken name from
+// file in one of its directories, or zero.
+func (b *planner) findKeptHolder(file id.Identity, name string) id.Identity {
 	for _, directory := range b.lineages[file].directories {
 		hasHeld := false
 		for _, entry := range slices.Backward(b.lineages[directory].entries) {
-			if entry.Name != path.Base(conflict.Path) || entry.Kind != version.KindFile {
+			if entry.Name != name || entry.Kind != version.KindFile {
 				continue
 			} else if hasHeld && !b.isCovered[entry.Identity] {
-				earlier, err := b.tree.Ring.ReadHistory(ctx, entry.Identity, min(conflict.Index, entry.first-1), 1)
-				if err != nil && !errors.Is(err, errkind.Expired) {
-					return id.Identity{}, err
-				} else if len(earlier) > 0 {
-					break
-				}
-				return entry.Identity, nil
+				return entry.Identity
 			}
 			hasHeld = hasHeld || entry.Identity == file
 		}
 	}
-	return id.Identity{}, nil
+	return id.Identity{}
 }
 
 // findNextHolder returns the first name that a file received at heldPath after index, or nil.

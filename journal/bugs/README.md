@@ -18,6 +18,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An append of the last second can survive a later truncation, while a third process has the file open with `O_TRUNC`](pending-append-survives-a-truncation.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [The next local holder of a separate lock file can see the size that a killed holder left, and save zeros](successor-sees-a-killed-holders-size.md) |
+| 2 | [Truncations by several local processes that append to one file can keep bytes that a local disk would drop](truncations-of-several-local-writers-differ.md) |
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a hard link in a private directory, if 0.2.0 made it and `pumalo du` has not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
@@ -25,7 +26,9 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's attributes](long-publish-starves.md) |
+| 3 | [The purge of a renamed file keeps its refused save, and lists it, if another file has taken the old name](purge-keeps-the-conflict-of-a-renamed-file.md) |
 | 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
+| 3 | [A removal of a tree that a checkout refuses can list the intact file in `conflicts`](refused-tree-removal-lists-a-conflict.md) |
 | 3 | [After a ring restore, `fsck` and `purge` fail until the history that was collected since the backup has expired again](restore-lists-collected-history.md) |
 | 3 | [About one seed in 280 fails the simulation, without lost data or a wrong answer](simulation-fails-rare-seeds.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |

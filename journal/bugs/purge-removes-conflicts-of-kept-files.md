@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_backup_moved_in`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_history_it_keeps`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_in_several_ways_and_moved_out`, `TestScenarios/purges/purge_keeps_a_later_refusal_of_a_file_that_moved_out`, `TestScenarios/purges/purge_of_a_renamed_backup_keeps_the_conflict_of_its_file`, `TestScenarios/purges/purge_removes_the_conflict_of_a_deleted_file_whose_name_an_older_file_took`, `TestScenarios/purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took`, `TestScenarios/purges/purge_lists_a_kept_conflict_and_removes_it_by_that_path`, `TestScenarios/purges/purge_removes_the_conflict_of_a_file_that_shared_only_a_temporary_name`
+- **Test:** `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_backup_moved_in`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_whose_history_it_keeps`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_by_rename_and_moved_out`, `TestScenarios/purges/purge_keeps_the_conflict_of_a_file_that_was_saved_in_several_ways_and_moved_out`, `TestScenarios/purges/purge_keeps_a_later_refusal_of_a_file_that_moved_out`, `TestScenarios/purges/purge_of_a_renamed_backup_keeps_the_conflict_of_its_file`, `TestScenarios/purges/purge_removes_the_conflict_of_a_deleted_file_whose_name_an_older_file_took`, `TestScenarios/purges/purge_of_a_backup_keeps_the_conflict_of_a_file_that_was_saved_through_a_temporary_file`, `TestScenarios/purges/purge_lists_a_kept_conflict_and_removes_it_by_that_path`, `TestScenarios/purges/purge_removes_the_conflict_of_a_file_that_shared_only_a_temporary_name`
 
 The refused bytes may be the only copy of that work. It took a file whose backup, or which itself, moved into the purged directory, or one that was saved by rename and moved out.
 
@@ -15,6 +15,6 @@ A repeated purge then spares the conflict too, and the successor's own purge rem
 A save that failed after the purge had the same mistake: it was not listed if the file had been opened at a purged path. That rule now applies only to a new file.
 
 A second tester (a model) found that this fix missed the purge of a backup such as `f~`, and that it took an older file from outside for a successor, which left purged bytes in a conflict without a word.
-Both are fixed, the second also for the purge of a file, where a third tester (a model) found it. The plan lists each conflict that it keeps for a successor. [One case is open](purge-drops-a-later-refusal-of-a-replaced-file.md).
+Both are fixed, the second [only for the purge of a directory](purge-keeps-the-conflict-of-a-renamed-file.md). The plan lists each conflict that it keeps for a successor. [One case is open](purge-drops-a-later-refusal-of-a-replaced-file.md).
 
 Cost: a ring read for each conflict, and a `conflict-successor/` record, which earlier releases ignore. An unrelated new file that reuses the name and moves out also keeps the conflict, until a purge of either path or its expiry.

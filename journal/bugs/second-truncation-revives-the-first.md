@@ -9,6 +9,7 @@ One process opened a file with `O_TRUNC`, a second emptied it, a third appended 
 
 The second truncation marked the first as superseded, which stopped it from following later saves, and the write made it count again. A mere truncation now follows another one instead (internal/openfile/order.go).
 A first fix rebuilt the first process's view before the other writers had followed, which brought back a size that they had set (`TestScenarios/local_writers/allocation_does_not_survive_two_later_truncations`).
+The next skipped the rebuild for a mere truncation, with the same result (`TestScenarios/local_writers/allocation_does_not_survive_truncations_beside_two_truncating_descriptors`).
 
 In the same comparison with a local disk, an earlier `ftruncate` undid a saved `fallocate` if the allocator had written beyond it before. Only the order of the save's last byte was checked; now that of each range is.
 

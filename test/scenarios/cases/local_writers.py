@@ -53,3 +53,40 @@ def test_allocation_does_not_survive_two_later_truncations(cluster):
 
 def test_append_does_not_survive_a_later_truncation(cluster):
     check_append_around_truncations(cluster, "os.write(descriptor, b'removed')", "pass")
+
+
+def check_allocation_before_truncations(cluster, allocation_code):
+    save_file(cluster.a / "report", "old")
+    appender, first_holder, second_holder = (cluster.start_process(cluster.a / "report") for _ in range(3))
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    for holder in first_holder, second_holder:
+        holder.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)")
+    appender.require(allocation_code)
+    second_holder.require("os.ftruncate(descriptor, 0)")
+    for process in first_holder, appender:
+        process.require("os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))")
+    appender.require("os.write(descriptor, b'later')")
+    for process in second_holder, first_holder, appender:
+        process.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "later")
+
+
+def test_allocation_does_not_survive_truncations_beside_two_truncating_descriptors(cluster):
+    check_allocation_before_truncations(cluster, "os.posix_fallocate(descriptor, 0, 6)")
+
+
+def control_append_follows_truncations_beside_two_truncating_descriptors(cluster):
+    check_allocation_before_truncations(cluster, "pass")
+
+
+def test_unsaved_appends_do_not_survive_a_later_ftruncate(cluster):
+    save_file(cluster.a / "report", "old")
+    first, idle, last = (cluster.start_process(cluster.a / "report") for _ in range(3))
+    first.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)")
+    for process in idle, last:
+        process.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    first.require("os.write(descriptor, b'000'); os.write(descriptor, b'111')")
+    last.require("os.write(descriptor, b'222'); os.ftruncate(descriptor, 0); os.write(descriptor, b'444')")
+    for process in idle, last, first:
+        process.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "444")

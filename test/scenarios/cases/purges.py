@@ -3,7 +3,7 @@ import os
 import subprocess
 import tempfile
 
-from harness import expect, expect_equal, read_file
+from harness import expect, expect_equal, read_file, save_file
 
 OWNER, COLLEAGUE = 61001, 61002
 
@@ -264,3 +264,38 @@ def test_purge_keeps_a_file_that_moved_out_and_back_during_its_prompt(cluster):
 
 def control_purge_keeps_a_file_that_moved_out_and_was_deleted_during_its_prompt(cluster):
     check_purge_refuses_an_unlisted_path(cluster, "rm shot/final")
+
+
+def check_purge_of_backup_keeps_later_refusal(cluster, saving_script):
+    editor = start_stale_editor(cluster, "shot/f", "cd shot; echo winner >f; " + saving_script)
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    expect_equal(read_conflicts(cluster), ["refused work"])
+    require_purge(cluster, "/shot/f~")
+    expect_equal((cluster.b / "shot/f").read_text(), "next\n")
+    expect_equal(read_conflicts(cluster), ["refused work"])
+
+
+def test_purge_of_a_backup_keeps_the_conflict_of_a_file_that_was_saved_through_a_temporary_file(cluster):
+    check_purge_of_backup_keeps_later_refusal(cluster, "echo next >f.tmp; mv f f~; mv f.tmp f")
+
+
+def control_purge_of_a_backup_keeps_the_conflict_of_a_file_that_was_created_again(cluster):
+    check_purge_of_backup_keeps_later_refusal(cluster, "mv f f~; echo next >f")
+
+
+def check_refused_removal_lists_no_conflict(cluster, refusing_script):
+    cluster.run_script("mkdir -m 777 job; printf 50 >$B/job/progress")
+    coordinator = cluster.start_process(cluster.a / "job", OWNER)
+    coordinator.require("import shutil; open(path + '/progress').read()")
+    save_file(cluster.b / "job/progress", "100")
+    cluster.run_script(refusing_script)
+    expect_equal(coordinator.call("shutil.rmtree(path)"), "EACCES")
+    expect_equal(((cluster.b / "job/progress").read_text(), read_conflicts(cluster)), ("100", []))
+
+
+def test_tree_removal_that_a_checkout_refuses_lists_no_conflict(cluster):
+    check_refused_removal_lists_no_conflict(cluster, "$PUMALO checkout job/progress")
+
+
+def control_tree_removal_that_the_mode_refuses_lists_no_conflict(cluster):
+    check_refused_removal_lists_no_conflict(cluster, "chmod 755 job")
