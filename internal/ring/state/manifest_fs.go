@@ -14,6 +14,7 @@ import (
 const fullDiskRetryInterval = 500 * time.Millisecond
 
 // manifestFS repeats the writes of Pebble's manifest while the disk is full, because Pebble ends the process if one fails.
+// It does the same for the other files that pebble.Open writes, whose failure leaks a descriptor and a goroutine.
 // Store.Close waits for space meanwhile. Nothing is repeated unless a callback of Config can report the wait.
 type manifestFS struct {
 	vfs.FS
@@ -32,18 +33,22 @@ func (m *manifestFS) retryWhileFull(operation func() error) error {
 		if !errors.Is(err, syscall.ENOSPC) || reportWait == nil {
 			return err
 		}
-		reportWait(fmt.Errorf("write the manifest of the state: %w", err))
+		reportWait(fmt.Errorf("write the state: %w", err))
 		time.Sleep(fullDiskRetryInterval)
 	}
 }
 
 func (m *manifestFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	name := m.PathBase(path)
-	if path != m.PathJoin(m.config.Directory, name) || !strings.HasPrefix(name, "MANIFEST") && !strings.HasPrefix(name, "marker.manifest") {
+	isManifest := strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.manifest")
+	if path != m.PathJoin(m.config.Directory, name) || !isManifest && m.isOpen.Load() {
 		return m.FS.Create(path, category)
 	}
 	if err := m.retryWhileFull(func() error { file, err = m.FS.Create(path, category); return err }); err != nil {
 		return nil, err
+	}
+	if !isManifest && !strings.HasSuffix(name, ".dbtmp") { // A write after the opening may fail.
+		return file, nil
 	}
 	return manifestFile{file, m}, nil
 }
