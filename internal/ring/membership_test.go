@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -56,6 +60,45 @@ func TestRemovalThatLeavesNoRunningMajorityIsRefused(t *testing.T) {
 		followers[0].Start()
 		f.waitUntilHealthy(3)
 	})
+}
+
+func TestMemberThatIsRemovedWhileItFetchesTheStateStaysOut(t *testing.T) {
+	for name, selectMember := range map[string]func(*fixture) *ringtest.Member{
+		"new member": func(f *fixture) *ringtest.Member { return f.AddMember() },
+		"wiped member": func(f *fixture) *ringtest.Member {
+			wiped := f.listFollowers()[0]
+			wiped.Kill()
+			wiped.Disk = vfs.NewCrashableMem()
+			return wiped
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isDownloadFailing atomic.Bool
+			failDownloads := func(_ *ringtest.Member, disk vfs.FS) vfs.FS {
+				return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if isDownloadFailing.Load() && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "incoming") {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			}
+			runWithRing(t, ringtest.Options{WrapFS: failDownloads}, func(f *fixture) {
+				f.incrementCounter()
+				removed := selectMember(f)
+				isDownloadFailing.Store(true)
+				removed.Start()
+				time.Sleep(5 * time.Second)
+				require.NoError(f.t, f.client.RemoveMember(f.newContext(), removed.Name))
+				isDownloadFailing.Store(false)
+				time.Sleep(10 * time.Second)
+				f.waitUntilHealthy(len(f.Members) - 1)
+
+				removed.Kill()
+				removed.Start() // with an empty directory, which adds it again
+				f.waitUntilHealthy(len(f.Members))
+			})
+		})
+	}
 }
 
 func TestMemberMovesToANewAddress(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -54,6 +55,7 @@ type Server struct {
 	// Owned by the supervisor.
 	lastMark      mark     // of the previous replica, if that was verified
 	seedAddresses []string // of the members that a join asks
+	joinedRingID  uint64   // of the last ring that had this process as a member; zero if there was none
 
 	sealKeeper *seal.Keeper // lent to the open replica's maintainSeal
 }
@@ -162,7 +164,7 @@ func (s *Server) waitForReplica(current *replica) error {
 	if err := current.close(); err != nil {
 		s.config.Logger.Warn("ring member did not close cleanly", "error", err)
 	}
-	s.lastMark, s.seedAddresses = current.lastMark, current.store.GetMembership().ListAddresses()
+	s.lastMark, s.seedAddresses, s.joinedRingID = current.lastMark, current.store.GetMembership().ListAddresses(), current.clusterID
 	if errors.Is(cause, errSuperseded) {
 		if err := s.directory.markSuperseded(); err != nil {
 			s.config.Logger.Warn("ring member cannot record that its ring is replaced", "error", err)
@@ -177,7 +179,7 @@ func (s *Server) waitForReplica(current *replica) error {
 	return errNoState
 }
 
-// joinRing makes this node a member, unless it is one, and downloads the newest state.
+// joinRing makes this node a member, unless it is one or was removed while it ran, and downloads the newest state.
 func (s *Server) joinRing() error {
 	client := ringclient.New(ringclient.Config{Transport: s.config.Transport, Addresses: s.seedAddresses})
 	defer client.Close()
@@ -187,29 +189,40 @@ func (s *Server) joinRing() error {
 	if err != nil {
 		return err
 	}
-	sourceAddress := s.findSourceWithoutLeader(status)
-	if sourceAddress == "" {
-		if sourceAddress, err = client.AddMember(ctx, s.config.Name, s.config.Transport.Address()); err != nil {
-			return err
+	var sourceAddress string
+	switch {
+	case slices.ContainsFunc(status.Members, s.isSelf):
+		if sourceAddress = findStateSource(status); sourceAddress == "" {
+			err = errkind.Unavailable.Errorf("no ring member with a state answers")
 		}
+	case s.joinedRingID != 0 && s.joinedRingID == client.GetRingID():
+		err = errkind.NotPermitted.Errorf("it %s", removedProblem)
+	default:
+		sourceAddress, err = client.AddMember(ctx, s.config.Name, s.config.Transport.Address())
 	}
+	if err != nil {
+		return err
+	}
+	s.joinedRingID = client.GetRingID()
 	s.setProblem("is downloading the state from %s", sourceAddress)
 	return s.downloadState(s.lifetime, sourceAddress)
 }
 
-// findSourceWithoutLeader returns the address with the newest state if this node is a member of a ring that has no
-// leader. Restarted members may need its answer to their polls before they can elect one.
-func (s *Server) findSourceWithoutLeader(status ringclient.Status) string {
+func (s *Server) isSelf(member ringclient.MemberStatus) bool {
+	return member.Name == s.config.Name && member.Address == s.config.Transport.Address()
+}
+
+// findStateSource returns the address of the leader, or else of the member with the newest state. Restarted members may
+// need this node's answer to their polls before they can elect a leader.
+func findStateSource(status ringclient.Status) string {
 	var source ringclient.MemberStatus
-	isMember := false
 	for _, member := range status.Members {
-		isMember = isMember || member.Name == s.config.Name && member.Address == s.config.Transport.Address()
+		if member.Name == status.Leader {
+			return member.Address
+		}
 		if member.Term > 0 && member.CommitIndex >= source.CommitIndex {
 			source = member
 		}
-	}
-	if !isMember || status.Leader != "" {
-		return ""
 	}
 	return source.Address
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
 
-const removedProblem = "was removed from the ring. Stop it, or empty its data directory to add it again"
+const removedProblem = "was removed from the ring. Stop it, or restart it with an empty data directory to add it again"
 
 func (r *replica) getStatus() *ringpb.MemberStatus {
 	status := &ringpb.MemberStatus{

@@ -9,6 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -60,15 +61,25 @@ func replaceMember(old *machine) {
 		}
 		return nil
 	})
+	_, stateErr := old.disk.MemFS.Stat("ring/state")
+	knowsMembership := stateErr == nil || old.process.transport.GetTrafficByMethod()[ringpb.MethodOpenCheckpoint.Name].SentMessages > 0
+	removeMember(old)
+	trace.counts["replaced members"]++
+	waitForFaultDuration() // a removed member that still runs must do no harm
+	c.removeMachine(old)
+	if !knowsMembership {
+		// If it first reached the ring after its removal, it asked for admission exactly as a new member does.
+		removeMember(old)
+	}
+}
+
+func removeMember(old *machine) {
 	waitUntil("convergence: "+old.name+" is removed", replacementTimeout, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), namespace.DefaultTimeout)
 		defer cancel()
-		if err := c.administrator.RemoveMember(ctx, old.name); errkind.Of(err) != errkind.NotFound {
+		if err := old.cluster.administrator.RemoveMember(ctx, old.name); errkind.Of(err) != errkind.NotFound {
 			return err
 		}
 		return nil
 	})
-	trace.counts["replaced members"]++
-	waitForFaultDuration() // a removed member that still runs must do no harm
-	c.removeMachine(old)
 }
