@@ -61,7 +61,7 @@ func replaceMember(old *machine) {
 		}
 		return nil
 	})
-	_, stateErr := old.disk.MemFS.Stat("ring/state")
+	_, stateErr := old.disk.Stat("ring/state")
 	knowsMembership := stateErr == nil || old.process.transport.GetTrafficByMethod()[ringpb.MethodOpenCheckpoint.Name].SentMessages > 0
 	removeMember(old)
 	trace.counts["replaced members"]++
