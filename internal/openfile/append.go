@@ -268,6 +268,23 @@ func (f *File) settleAppends(ctx context.Context) error {
 	return nil
 }
 
+// settleEarlierAppends precedes a change through the handle, which the appends in its File's buffer must not follow, nor its
+// user's in that of another File. A commit of anyone else's would only make the change stale.
+func (h *Handle) settleEarlierAppends(ctx context.Context) error {
+	t := h.file.table
+	for _, file := range t.listOpenFiles(h.file.GetIdentity()) {
+		t.mu.Lock()
+		isOwn := file.appends != nil && file.appends.author.actsForLocked(h.opener, h.credentials.UID, h.rule)
+		t.mu.Unlock()
+		if isOwn && file != h.file {
+			if err := file.settleAppends(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return h.file.settleAppends(ctx)
+}
+
 // lockForReading takes editMu and commits the appends. After a slow or failed commit the reader finds the appends
 // still in the buffer. The caller calls unlock.
 func (f *File) lockForReading(ctx context.Context) (unlock func()) {

@@ -196,10 +196,10 @@ func (c *changeSet) adoptRanges(ctx context.Context, ranges rangeSet, source ver
 // withdrawRanges makes the changes leave ranges alone. A truncation before their end becomes zeros between them.
 func (c *changeSet) withdrawRanges(ctx context.Context, ranges rangeSet) error {
 	last := ranges[len(ranges)-1]
+	if err := c.separateEditor(ctx); err != nil { // The view may keep the withdrawn bytes.
+		return err
+	}
 	if c.truncatedSize < last.start {
-		if err := c.separateEditor(ctx); err != nil {
-			return err
-		}
 		if err := c.editor.Truncate(ctx, max(c.editor.Size(), last.start)); err != nil {
 			return err
 		}

@@ -224,7 +224,7 @@ func appendMissing[Value comparable](values []Value, added ...Value) []Value {
 // prepareChangeSet gives the handle a change set: that of the processes which hold one of sharedLocks too, or a new one.
 func (h *Handle) prepareChangeSet(ctx context.Context, sharedLocks []id.Identity) (err error) {
 	f := h.file
-	if err := f.settleAppends(ctx); err != nil || h.changes != nil {
+	if err := h.settleEarlierAppends(ctx); err != nil || h.changes != nil {
 		return err
 	}
 	if index := slices.IndexFunc(f.changeSets, func(changes *changeSet) bool { return changes.isSharedThrough(sharedLocks) }); index >= 0 {

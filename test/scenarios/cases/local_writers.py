@@ -55,6 +55,17 @@ def test_append_does_not_survive_a_later_truncation(cluster):
     check_append_around_truncations(cluster, "os.write(descriptor, b'removed')", "pass")
 
 
+def test_truncation_of_an_empty_file_removes_an_unsaved_write(cluster):
+    save_file(cluster.a / "report", "")
+    writer, reader = (cluster.start_process(cluster.a / "report") for _ in range(2))
+    writer.require("descriptor = os.open(path, os.O_WRONLY)")
+    reader.require("descriptor = os.open(path, os.O_RDONLY)")
+    writer.require("os.write(descriptor, b'removed')")
+    cluster.run_script(": >report")
+    writer.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "")
+
+
 def check_allocation_before_truncations(cluster, allocation_code):
     save_file(cluster.a / "report", "old")
     appender, first_holder, second_holder = (cluster.start_process(cluster.a / "report") for _ in range(3))
