@@ -119,10 +119,10 @@ func (c *Client) TestLock(ctx context.Context, identity id.Identity, lock Lock) 
 	}
 	c.mu.Unlock()
 	waiter := (&request{Lock: lock}).encodeWaiter(session)
-	if records.locks.findConflict(waiter) != nil {
+	if records.locks.findConflict(waiter, session) != nil {
 		_, err = records.removeExpiredSessions(ctx, c.ring, session)
 	}
-	held := records.locks.findConflict(waiter)
+	held := records.locks.findConflict(waiter, session)
 	if held == nil || err != nil {
 		return Lock{}, err
 	}

@@ -63,10 +63,11 @@ func isExcludedBy(waiter *filelockpb.Waiter, other *filelockpb.Lock) bool {
 // lockList is a set of held locks. Its methods modify neither the list nor its elements.
 type lockList []*filelockpb.Lock
 
-// findConflict returns a lock that excludes waiter, or nil.
-func (l lockList) findConflict(waiter *filelockpb.Waiter) *filelockpb.Lock {
+// findConflict returns a lock that excludes waiter, or nil. It ignores those that ownSession has retained, so that
+// another peer's waiter keeps its turn ahead of later requests of that session.
+func (l lockList) findConflict(waiter *filelockpb.Waiter, ownSession string) *filelockpb.Lock {
 	for _, held := range l {
-		if isExcludedBy(waiter, held) {
+		if isExcludedBy(waiter, held) && (held.Owner != retainedOwner || held.Session != ownSession) {
 			return held
 		}
 	}

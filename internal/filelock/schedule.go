@@ -48,7 +48,7 @@ func newSchedule(records *fileRecords, session string, held lockList, requests [
 	_, others := records.locks.splitBySession(session)
 	s := &schedule{locks: append(others, held...), refusals: make(map[*request]error)}
 	for _, next := range mergeWaiters(records, session, requests) {
-		holder, isHolding := s.locks.findConflict(next.Waiter), s.locks.hasOwner(getOwnerID(next.Lock))
+		holder, isHolding := s.locks.findConflict(next.Waiter, session), s.locks.hasOwner(getOwnerID(next.Lock))
 		// A holder does not queue behind waiters, which may be waiting for it.
 		isBlocked := holder != nil || (!isHolding && s.isBehindWaiter(next))
 		switch request := next.request; {

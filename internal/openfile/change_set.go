@@ -31,6 +31,7 @@ type changeSet struct {
 	// guards are the locks that the writers held as they wrote.
 	guards           []*heldLock
 	mainThreadWrites []mainThreadWrite
+	retention        lockRetention
 
 	written rangeSet
 	// writtenBytes counts a byte as often as it was written.
@@ -288,6 +289,7 @@ func (f *File) addChangeSet(ctx context.Context, handle *Handle) (*changeSet, er
 
 func (f *File) removeChangeSet(removed *changeSet) {
 	f.changeSets = deleteValue(f.changeSets, removed)
+	removed.retention.end()
 	if removed.editor != nil {
 		removed.editor.Close()
 	}

@@ -12,7 +12,7 @@ import (
 // A lock ends, or becomes shared, only after the writes that it has guarded are saved. The next holder would otherwise read
 // what they replace. Those are the holder's appends and its writes to the locked file. Its other writes all count if it has
 // one thread or is exiting. Otherwise another task may be halfway through an unrelated file, and only those of a
-// main thread that ends the lock itself count: it belongs to no pool. journal/bugs/unlock-by-threads-saves-no-other-file.md has the attempts at more.
+// main thread that ends the lock itself count: it belongs to no pool. For the rest the lock is retained (retention.go).
 
 // recordGuardedWriteLocked notes that writer is about to change f while it is subject to the lock. The end of a lock
 // publishes no writes of its holders' children, and a shared lock guards only its own file.
@@ -76,6 +76,7 @@ func (t *Table) saveGuardedFiles(ctx context.Context, held *heldLock, released b
 	releaserID := held.releaserID
 	t.mu.Unlock()
 	selection := t.selectGuardedWrites(held, holderIDs, releaserID, t.System.HasOneThread)
+	defer t.retainLock(held, released, files, holderIDs)
 	return visitGuardedFiles(files, func(f *File) error {
 		t.mu.Lock()
 		isWrittenLater := slices.Contains(held.writtenSinceClose, f)
@@ -101,11 +102,15 @@ type mainThreadWrite struct {
 	threadID uint32
 }
 
-func (t *Table) selectGuardedWrites(held *heldLock, processIDs []uint32, releaserID uint32, isSequential func(processID uint32) bool) (selection guardedWrites) {
+// isDatabaseLock reports that held is SQLite's. Its locks guard only its journal, which saveSQLiteCommit publishes.
+func (t *Table) isDatabaseLock(held *heldLock) bool {
 	t.mu.Lock()
-	isDatabase := len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
-	t.mu.Unlock()
-	if isDatabase { // Its locks guard only its journal, which saveSQLiteCommit publishes.
+	defer t.mu.Unlock()
+	return len(held.locked) > 0 && held.locked[0].start >= sqlitePendingByte
+}
+
+func (t *Table) selectGuardedWrites(held *heldLock, processIDs []uint32, releaserID uint32, isSequential func(processID uint32) bool) (selection guardedWrites) {
+	if t.isDatabaseLock(held) {
 		return selection
 	}
 	for _, processID := range processIDs {
@@ -196,6 +201,7 @@ func (h *Handle) finishGuardedWrites(ctx context.Context, caller Caller, held *h
 	if !t.System.WasKilled(caller.ThreadID) {
 		processIDs := []uint32{caller.ProcessID}
 		selection := t.selectGuardedWrites(held, processIDs, caller.ThreadID, func(uint32) bool { return t.System.HasOneThread(caller.ThreadID) })
+		defer t.retainLock(held, byteRange{0, endOfFile}, files, processIDs)
 		return visitGuardedFiles(files, func(f *File) error { return f.saveWritesUnderLock(ctx, held, processIDs, selection) })
 	}
 	files = deleteValue(files, h.file)

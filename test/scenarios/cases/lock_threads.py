@@ -1,5 +1,6 @@
 """Unlocks by processes with several threads, and second opens under a lock."""
 import subprocess
+import time
 
 from harness import expect, expect_equal, read_file, save_file
 
@@ -218,6 +219,41 @@ def test_unlock_saves_the_write_of_a_worker(cluster):
 
 def control_sync_saves_the_write_of_a_worker(cluster):
     check_write_of_a_worker(cluster, "os.fsync(descriptor)")
+
+
+RETENTION_SECONDS = 2
+
+
+def check_close_after_the_unlock(cluster, function, unlock_code):
+    """The next holder may read the old value only if the close has come later than the manual allows."""
+    save_file(cluster.a / "counter", "0")
+    process, successor = cluster.start_process(cluster.a / "counter"), cluster.start_process(cluster.b / "counter")
+    process.require(f"{START_POOL}; {LOCK.format(function)}; output = pool.submit(open, path, 'wb', 0).result(); pool.submit(output.write, b'1').result()")
+    start_time = time.monotonic()
+    process.require(f"{unlock_code}; threading.Timer(0.5, output.close).start()")
+    successor.require(LOCK.format(function))
+    elapsed_seconds, content = time.monotonic() - start_time, read_file(cluster.b / "counter")
+    expect(content == "1" or elapsed_seconds >= RETENTION_SECONDS, f"the next holder read {content!r} after {elapsed_seconds:.2f} s")
+
+
+def test_next_holder_reads_a_workers_file_that_is_closed_after_the_unlock(cluster):
+    check_close_after_the_unlock(cluster, "flock", "fcntl.flock(lock, fcntl.LOCK_UN)")
+
+
+def test_next_holder_reads_a_workers_file_that_is_closed_after_the_flock_file(cluster):
+    check_close_after_the_unlock(cluster, "flock", "os.close(lock)")
+
+
+def test_next_holder_reads_a_workers_file_that_is_closed_after_the_lockf_file(cluster):
+    check_close_after_the_unlock(cluster, "lockf", "os.close(lock)")
+
+
+def test_next_holder_gets_the_lock_and_no_unfinished_file_of_a_worker(cluster):
+    save_file(cluster.a / "scene", "old scene")
+    process = cluster.start_process(cluster.a / "scene")
+    process.require(f"{START_POOL}; {LOCK.format('flock')}; output = open(path, 'wb', 0); pool.submit(output.write, b'new').result()")
+    process.require("fcntl.flock(lock, fcntl.LOCK_UN)")
+    expect_equal(cluster.run_script("flock $B/scene.lock cat $B/scene").stdout, "old scene")
 
 
 def test_unlock_publishes_no_file_of_another_goroutine_on_its_thread(cluster):
