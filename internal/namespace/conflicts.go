@@ -62,8 +62,10 @@ type ConflictDraft struct {
 	// Root has no content, and Size is that of the unsaved file.
 	Root *version.Root
 	Size int64
-	// SourceIdentities are the files whose purge drops the conflict.
+	// SourceIdentities are the files whose purge drops the conflict. The first is its own file, or zero.
 	SourceIdentities []id.Identity
+	// IsSelfContained states that the content takes no block from a version of that file.
+	IsSelfContained bool
 	// OpenIndex, if not zero, is a commit index from when the file was opened at its path. A later purge of that path drops
 	// the conflict of a new file, which the ring may never have had.
 	OpenIndex id.CommitIndex
@@ -114,7 +116,7 @@ func (n *Namespace) CommitConflictWithoutContent(ctx context.Context, draft Conf
 	root := *draft.Root
 	root.Xattrs = append(slices.Clone(root.Xattrs), version.Xattr{Name: sizeXattr, Value: strconv.AppendInt(nil, draft.Size, 10)})
 	slices.SortFunc(root.Xattrs, func(first, second version.Xattr) int { return cmp.Compare(first.Name, second.Name) })
-	draft.Root = &root
+	draft.Root, draft.IsSelfContained = &root, true
 	_, err := n.commitConflictRoot(ctx, draft, func(change *tree.Change) { change.GetUpload().UseReserve() }, getConflictKeyPrefix(root.UID))
 	return err
 }
@@ -172,13 +174,16 @@ func (n *Namespace) commitConflictRoot(
 	if err != nil {
 		return id.Version{}, err
 	}
-	err = n.updateUnlessPurged(ctx, draft, func(change *tree.Change) (err error) {
+	err = n.updateUnlessPurged(ctx, draft, func(change *tree.Change, successor id.Identity) (err error) {
 		prepare(change)
 		kept, err = n.Tree.Versions.PutRoot(ctx, change.GetUpload(), draft.Root)
 		for _, prefix := range keyPrefixes {
 			change.Transaction.RecordWrites = append(change.Transaction.RecordWrites, pointer.RecordWrite{
 				Key: prefix + kept.String(), ExpectedRevision: pointer.AnyRevision, TimeToLive: retention, PinnedVersions: []id.Version{kept},
 			})
+		}
+		if !successor.IsZero() {
+			change.Transaction.RecordWrites = append(change.Transaction.RecordWrites, NewConflictSuccessorWrite(kept, successor, retention))
 		}
 		return err
 	})

@@ -404,13 +404,14 @@ func (f *File) removeAppends(length int) {
 func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) error {
 	pending := f.appends
 	f.showAppendsInEditor(ctx)
+	written := rangeSet{{max(f.editor.Size()-int64(len(pending.data)), 0), f.editor.Size()}}
 	f.removeAppends(len(pending.data))
 	f.updateView(tree.Node{}, true)
 	if !slices.ContainsFunc(pending.handles, func(handle *Handle) bool { return !handle.isDiscardingWrites() }) {
 		return nil
 	}
 	cause = classifyFailure(cause)
-	unsaved := unsavedContent{handle: pending.handles[0], author: pending.author, editor: f.editor, winner: winner, reason: getReason(cause)}
+	unsaved := unsavedContent{handle: pending.handles[0], author: pending.author, editor: f.editor, written: written, winner: winner, reason: getReason(cause)}
 	cause = f.keepContent(ctx, unsaved, cause)
 	for _, handle := range pending.handles {
 		handle.failure = cause

@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,6 +27,7 @@ type unsavedContent struct {
 	handle      *Handle
 	author      author
 	editor      *version.FileEditor // nil for a new file without writes
+	written     rangeSet            // of editor
 	sourceIndex id.CommitIndex
 	reason      namespace.ConflictReason
 	winner      tree.Node
@@ -84,7 +86,7 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 	changes.failWALConnections()
 	cause = f.keepContent(ctx, unsavedContent{
 		handle: changes.handle, author: changes.author, editor: cmp.Or(changes.editor, f.editor), reason: reason, winner: winner,
-		sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities,
+		written: changes.written, sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities,
 	}, cause)
 	for _, handle := range f.getHandles() {
 		if handle.changes == changes || (changes.hasMappedWrites && !changes.isAbandoned && handle.isReadWrite() && handle.failure == nil) {
@@ -101,7 +103,7 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 	unsaved.handle.isFailureUnlisted = false
 	t.Logger.Warn("a file was not saved", "path", path, "uid", unsaved.author.credentials.UID, "reason", unsaved.reason, "error", cause)
 	request := namespace.SaveRequest{Replaces: f.getNode(), Path: path, SourceIdentities: unsaved.sourceIdentities}
-	conflict := &unlistedConflict{sourceIndex: unsaved.sourceIndex}
+	conflict := &unlistedConflict{sourceIndex: unsaved.sourceIndex, written: unsaved.written}
 	if conflict.draft = t.Namespace.DraftConflict(unsaved.author.credentials, request, unsaved.reason, unsaved.winner); source != nil {
 		conflict.draft.Size = source.Size()
 	}
@@ -119,6 +121,12 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 		defer cancel()
 		if content, err := source.Flush(flushContext); err == nil {
 			conflict.content, conflict.upload = content, f.upload
+		} else if errors.Is(err, version.ErrLost) && errors.Is(t.Namespace.CheckUnpurged(flushContext, conflict.draft), namespace.ErrBasePurged) {
+			copyContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), namespace.DefaultTimeout)
+			defer cancel()
+			if kept, err := t.commitWrittenBytes(copyContext, conflict, source); err == nil {
+				return namespace.DescribeKeptContent(cause, kept, nil)
+			}
 		}
 	}
 	isOutage := unsaved.reason == namespace.ConflictFailed && isTransient(cause)

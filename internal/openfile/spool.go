@@ -153,6 +153,7 @@ func (t *Table) removePurgedSpoolFiles(ctx context.Context) error {
 		if readErr != nil {
 			continue // It has been listed meanwhile, or is still being written.
 		}
+		conflict.draft.IsSelfContained = true
 		if checkErr := t.Namespace.CheckUnpurged(ctx, conflict.draft); errors.Is(checkErr, namespace.ErrPurged) {
 			err = errors.Join(err, os.RemoveAll(conflict.file.path))
 		} else if checkErr != nil {

@@ -37,6 +37,7 @@ type unlistedConflict struct {
 	file  spoolFile
 
 	content     version.Content
+	written     rangeSet // of content
 	upload      *sharedUpload
 	sourceIndex id.CommitIndex
 	queueTime   time.Time
@@ -149,7 +150,7 @@ func (t *Table) listQueuedConflict(conflict *unlistedConflict) error {
 	if err := t.tree.Ring.CheckMajority(ctx); err != nil {
 		return err
 	}
-	if err := t.Namespace.CheckUnpurged(ctx, conflict.draft); err != nil {
+	if err := t.Namespace.CheckUnpurged(ctx, conflict.draft); err != nil && !errors.Is(err, namespace.ErrBasePurged) {
 		return err
 	}
 	retention, err := t.Namespace.GetRetention(ctx)
@@ -161,7 +162,7 @@ func (t *Table) listQueuedConflict(conflict *unlistedConflict) error {
 		attempt.upload = nil
 	}
 	if conflict.file.contentOffset > 0 {
-		attempt.upload, attempt.sourceIndex = &sharedUpload{Upload: t.tree.NewUpload()}, 0
+		attempt.upload, attempt.sourceIndex, attempt.draft.IsSelfContained = &sharedUpload{Upload: t.tree.NewUpload()}, 0, true
 		defer attempt.upload.Close()
 		if attempt.content, err = t.uploadSpoolFile(ctx, conflict.file, attempt.upload); isTransient(err) {
 			return err
@@ -186,11 +187,39 @@ func (t *Table) uploadSpoolFile(ctx context.Context, file spoolFile, upload *sha
 func (t *Table) listConflict(ctx context.Context, conflict *unlistedConflict) (id.Version, error) {
 	if conflict.upload != nil {
 		kept, err := t.Namespace.CommitConflict(ctx, conflict.draft, conflict.content, conflict.upload, conflict.sourceIndex)
+		if errors.Is(err, namespace.ErrBasePurged) && len(conflict.written) > 0 {
+			source := t.tree.Versions.NewFileEditor(conflict.content, conflict.upload)
+			defer source.Close()
+			kept, err = t.commitWrittenBytes(ctx, conflict, source)
+		}
 		if err == nil || isTransient(err) || errors.Is(err, namespace.ErrPurged) {
 			return kept, err
 		}
 	}
 	return id.Version{}, t.Namespace.CommitConflictWithoutContent(ctx, conflict.draft)
+}
+
+// commitWrittenBytes lists conflict after namespace.ErrBasePurged, with holes for the bytes that source has from its base.
+func (t *Table) commitWrittenBytes(ctx context.Context, conflict *unlistedConflict, source *version.FileEditor) (kept id.Version, err error) {
+	upload, draft := t.tree.NewUpload(), conflict.draft
+	defer upload.Close()
+	target := t.tree.Versions.NewFileEditor(version.Content{}, upload)
+	defer target.Close()
+	err = target.Truncate(ctx, draft.Size)
+	for index := 0; err == nil && index < len(conflict.written); index++ {
+		err = source.CopyWrittenRange(ctx, target, conflict.written[index].start, conflict.written[index].end)
+	}
+	if errors.Is(err, version.ErrLost) { // A copy from the file itself has no bytes of its own.
+		return kept, namespace.ErrBasePurged
+	} else if err != nil {
+		return kept, err
+	}
+	content, err := target.Flush(ctx)
+	if err != nil {
+		return kept, err
+	}
+	draft.IsSelfContained = true
+	return t.Namespace.CommitConflict(ctx, draft, content, upload, 0)
 }
 
 // removeConflict frees a conflict that is listed, or whose listing has failed for good with listErr.

@@ -32,7 +32,7 @@ func (b *planner) addConflicts(ctx context.Context) error {
 		return err
 	}
 	locator := conflictLocator{planner: b, lastPaths: map[id.Identity]string{}}
-	if locator.recordedSuccessors, err = b.readSuccessors(listContext); err != nil {
+	if locator.recordedSuccessors, err = b.Namespace.ReadConflictSuccessors(listContext); err != nil {
 		return err
 	}
 	var tombstones []pointer.Tombstone
@@ -122,7 +122,8 @@ func (l conflictLocator) judgeFiles(ctx context.Context, conflict namespace.Stor
 			return false, false, err
 		}
 		if slices.ContainsFunc(pointers, func(retained pointer.Pointer) bool { return !retained.Version.IsZero() }) {
-			if slices.ContainsFunc(files, func(other id.Identity) bool { return l.isCovered[other] }) {
+			isRecordedInside := file == l.recordedSuccessors[conflict.Version.String()] && l.targets.covers(conflict.Path)
+			if isRecordedInside || slices.ContainsFunc(files, func(other id.Identity) bool { return l.isCovered[other] }) {
 				l.keepForSuccessor(conflict, file)
 			}
 			return false, true, nil

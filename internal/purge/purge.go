@@ -311,6 +311,11 @@ func (p *Purger) commitTombstones(ctx context.Context, hold *retention.Hold, req
 			return err
 		}
 	}
+	for successors := range slices.Chunk(found.subtree.listFileSuccessors(), 16*entriesPerChunk) {
+		if _, err := hold.Renew(ctx, namespace.NewFileSuccessorWrite(successors)); err != nil {
+			return err
+		}
+	}
 	if err := p.writeTombstones(ctx, hold, found, writes...); err != nil {
 		return err
 	}

@@ -58,6 +58,8 @@ type subtree struct {
 	names []*insideName
 	// fileNamesByPath has the names of files in the order of their first index. It is built on demand.
 	fileNamesByPath map[string][]*insideName
+	// keptHolders is the result of findKeptHolders, or nil before its first call.
+	keptHolders map[fileName]id.Identity
 }
 
 // addSubtree plans the purge of the directories that have had the path.

@@ -3,14 +3,10 @@ package purge
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -20,18 +16,7 @@ import (
 )
 
 // A save by rename gives a file a new identity. If that one moves out of a directory, the directory's purge covers the
-// earlier identities and keeps their conflicts. It also destroys the history that links them to their successor, so it
-// records the successor for later purges.
-
-const (
-	successorKeyPrefix     = "conflict-successor/"
-	successorFormatVersion = 1
-)
-
-type successorRecord struct {
-	FormatVersion int    `json:"format_version"`
-	Identity      []byte `json:"identity"`
-}
+// earlier identities and keeps their conflicts. This file finds such successors, and package namespace records them.
 
 // findKeptSuccessor returns the first kept file that has replaced file, through any number of saves by rename, or zero.
 // It starts at the names of file that are that of conflict, if it has had any.
@@ -41,7 +26,7 @@ func (s *subtree) findKeptSuccessor(file id.Identity, conflict namespace.StoredC
 		if s.targets.covers(conflict.Path) {
 			return id.Identity{}
 		}
-		return s.findKeptHolder(file, baseName)
+		return s.findKeptHolders()[fileName{file, baseName}]
 	}
 	pending := slices.DeleteFunc(slices.Clone(s.byIdentity[file].names), func(name *insideName) bool { return path.Base(name.path) != baseName })
 	if len(pending) == 0 {
@@ -52,24 +37,67 @@ func (s *subtree) findKeptSuccessor(file id.Identity, conflict namespace.StoredC
 		if isVisited[name] {
 			continue
 		}
-		if isVisited[name] = true; !s.isCovered[name.member.identity] {
-			if name.member.wasOutsideBefore(conflict.Index) { // It is another file, and no save of this one.
-				continue
-			}
+		if isVisited[name] = true; s.isSuccessor(name, conflict.Index) {
 			return name.member.identity
 		}
-		for _, later := range name.member.names {
-			if later.first > name.first {
-				pending = append(pending, later)
-			}
-		}
-		for _, heldPath := range []string{name.path, policy.GetOriginalName(name.path)} {
-			if next := s.findNextHolder(heldPath, name.first); next != nil {
-				pending = append(pending, next)
-			}
-		}
+		pending = append(pending, s.listNextNames(name)...)
 	}
 	return id.Identity{}
+}
+
+// isSuccessor reports whether the purge keeps the holder of name, and that can be a save of a file with a conflict at index.
+func (s *subtree) isSuccessor(name *insideName, index id.CommitIndex) bool {
+	return !s.isCovered[name.member.identity] && (!name.member.wasOutsideBefore(index) || name.hasPassedThrough())
+}
+
+// hasPassedThrough reports whether n was the only name of its holder at first, and that has had a path outside since, as
+// after a save through a temporary file in another directory.
+func (n *insideName) hasPassedThrough() bool {
+	position := slices.IndexFunc(n.member.revisions, func(known revision) bool { return known.Index <= n.first })
+	return position >= 0 && n.member.revisions[position].nameCount == 1 && n.member.outsideSince >= n.end
+}
+
+// listNextNames returns the later names of the holder of name, and those of the files that took its path. Each begins after name.
+func (s *subtree) listNextNames(name *insideName) (next []*insideName) {
+	for _, later := range name.member.names {
+		if later.first > name.first {
+			next = append(next, later)
+		}
+	}
+	for _, heldPath := range []string{name.path, policy.GetOriginalName(name.path)} {
+		if holder := s.findNextHolder(heldPath, name.first); holder != nil {
+			next = append(next, holder)
+		}
+	}
+	return next
+}
+
+// listFileSuccessors returns the result of findKeptSuccessor for a later conflict at each name of each covered file, unless
+// that is zero.
+func (s *subtree) listFileSuccessors() (listed []namespace.FileSuccessor) {
+	successors := map[*insideName]id.Identity{}
+	for _, name := range slices.SortedFunc(slices.Values(s.names), func(a, b *insideName) int { return cmp.Compare(b.first, a.first) }) {
+		file := name.member.identity
+		if name.member.isDirectory {
+			continue
+		} else if s.isSuccessor(name, s.getAllIndexes().end) {
+			successors[name] = file
+			continue
+		}
+		var successor id.Identity
+		for _, next := range s.listNextNames(name) {
+			successor = cmp.Or(successor, successors[next])
+		}
+		if successors[name] = successor; s.isCovered[file] && !successor.IsZero() {
+			listed = append(listed, namespace.NewFileSuccessor(file, path.Base(name.path), successor))
+		}
+	}
+	for name, holder := range s.findKeptHolders() {
+		if s.byIdentity[name.file] == nil {
+			listed = append(listed, namespace.NewFileSuccessor(name.file, name.name, holder))
+		}
+	}
+	return listed
 }
 
 // wasOutsideBefore reports whether m existed at index, and had its first name outside.
@@ -78,21 +106,38 @@ func (m *member) wasOutsideBefore(index id.CommitIndex) bool {
 	return first < index && !slices.ContainsFunc(m.names, func(name *insideName) bool { return name.first <= first })
 }
 
-// findKeptHolder is for the purge of a file, which may be a backup. It returns the first kept file that has taken name from
-// file in one of its directories, or zero.
-func (b *planner) findKeptHolder(file id.Identity, name string) id.Identity {
-	for _, directory := range b.lineages[file].directories {
-		hasHeld := false
-		for _, entry := range slices.Backward(b.lineages[directory].entries) {
-			if entry.Name != name || entry.Kind != version.KindFile {
-				continue
-			} else if hasHeld && !b.isCovered[entry.Identity] {
-				return entry.Identity
-			}
-			hasHeld = hasHeld || entry.Identity == file
+// fileName is the last component of a path that a file has had.
+type fileName struct {
+	file id.Identity
+	name string
+}
+
+// findKeptHolders is for the purge of a file, which may be a backup. It returns the first kept file that has taken each name
+// from a covered file in one of its directories.
+func (s *subtree) findKeptHolders() map[fileName]id.Identity {
+	if s.keptHolders != nil {
+		return s.keptHolders
+	}
+	s.keptHolders = map[fileName]id.Identity{}
+	directories := map[id.Identity]bool{}
+	for file := range s.targets.filePaths {
+		for _, directory := range s.lineages[file].directories {
+			directories[directory] = true
 		}
 	}
-	return id.Identity{}
+	for directory := range directories {
+		laterHolders := map[string]id.Identity{}
+		for _, entry := range s.lineages[directory].entries { // newest first
+			if entry.Kind != version.KindFile {
+				continue
+			} else if !s.isCovered[entry.Identity] {
+				laterHolders[entry.Name] = entry.Identity
+			} else if holder, isTaken := laterHolders[entry.Name]; isTaken {
+				s.keptHolders[fileName{entry.Identity, entry.Name}] = holder
+			}
+		}
+	}
+	return s.keptHolders
 }
 
 // findNextHolder returns the first name that a file received at heldPath after index, or nil.
@@ -113,20 +158,6 @@ func (s *subtree) findNextHolder(heldPath string, index id.CommitIndex) *insideN
 	return names[position]
 }
 
-// readSuccessors returns the recorded successors by the text of their conflict's version ID.
-func (p *Purger) readSuccessors(ctx context.Context) (map[string]id.Identity, error) {
-	records, err := p.tree.Ring.ListRecords(ctx, successorKeyPrefix, false)
-	successors := map[string]id.Identity{}
-	for _, record := range records {
-		var decoded successorRecord
-		if json.Unmarshal(record.Value, &decoded) != nil || decoded.FormatVersion != successorFormatVersion || len(decoded.Identity) != len(id.Identity{}) {
-			return nil, errkind.Unsupported.Errorf("record %q does not have format version %d", record.Key, successorFormatVersion)
-		}
-		successors[strings.TrimPrefix(record.Key, successorKeyPrefix)] = id.Identity(decoded.Identity)
-	}
-	return successors, err
-}
-
 // writeSuccessors records the successor of each conflict for as long as the conflict can last.
 func (p *Purger) writeSuccessors(ctx context.Context, hold *retention.Hold, successors map[id.Version]id.Identity) error {
 	for conflicts := range slices.Chunk(slices.Collect(maps.Keys(successors)), entriesPerChunk) {
@@ -136,14 +167,7 @@ func (p *Purger) writeSuccessors(ctx context.Context, hold *retention.Hold, succ
 		}
 		var writes []pointer.RecordWrite
 		for _, conflict := range conflicts {
-			successor := successors[conflict]
-			value, err := json.Marshal(successorRecord{successorFormatVersion, successor[:]})
-			if err != nil {
-				return fmt.Errorf("encode the successor of conflict %s: %w", conflict, err)
-			}
-			writes = append(writes, pointer.RecordWrite{
-				Key: successorKeyPrefix + conflict.String(), ExpectedRevision: pointer.AnyRevision, Value: value, TimeToLive: timeToLive,
-			})
+			writes = append(writes, namespace.NewConflictSuccessorWrite(conflict, successors[conflict], timeToLive))
 		}
 		if _, err := hold.Renew(ctx, writes...); err != nil {
 			return err

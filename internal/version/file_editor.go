@@ -3,6 +3,7 @@ package version
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -214,6 +215,45 @@ func (e *FileEditor) readSlices(ctx context.Context, offset int64, length int) (
 		}
 		return extents
 	}))
+}
+
+// CopyWrittenRange writes the bytes from offset up to end, all of which were written to e, at the same offset of target.
+// It fetches no block of the base of e, which may have been erased.
+func (e *FileEditor) CopyWrittenRange(ctx context.Context, target *FileEditor, offset, end int64) error {
+	for end = min(end, e.size); offset < end; {
+		var data []byte
+		err := e.runReadLocked(ctx, func() error {
+			blockSize, index := e.tree.getBlockSize(), offset>>e.tree.blockShift
+			from := offset & (blockSize - 1)
+			length := min(end-offset, blockSize-from)
+			change, isKnown := e.stored[index]
+			extents := change.listExtents()
+			if block := e.dirty[index]; block != nil {
+				var dirtyLength int64
+				for _, x := range block.extents {
+					dirtyLength += max(x.clip(from, from+length).length, 0)
+				}
+				extents, isKnown = overlayExtents(extents, block.extents), isKnown || dirtyLength == length
+			}
+			if isKnown {
+				var err error
+				data, err = e.store.joinExtents(ctx, appendRange(nil, extents, from, from+length))
+				return err
+			}
+			// A write that has reached the tree has replaced the nodes above its block.
+			parts, err := e.readSlices(ctx, offset, int(length))
+			data = slices.Concat(parts...)
+			return err
+		})
+		if err == nil {
+			err = target.WriteAt(ctx, data, offset)
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(len(data))
+	}
+	return nil
 }
 
 // Truncate sets the length of the file. New bytes are a hole.

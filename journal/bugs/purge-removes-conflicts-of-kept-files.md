@@ -15,6 +15,6 @@ A repeated purge then spares the conflict too, and the successor's own purge rem
 A save that failed after the purge had the same mistake: it was not listed if the file had been opened at a purged path. That rule now applies only to a new file.
 
 A second tester (a model) found that this fix missed the purge of a backup such as `f~`, and that it took an older file from outside for a successor, which left purged bytes in a conflict without a word.
-Both are fixed, the second [only for the purge of a directory](purge-keeps-the-conflict-of-a-renamed-file.md). The plan lists each conflict that it keeps for a successor. [One case is open](purge-drops-a-later-refusal-of-a-replaced-file.md).
+Both are fixed, the second [only for the purge of a directory](purge-keeps-the-conflict-of-a-renamed-file.md). The plan lists each conflict that it keeps for a successor. [A later refusal](purge-drops-a-later-refusal-of-a-replaced-file.md) follows the successor too.
 
 Cost: a ring read for each conflict, and a `conflict-successor/` record, which earlier releases ignore. An unrelated new file that reuses the name and moves out also keeps the conflict, until a purge of either path or its expiry.

@@ -13,7 +13,6 @@ var knownIssues = map[string]string{
 	"local_writers/unsaved_appends_do_not_survive_a_later_ftruncate":                            "truncations-of-several-local-writers-differ",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                           "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                           "killed-mapper-on-older-kernels",
-	"purges/purge_keeps_a_later_refusal_of_a_file_that_was_saved_by_rename_and_moved_out":       "purge-drops-a-later-refusal-of-a-replaced-file",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took":         "purge-keeps-the-conflict-of-a-renamed-file",
 	"purges/tree_removal_that_a_checkout_refuses_lists_no_conflict":                             "refused-tree-removal-lists-a-conflict",
 	"ring_recovery/peer_that_missed_a_restore_reads_no_old_version":                             "peer-misses-a-restored-ring",

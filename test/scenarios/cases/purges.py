@@ -195,6 +195,82 @@ def control_purge_keeps_a_later_refusal_of_a_file_that_was_saved_in_place_and_mo
     check_later_refusal_is_listed(cluster, "echo winner >junk/f")
 
 
+def close_after_purges(cluster, path, winning_script, *purged_paths):
+    editor = start_stale_editor(cluster, path, winning_script)
+    for purged_path in purged_paths:
+        require_purge(cluster, purged_path)
+    expect_equal(editor.call("os.close(descriptor)"), "ESTALE")
+    return read_conflicts(cluster)
+
+
+def test_later_refusal_survives_a_repeated_purge_and_goes_with_the_successor(cluster):
+    expect_equal(close_after_purges(cluster, "junk/f", "sed -i s/base/winner/ junk/f; mv junk/f shot", "/junk"), ["refused work"])
+    expect_equal(cluster.run_json("purge", "/junk", "--yes", "--accept-data-loss")["kept_conflict_paths"], ["/junk/f"])
+    expect_equal(read_conflicts(cluster), ["refused work"])
+    require_purge(cluster, "/shot/f")
+    expect_equal(read_conflicts(cluster), [])
+
+
+def test_purge_of_a_backup_keeps_a_later_refusal_of_its_file(cluster):
+    expect_equal(close_after_purges(cluster, "shot/f", "mv shot/f shot/f~; echo next >shot/f", "/shot/f~"), ["refused work"])
+
+
+def test_later_refusal_follows_the_successors_of_two_purges(cluster):
+    script = "sed -i s/base/winner/ junk/f; mv junk/f shot; mv shot/f shot/f~; echo next >shot/f"
+    expect_equal(close_after_purges(cluster, "junk/f", script, "/junk", "/shot/f~"), ["refused work"])
+
+
+def test_purge_of_the_successor_drops_a_later_refusal(cluster):
+    expect_equal(close_after_purges(cluster, "junk/f", "sed -i s/base/winner/ junk/f; mv junk/f shot", "/junk", "/shot/f"), [])
+
+
+def test_purge_drops_a_later_refusal_of_a_file_that_shared_only_a_temporary_name(cluster):
+    cluster.run_script("mkdir -m 777 shot junk; echo base >junk/new; mv junk/new junk/f")
+    editor = cluster.start_process(cluster.a / "junk/f")
+    editor.require("descriptor = os.open(path, os.O_RDWR); os.pwrite(descriptor, b'refused work', 0)")
+    cluster.run_script("cd $B/junk; echo unrelated >new; mv new ../shot")
+    require_purge(cluster, "/junk")
+    expect_equal((editor.call("os.close(descriptor)"), read_conflicts(cluster)), ("ESTALE", []))
+
+
+def test_purge_keeps_the_conflict_of_a_file_that_was_saved_from_another_directory_and_moved_out(cluster):
+    check_purge_keeps_conflict(cluster, "junk/f", "echo winner >shot/new; mv shot/new junk/f", "mv junk/f shot")
+
+
+def test_later_refusal_of_an_append_has_the_appended_bytes(cluster):
+    cluster.run_script("mkdir shot junk; echo base >junk/f")
+    appender = cluster.start_process(cluster.a / "junk/f")
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    cluster.run_script("cd $B; sed -i s/base/winner/ junk/f; mv junk/f shot")
+    require_purge(cluster, "/junk")
+    appender.require("os.write(descriptor, b'refused work')")
+    expect_equal((appender.call("os.close(descriptor)"), read_conflicts(cluster)), ("ESTALE", ["\0" * 5 + "refused work"]))
+
+
+def test_later_refusal_has_the_written_bytes_and_no_purged_block(cluster):
+    # The second save gives the large files patches, and so tree nodes outside their root blocks.
+    cluster.run_script("""mkdir shot junk; cd junk; echo 'title: PURGED plot' >small; seq -f 'PURGED %g' 600000 >patched
+        printf P | dd of=patched conv=notrunc; cp patched folded; printf P | dd of=folded conv=notrunc""")
+    writes = {"small": [(0, 1)], "patched": [(10, 4), (3 << 20, 300_000)], "folded": [(100, 6 << 20)]}
+    editors, sizes = {}, {}
+    for name, ranges in writes.items():
+        editors[name], sizes[name] = cluster.start_process(cluster.a / "junk" / name), os.path.getsize(cluster.a / "junk" / name)
+        editors[name].require(f"descriptor = os.open(path, os.O_RDWR); [os.pwrite(descriptor, b'w' * length, offset) for offset, length in {ranges}]")
+    cluster.run_script("cd $B/junk; for name in *; do echo winner >new; mv new $name; mv $name ../shot; done")
+    require_purge(cluster, "/junk")
+    for editor in editors.values():
+        expect(editor.call("os.close(descriptor)") in ("ESTALE", "EIO"), "the save of a purged file has succeeded")
+    require_purge(cluster, "/junk")
+    version_ids = {conflict["path"]: conflict["version_id"] for conflict in cluster.run_json("conflicts")}
+    for name, ranges in writes.items():
+        expected = bytearray(sizes[name])
+        for offset, length in ranges:
+            expected[offset:offset + length] = b"w" * length
+        actual = cluster.run_command("get", "--version", version_ids["/junk/" + name]).stdout
+        expect(actual == expected.decode(), f"the conflict of {name} has {actual.count('w')} written bytes of {len(actual)}")
+    expect_equal(cluster.run_command("fsck").returncode, 0)
+
+
 # The purge of a backup only.
 
 def check_purge_of_backup_keeps_conflict(cluster, backup_script):
