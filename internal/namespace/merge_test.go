@@ -86,3 +86,41 @@ func TestMergeKeepsConcurrentlySetTimes(t *testing.T) {
 		})
 	}
 }
+
+func TestConcurrentAttributesMergeUnlessBothSetThem(t *testing.T) {
+	setXattr := func(root *version.Root, value int64) {
+		root.Xattrs = []version.Xattr{{Name: "user.state", Value: []byte{byte(value)}}}
+	}
+	setAccessTime := func(root *version.Root, value int64) { root.AccessTime = time.Unix(value, 0) }
+	for _, setAttribute := range []func(*version.Root, int64){setXattr, setAccessTime} {
+		for _, isSetByBoth := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				namespaces, buildCount := namespacetest.Start(t, namespacetest.Options{PeerCount: 4}).Namespaces, 0
+				change, _, err := namespaces[0].Tree.Update(t.Context(), func(change *tree.Change) (err error) {
+					change.AllowMerges()
+					if root := change.Modify(draftDirectory(t, change, "shot")); isSetByBoth {
+						setAttribute(root, 2)
+					}
+					if buildCount++; buildCount == 1 {
+						_, _, err = namespaces[1].Tree.Update(t.Context(), func(concurrent *tree.Change) error {
+							setAttribute(concurrent.Modify(draftDirectory(t, concurrent, "other")), 1)
+							return nil
+						})
+					}
+					return err
+				})
+				require.NoError(t, err)
+
+				// The second build and the second value both exist only if the change sets the attribute itself.
+				expectedCount := map[bool]int{false: 1, true: 2}[isSetByBoth]
+				require.Equal(t, expectedCount, buildCount)
+				merged := change.GetResult(id.RootIdentity).Root
+				expected := *merged
+				setAttribute(&expected, int64(expectedCount))
+				require.Equal(t, expected.Xattrs, merged.Xattrs)
+				require.WithinDuration(t, expected.AccessTime, merged.AccessTime, 0)
+				require.EqualValues(t, 2, merged.Content.Size)
+			})
+		}
+	}
+}

@@ -14,8 +14,9 @@ type entryKey struct {
 	name      string
 }
 
-// AllowMerges lets the commit absorb concurrent changes to other names of its directories, by rewriting only those
-// directories. A large change that was built again after each conflict would never commit in a busy directory.
+// AllowMerges lets the commit absorb concurrent changes to other names of its directories, and to their times and extended
+// attributes, by rewriting only those directories. A large change that was built again after each conflict would never
+// commit in a busy directory.
 //
 // It must be called before the first lookup. The change may then depend on a directory that it does not delete only
 // through its permissions and the names that it looks up, must look up every name that it sets, and must add no swaps
@@ -47,7 +48,7 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 		return false
 	}
 	current.Root, err = tree.Versions.LoadRoot(ctx, current.Pointer.Version)
-	if err != nil || !current.Root.HasSameAttributes(base.Root) || !current.Root.AccessTime.Equal(base.Root.AccessTime) ||
+	if err != nil || current.Root.UID != base.Root.UID || current.Root.GID != base.Root.GID || current.Root.Mode != base.Root.Mode ||
 		!current.Root.Delegation.Equal(base.Root.Delegation) {
 		return false
 	}
@@ -65,6 +66,12 @@ func (c *Change) mergeDirectory(ctx context.Context, current Node) bool {
 		return true
 	}
 	root, newer := drafted.root, current.Root
+	if !newer.HasSameAttributes(base.Root) || !newer.AccessTime.Equal(base.Root.AccessTime) {
+		if !root.HasSameAttributes(base.Root) || !root.AccessTime.Equal(base.Root.AccessTime) {
+			return false
+		}
+		root.Xattrs, root.AccessTime = newer.Xattrs, newer.AccessTime
+	}
 	root.Sequence, root.Parent, root.ParentDirectory = newer.Sequence+1, current.Pointer.Version, newer.ParentDirectory
 	root.Content, root.ContentSequence = newer.Content, newer.ContentSequence
 	root.LinkCount += newer.LinkCount - base.Root.LinkCount

@@ -1,14 +1,16 @@
-# A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's attributes
+# A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner
 
 - **Status:** open
 - **Rank:** 3
 - **Found by:** a developer (a model), while fixing [a related bug](slow-writer-starves.md)
 - **Test:** `TestWriterWithAttemptsOfSixSecondsCommitsBesideFastOnes` in internal/ring
 
-On a machine with five to nine runnable threads for each core, a publish of 89,000 files took 14 s alone, and 25 s beside a program that created 20 files a second in its directory, whose changes it merges.
-Beside one that set an extended attribute of that directory five times a second, it exited with code 6 at its timeout. A publish stays all or nothing, and can be repeated.
+On a machine with two runnable threads for each core, a publish of 89,000 files took 5 to 7 s alone. Beside a program that gave its directory another mode five times a second, it exited with code 6 at its timeout.
+A publish stays all or nothing, and can be repeated.
 
-A conflict that cannot be merged repeats the whole attempt. The leader reserves the directory only for the fourth attempt, and for at most 5 s.
+Other names, [times and extended attributes](publish-starves-beside-touch.md) are merged. The mode and owner decide what the publish may do, so their change repeats the whole attempt. The leader reserves
+the directory only for the fourth attempt, and for at most 5 s.
 
-Longer or renewed reservations were considered, and not built. A transaction that waits for one also holds up the others of its batch, and behind them its peer's renewal of its locks, which expire after 20 s. Renewals would
-first have to bypass that queue, as a starving change does. Other saves of that peer would still wait for the whole attempt.
+**Dropped attempt.** A slow change got its reservation for the third attempt and for up to 25 s, and lock renewals bypassed the commit queue. That publish then committed in 20 s, while the other program waited 6.2 s, a whole attempt.
+It was not kept, because it harms bystanders more than the bug does. A publisher that dies would block its directory for up to 25 s, and the unrelated saves in the same batches with it. Peers of earlier releases
+renew their locks behind those batches, and would lose them after 20 s. Attempts of over 10 s would still miss the default timeout.
