@@ -93,6 +93,9 @@ func (r *request) getCurrentFileState(input *fuse.GetAttrIn) (openfile.State, er
 		}
 		return file.Advance(r, current)
 	}
+	if _, isOwn := r.fs.sizeRefreshers.Load(r.caller.Pid); isOwn {
+		return state, nil // It is no sign of a follower.
+	}
 	hasHandle := input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	if !hasHandle && state.HasProvisionalTimes {
 		file.RecordStat(r.getCaller().ProcessID)

@@ -55,6 +55,8 @@ type fileSystem struct {
 
 	// movers has the ID of each thread that is in lookUpMovedDirectory.
 	movers sync.Map
+	// sizeRefreshers has the ID of each thread that is in LowerSize.
+	sizeRefreshers sync.Map
 
 	watches         watchState
 	exitMonitorOnce sync.Once

@@ -3,10 +3,12 @@ package mount
 import (
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -43,6 +45,31 @@ func (w workstation) ResetPages(fileID uint64, size int64) {
 
 func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
 	w.fs.kernel.InodeNotifyStoreCache(fileID, offset, data)
+}
+
+// LowerSize stats the process's descriptors until the kernel has kept an answer.
+func (w workstation) LowerSize(processID uint32, inodeNumber uint64) (isLowered bool) {
+	const maxAttemptCount = 100
+	w.fs.startExitMonitor()
+	w.fs.kernel.EnsureReader()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	threadID := uint32(unix.Gettid())
+	w.fs.sizeRefreshers.Store(threadID, nil)
+	defer w.fs.sizeRefreshers.Delete(threadID)
+	process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
+		if !descriptor.IsOnFileSystemOf(w.fs.Directory) {
+			return false
+		}
+		for range maxAttemptCount {
+			var err error
+			if isLowered, err = descriptor.RefreshSize(); isLowered || err != nil {
+				break
+			}
+		}
+		return !isLowered // A failure ends the search.
+	})
+	return isLowered
 }
 
 func (w workstation) CanMapDirectHandles() bool {

@@ -226,6 +226,8 @@ func (k *fakeKernel) HoldsDescriptor(processID uint32, inodeNumber uint64, match
 
 func (*fakeKernel) HasOneThread(uint32) bool { return true }
 
+func (*fakeKernel) LowerSize(uint32, uint64) bool { return true }
+
 func (*fakeKernel) MultiplexesThreads(uint32) bool { return false }
 
 func (*fakeKernel) ListChildren(uint32) []uint32 { return nil }

@@ -99,6 +99,8 @@ type openState struct {
 	// wasMapped reports that the kernel has written back a page of a mapping.
 	wasMapped    bool
 	mappedOrigin mappedWritesOrigin
+	// shrinkCount counts the moves to a shorter view, and confirmedShrinkCount those that the kernel's size is known to follow.
+	shrinkCount, confirmedShrinkCount uint64
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
 

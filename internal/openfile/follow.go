@@ -142,6 +142,9 @@ func (t *Table) isExtension(ctx context.Context, previous, next tree.Node) bool 
 func (f *File) announceMove(previous State) {
 	f.table.mu.Lock()
 	f.hasOutdatedSize = f.hasOutdatedSize || previous.Size != f.state.Size
+	if previous.Size > f.state.Size {
+		f.shrinkCount++
+	}
 	if !f.hasHandleLocked((*Handle).isReadable) {
 		f.cache = cacheOutdated
 	}

@@ -143,11 +143,14 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 // Finish moves the File to the current version. The lock counts as a read of that version.
 func (r *LockRequest) Finish(ctx context.Context) error {
 	f := r.handle.file
-	f.table.discardAbandonedWrites(ctx, f.GetIdentity())
+	f.table.discardAbandonedWrites(ctx, f.GetIdentity(), r.locker)
 	err := r.refresh(ctx)
-	if r.mustDropPages {
+	if err == nil && f.activeMoveCount.Load() > 0 { // Another lock has moved the File, and the kernel may not know yet.
+		err = f.replacePages(ctx, 0)
+	} else if r.mustDropPages {
 		f.table.Kernel.InvalidatePages(f.ID, 0)
 	}
+	f.lowerKernelSize(r.locker)
 	if err == nil && r.isFirst && r.lock.Start == sqlitePendingByte && !r.lock.ExcludesOtherCaches {
 		// The journal mode of the current version may differ.
 		if r.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx); r.lock.ExcludesOtherCaches {

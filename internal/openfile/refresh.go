@@ -126,6 +126,24 @@ func (f *File) replacePages(ctx context.Context, offset int64) error {
 	return err
 }
 
+// lowerKernelSize follows a lock. No notification lowers the kernel's size after a move to a shorter view, and each makes it
+// discard the attributes that it is fetching, so that SEEK_END would use the old size. The caller holds no mutex.
+func (f *File) lowerKernelSize(locker *process) {
+	t := f.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	opened, inodeNumber := f.openState, f.inodeNumber
+	if opened == nil || opened.confirmedShrinkCount == opened.shrinkCount {
+		return
+	}
+	shrinkCount := opened.shrinkCount
+	t.mu.Unlock()
+	isLowered := t.Kernel.LowerSize(locker.id, inodeNumber)
+	if t.mu.Lock(); isLowered {
+		opened.confirmedShrinkCount = max(opened.confirmedShrinkCount, shrinkCount)
+	}
+}
+
 // rebaseView makes the view current with every change set that can still be saved, and refuses the others. The caller
 // holds editMu.
 func (r *LockRequest) rebaseView(ctx context.Context, current tree.Node) error {

@@ -134,6 +134,17 @@ func (d Descriptor) IsOnFileSystemOf(path string) bool {
 		own.Dev_major == other.Dev_major && own.Dev_minor == other.Dev_minor
 }
 
+// RefreshSize fetches the attributes of the descriptor's file, and reports whether the size in the kernel is then at most
+// the fetched one.
+func (d Descriptor) RefreshSize() (isLowered bool, err error) {
+	var fetched, cached unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, d.path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &fetched); err != nil {
+		return false, err
+	}
+	err = unix.Statx(unix.AT_FDCWD, d.path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
+	return err == nil && cached.Size <= fetched.Size, err
+}
+
 // HoldsDescriptor reports whether the process provably has a matching descriptor for the file with inodeNumber. It can
 // block while the process closes its descriptors in execve.
 func HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Descriptor) bool) bool {

@@ -1,10 +1,11 @@
-"""Readers beside appends whose O_APPEND was set by fcntl, and the file size that the successor of a killed lock holder gets."""
+"""Readers beside appends whose O_APPEND was set by fcntl, and the file size that a lock holder gets."""
+import concurrent.futures
 import json
 import os
 import subprocess
 import sys
 
-from harness import expect, expect_equal, read_file, save_file
+from harness import Process, expect, expect_equal, read_file, save_file
 
 SET_APPEND = "descriptor = os.open(path, os.O_WRONLY | {}); fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)"
 
@@ -90,3 +91,16 @@ def test_successor_of_a_killed_extension_writes_at_the_saved_size(cluster):
 
 def control_successor_of_a_killed_overwrite_writes_at_the_saved_size(cluster):
     check_size_for_a_successor(cluster, "os.pwrite(descriptor, b'new', 0)")
+
+
+def test_simultaneous_shared_locks_give_the_size_of_a_shorter_version(cluster):
+    save_file(cluster.a / "data", "first")
+    readers = [cluster.start_process(cluster.a / "data") for _ in range(6)]
+    for reader in readers:
+        reader.require("descriptor = os.open(path, os.O_RDONLY); fcntl.flock(descriptor, fcntl.LOCK_SH); fcntl.flock(descriptor, fcntl.LOCK_UN)")
+    for index in range(150):
+        size = 10 if index % 2 else 300_000
+        (cluster.b / "data").write_bytes(b"x" * size)
+        code = f"fcntl.flock(descriptor, fcntl.LOCK_SH); size = os.lseek(descriptor, 0, os.SEEK_END); fcntl.flock(descriptor, fcntl.LOCK_UN); assert size == {size}, size"
+        with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
+            expect_equal(set(pool.map(Process.call, readers, [code] * len(readers))), {"ok"})
