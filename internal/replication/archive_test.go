@@ -244,3 +244,20 @@ func TestUnreachableBucketsAreRecreatedWhileTheirHoldersAreStillPublished(t *tes
 		require.Equal(t, 3*getStatus(t, c).BucketCount, membershipCount)
 	})
 }
+
+// TestReadAfterStartWaitsForTheFragments has every peer deny a block while the overlay still hides its fragments.
+func TestReadAfterStartWaitsForTheFragments(t *testing.T) {
+	runCluster(t, options{PeerCount: 4}, func(t *testing.T, c *cluster) {
+		reader, data := c.Peers[3], newRandomBlock(1000)
+		reader.Kill()
+		reader.Start()
+		hash := id.HashBlock(data)
+		time.AfterFunc(3*time.Second, func() { reader.Service.SetArchive(&fakeArchive{blocks: map[id.Hash][]byte{hash: data}}) })
+		requireReadable(t, reader, []id.Hash{hash})
+
+		reader.Kill()
+		reader.Start()
+		_, err := reader.Service.Get(t.Context(), id.HashBlock(newRandomBlock(1000)))
+		require.Equal(t, errkind.NotFound, errkind.Of(err))
+	})
+}

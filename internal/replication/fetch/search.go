@@ -23,8 +23,8 @@ const (
 	scanTimeout     = 10 * time.Second
 	fetchRetryDelay = 100 * time.Millisecond
 
-	// overlayMergeTime is the uptime before which an unproved absence ends no read. Peers that start together may form
-	// several overlays, which hide a block's fragments until they have merged.
+	// overlayMergeTime is the uptime before which a miss in the archive proves nothing. Peers that start together may form
+	// several overlays, which hide a block's fragments until they have merged, even after every peer has answered a search.
 	overlayMergeTime = 5 * time.Second
 )
 
@@ -77,8 +77,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		}
 		elapsed := c.Peers.GetUptime() - group.startTime
 		for _, f := range selectUnfinished(fetches) {
-			isStarting := c.Peers.GetUptime() < overlayMergeTime
-			if err := f.endRound(searches[f]); err != nil && (!isStarting || errkind.Of(err) == errkind.NotFound) {
+			if err := f.endRound(searches[f]); err != nil && group.hasAskedMergedArchive.Load() {
 				c.fetches.failFetch(f, err)
 			} else if f.isScan && elapsed >= scanTimeout {
 				c.failAtTimeout(f)

@@ -45,6 +45,8 @@ type fetchGroup struct {
 	reconstructEndTime time.Time
 	// isArchiveExhausted is set if the last reconstruction had every answer that it could get.
 	isArchiveExhausted atomic.Bool
+	// hasAskedMergedArchive is set if the last reconstruction began after overlayMergeTime.
+	hasAskedMergedArchive atomic.Bool
 	// hasSearchedCaches is set once the first search of searchPastSilentPeers and its requests have ended.
 	hasSearchedCaches atomic.Bool
 }
@@ -62,6 +64,7 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconstructionTimeout)
 	defer cancel()
+	isMerged := g.client.Peers.GetUptime() >= overlayMergeTime
 	blocks, tokens := g.client.Reconstruct(ctx, listHashes(fetches))
 	for index, data := range blocks {
 		if data != nil {
@@ -70,7 +73,8 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 		}
 	}
 	g.reconstructEndTime = time.Now()
-	g.isArchiveExhausted.Store(ctx.Err() == nil)
+	g.isArchiveExhausted.Store(isMerged && ctx.Err() == nil)
+	g.hasAskedMergedArchive.Store(isMerged)
 }
 
 // selectWithoutHolder returns those of fetches for which no holder that may have the block has answered within stallDelay.
