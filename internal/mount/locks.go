@@ -56,9 +56,14 @@ func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.St
 // SetLkw implements fuse.RawFileSystem. Any signal ends the wait, after which the kernel may restart the call.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	lock, status := fs.tryLock(interrupt, input)
-	if status != fuse.EAGAIN {
-		return status
+	for mustWait := status == fuse.EAGAIN; mustWait; {
+		status, mustWait = fs.waitForLock(interrupt, input, lock)
 	}
+	return status
+}
+
+// waitForLock sets mustRepeat if an outage has kept the request out of the queue, and has ended.
+func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, lock *openfile.LockRequest) (status fuse.Status, mustRepeat bool) {
 	waiting, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
@@ -70,15 +75,19 @@ func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.S
 	}()
 	fs.kernel.EnsureReader()
 	waitErr := lock.Wait(waiting)
-	return fs.serve(interrupt, &input.InHeader, "lock", func(r *request) error {
+	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) error {
 		switch {
 		case waitErr == nil:
 			return lock.Finish(r)
 		case waiting.Err() != nil && errkind.Of(waitErr) != errkind.LockLost:
 			return syscall.EINTR
 		}
-		return waitErr
+		r.outagePolicy = pointer.WaitInRecentOutage
+		err := fs.tree.WaitThroughOutage(r, waitErr)
+		mustRepeat = err == nil
+		return err
 	})
+	return status, mustRepeat
 }
 
 func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) (lock *openfile.LockRequest, status fuse.Status) {

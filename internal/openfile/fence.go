@@ -1,10 +1,13 @@
 package openfile
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
@@ -180,6 +183,19 @@ func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelo
 		session = lock.session
 	}
 	return session, nil
+}
+
+// preferLostLock returns refusal, unless that is errkind.Stale and a lock of p has expired. The next holder's save is then a
+// consequence, and reading the file again would not help.
+func (t *Table) preferLostLock(ctx context.Context, p *process, refusal error) error {
+	if errkind.Of(refusal) != errkind.Stale {
+		return refusal
+	}
+	session, err := t.findLockSession(p, nil)
+	if session != nil && session.RefreshCheck(ctx) == nil {
+		_, err = session.GetCheck()
+	}
+	return cmp.Or(err, refusal)
 }
 
 // getFencedCredentials returns the credentials for a change that caller makes now.

@@ -96,7 +96,7 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	} else if err := t.Namespace.Policy.CheckOpen(ctx, caller.Credentials, policy.Entry{Directory: name.Directory, Name: name.Name}, o.current); err != nil {
 		return nil, err
 	} else if err := o.checkBase(ctx, name); err != nil {
-		return nil, err
+		return nil, t.preferLostLock(ctx, o.opener, err)
 	}
 	if err = o.addHandle(ctx, name); errors.Is(err, errFileBusy) {
 		err = o.addHandleToBusyFile(ctx, caller, name)

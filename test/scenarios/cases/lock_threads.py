@@ -263,3 +263,14 @@ def test_unlock_publishes_no_file_of_another_goroutine_on_its_thread(cluster):
     process.require(f"{START_POOL}; import signal; signal.signal(signal.SIGURG, print); {LOCK.format('flock')}")
     process.require("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'new'); fcntl.flock(lock, fcntl.LOCK_UN)")
     expect_equal(read_file(cluster.b / "scene"), "old scene")
+
+
+def test_holder_of_an_expired_lock_gets_eio_after_the_next_holders_save(cluster):
+    save_file(cluster.a / "data", "base")
+    holder = cluster.start_process(cluster.a / "data")
+    holder.require(f"{LOCK.format('flock')}; open(path).read()")
+    with cluster.pause_nodes("peer1"):
+        cluster.start_process(cluster.b / "data").require(LOCK.format("flock"))
+        save_file(cluster.b / "data", "rival")
+    expect_equal([holder.call("os.open(path, os.O_WRONLY | os.O_TRUNC)"), holder.call("os.truncate(path, 1)")], ["EIO", "EIO"])
+    expect_equal(holder.call("os.close(lock); os.open(path, os.O_WRONLY | os.O_TRUNC)"), "ESTALE")

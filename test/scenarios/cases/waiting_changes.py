@@ -1,4 +1,5 @@
 """Changes that wait through an outage: repeated system calls, and the spool."""
+import json
 import signal
 import threading
 import time
@@ -150,3 +151,23 @@ def test_call_in_progress_gets_enotconn_when_its_peer_is_killed(cluster):
     time.sleep(2)
     cluster.signal_nodes(signal.SIGKILL, "peer1")
     expect_equal(get_result(), "ENOTCONN")
+
+
+def test_blocking_lock_waits_through_a_short_outage(cluster):
+    """The majority dies while waiters arrive, so that some have been refused but are not queued yet."""
+    holder, waiters = cluster.start_process(cluster.a / "lock"), cluster.start_process(cluster.b / "lock")
+    holder.require("[fcntl.flock(os.open(path + str(index), os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX) for index in range(100)]")
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    member_ids = [node["pid"] for node in nodes if not node["name"].startswith("peer")]
+    waiters.require(f"""
+import concurrent.futures, time
+descriptors, pool, waits = [os.open(path + str(index % 100), os.O_RDONLY) for index in range(200)], concurrent.futures.ThreadPoolExecutor(200), []
+for descriptor in descriptors:
+    waits.append(pool.submit(fcntl.flock, descriptor, fcntl.LOCK_SH))
+for member_id in {member_ids[:2]}:
+    os.kill(member_id, 9)
+""")
+    time.sleep(8)
+    cluster.manage("up")
+    holder.popen.kill()
+    expect_equal(waiters.call("[wait.result() for wait in waits]"), "ok")
