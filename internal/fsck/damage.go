@@ -85,8 +85,9 @@ func (c *check) reportDamagedVersions(ctx context.Context) error {
 		return nil
 	}
 	walker := retention.Walker{
-		Fetch:      c.fetchUnlessMissingRoot,
-		VisitRoots: c.reportDamagedRoots,
+		Fetch:       c.fetchUnlessMissingRoot,
+		FindDeleted: c.Blocks.FindDeniedByContinuousMember,
+		VisitRoots:  c.reportDamagedRoots,
 		HandleUnreadable: func(block retention.Block, cause error) error {
 			c.reportDamagedVersion(subject{version: block.Version}, cause)
 			return nil

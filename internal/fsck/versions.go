@@ -36,6 +36,7 @@ func compareIdentity(n node, identity id.Identity) int {
 func (c *check) checkVersions(ctx context.Context) error {
 	walker := retention.Walker{
 		Fetch:            c.Blocks.FetchUncached,
+		FindDeleted:      c.Blocks.FindDeniedByContinuousMember,
 		VisitRoots:       c.addCurrentNodes,
 		VisitBlocks:      c.checkCopyCounts,
 		HandleUnreadable: c.recordUnreadable,

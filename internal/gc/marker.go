@@ -43,6 +43,7 @@ func (c *Collector) markVersions(ctx context.Context, request *gcpb.MarkRequest,
 	var versionCount, ignoredBlockCount atomic.Int64
 	err := walk(&retention.Walker{
 		Fetch:       c.config.Blocks.FetchUncached,
+		FindDeleted: c.config.Blocks.FindDeniedByContinuousMember,
 		VisitBlocks: sender.addBlocks,
 		IsWatched:   sender.watched.contains,
 		VisitRoots: func(_ context.Context, roots []retention.Root) error {

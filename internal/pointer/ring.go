@@ -26,7 +26,10 @@ type Retained struct {
 	Versions []id.Version
 	// PinnedCount of Versions, the first ones, are the PinnedVersions of records. A member of an earlier release reports zero.
 	PinnedCount int
-	Next        []byte // the cursor of the next page; nil after the last one
+	// RestoredHistory has those of Versions that were replaced before the last restore of the ring, and are at no pinned index.
+	// The former ring may have expired and collected them after its backup. A member of an earlier release reports none.
+	RestoredHistory []id.Version
+	Next            []byte // the cursor of the next page; nil after the last one
 }
 
 // Ring is a peer's view of the consensus ring. It is safe for concurrent use.

@@ -113,6 +113,11 @@ func (s *Service) CheckPeersArePresent(ctx context.Context) error {
 	return s.fetcher.CheckPeersArePresent(ctx)
 }
 
+// FindDeniedByContinuousMember calls [fetch.Client.FindDeniedByContinuousMember].
+func (s *Service) FindDeniedByContinuousMember(ctx context.Context, hashes []id.Hash) []bool {
+	return s.fetcher.FindDeniedByContinuousMember(ctx, hashes)
+}
+
 // IsDeniedByContinuousMember calls [fetch.Client.IsDeniedByContinuousMember].
 func (s *Service) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) bool {
 	return s.fetcher.IsDeniedByContinuousMember(ctx, hash)

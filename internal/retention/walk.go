@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -48,19 +49,38 @@ type Walker struct {
 	IsWatched func(hash id.Hash) bool
 	// SkipsPinned makes WalkPartition omit the versions that only the PinnedVersions of records retain.
 	SkipsPinned bool
+	// FindDeleted, which may be nil, reports for each hash whether its block was deleted. WalkPartition omits the versions of
+	// pointer.Retained.RestoredHistory whose root block was.
+	FindDeleted func(ctx context.Context, hashes []id.Hash) []bool
 }
 
 // WalkPartition walks the versions that pointer.Ring.ScanRetained lists. Only a Hold makes that list complete.
 func (w *Walker) WalkPartition(ctx context.Context, ring pointer.Ring, index id.CommitIndex, partition, partitionCount int) error {
 	return w.walkPages(ctx, func(ctx context.Context, cursor []byte) (pointer.Retained, error) {
-		ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+		scanContext, cancel := context.WithTimeout(ctx, RequestTimeout)
 		defer cancel()
-		page, err := ring.ScanRetained(ctx, index, partition, partitionCount, cursor)
+		page, err := ring.ScanRetained(scanContext, index, partition, partitionCount, cursor)
 		if w.SkipsPinned {
 			page.Versions = page.Versions[page.PinnedCount:]
 		}
+		if err == nil && w.FindDeleted != nil && len(page.RestoredHistory) > 0 {
+			page.Versions = w.omitCollected(ctx, page)
+		}
 		return page, err
 	})
+}
+
+// omitCollected returns the versions of page without those that were collected between a backup and its restore.
+func (w *Walker) omitCollected(ctx context.Context, page pointer.Retained) []id.Version {
+	isCollected := map[id.Version]bool{}
+	for versions := range slices.Chunk(page.RestoredHistory, versionsPerChunk) {
+		findContext, cancel := context.WithTimeout(ctx, RequestTimeout)
+		for index, isDeleted := range w.FindDeleted(findContext, sliceutil.Map(versions, func(root id.Version) id.Hash { return id.Hash(root) })) {
+			isCollected[versions[index]] = isDeleted
+		}
+		cancel()
+	}
+	return sliceutil.Filter(page.Versions, func(root id.Version) bool { return !isCollected[root] })
 }
 
 // WalkVersions walks the given versions.

@@ -112,7 +112,7 @@ func (r *replica) listRecords(_ context.Context, query *ringpb.Query, answer *ri
 }
 
 func (r *replica) scanRetained(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) (err error) {
-	answer.Versions, answer.NextCursor, err = r.store.ScanRetained(query.Partition, query.PartitionCount, query.Cursor)
+	answer.Versions, answer.RestoredHistory, answer.NextCursor, err = r.store.ScanRetained(query.Partition, query.PartitionCount, query.Cursor)
 	if err == nil && len(query.Cursor) == 0 {
 		pinned := r.store.ListPinnedVersions(query.Partition, query.PartitionCount)
 		answer.Versions, answer.PinnedCount = append(pinned, answer.Versions...), uint32(len(pinned)/ringpb.VersionSize)

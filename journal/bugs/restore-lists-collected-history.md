@@ -1,14 +1,17 @@
-# After a ring restore, `fsck` and `purge` fail until the history that was collected since the backup has expired again
+# After a ring restore, `fsck` and `purge` failed until the history that was collected since the backup had expired again
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection`
+- **Test:** `TestScenarios/administration/fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection`, `TestRestoredHistoryOmitsPinnedAndLaterVersions` in internal/ring/state
 
-A collection ran between the backup and the restore, and deleted versions that had expired meanwhile. The restored ring retains them again, so `fsck` reports their blocks as missing, and `log` lists them.
-Collections delete nothing, because their mark is incomplete, and so a purge exits with code 6 before it has erased its bytes. Current files are intact.
+A collection ran between the backup and the restore, and deleted versions that had expired meanwhile. The restored ring retains them again, so `fsck` reported their blocks as missing.
+The mark was incomplete, and so a purge exited with code 6 before it had erased its bytes.
 
-That ends once the new ring has run as long as the old one did after the backup. A snapshot that was deleted and collected after the backup returns, and must be deleted again.
+The ring's scan now names the versions that were replaced before the restore and are at no pinned index. The mark and `fsck` pass over such a version if a continuous member of its bucket denies its root block, and the archive lacks that too.
+Current versions, snapshots and later history get no such exception.
 
-Advancing the history's horizon by the backup's age was considered, and rejected. The restore cannot tell how much of that age the old ring was running, so after a long outage, or with a clock that is ahead, it would
-destroy history that is intact. A fix needs the horizon of the last collection, which the peers would have to keep and report to the ring.
+Advancing the history's horizon was rejected. The backup's age would destroy intact history after a long outage, and the last collection's horizon would need a new format level.
+
+Cost: `log` lists the collected versions until they expire again, and they are unreadable. `fsck` cannot tell them from such a version whose root block is really lost, or only on absent substitutes; a purge then sweeps its other blocks.
+A snapshot that was deleted and collected after the backup returns, and must be deleted again. Until the ring runs this release, the walk is as strict as before.

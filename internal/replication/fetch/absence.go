@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 // Any peer may have stored a block as a substitute without the knowledge of its bucket's members. A block is therefore
@@ -74,11 +75,18 @@ func (s *search) checkAllAnswered() error {
 // IsDeniedByContinuousMember reports whether no holder has a block, and one of them has been a member without a gap. So
 // absent members do not hide the block; substitutes can, if they have left before any member got it.
 func (c *Client) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) bool {
-	f := newFetch(blockslice.NewWholeRequest(hash), true)
-	c.runFetches(ctx, []*fetch{f})
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return errors.Is(f.err, errkind.NotFound) && f.isDeniedByContinuousMember
+	return c.FindDeniedByContinuousMember(ctx, []id.Hash{hash})[0]
+}
+
+// FindDeniedByContinuousMember is IsDeniedByContinuousMember for each of hashes.
+func (c *Client) FindDeniedByContinuousMember(ctx context.Context, hashes []id.Hash) []bool {
+	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch { return newFetch(blockslice.NewWholeRequest(hash), true) })
+	c.runFetches(ctx, fetches)
+	return sliceutil.Map(fetches, func(f *fetch) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return errors.Is(f.err, errkind.NotFound) && f.isDeniedByContinuousMember
+	})
 }
 
 // CheckPeersArePresent fails unless every peer of the registry answers a search. The message of an errkind.Unavailable

@@ -160,7 +160,12 @@ func (c *Client) ScanRetained(ctx context.Context, index id.CommitIndex, partiti
 		return pointer.Retained{}, err
 	}
 	versions, err := ringpb.UnpackVersions(answer.Versions)
-	return pointer.Retained{Versions: versions, PinnedCount: min(int(answer.PinnedCount), len(versions)), Next: slices.Clone(answer.NextCursor)}, err
+	if err != nil {
+		return pointer.Retained{}, err
+	}
+	restoredHistory, err := ringpb.UnpackVersions(answer.RestoredHistory)
+	return pointer.Retained{Versions: versions, PinnedCount: min(int(answer.PinnedCount), len(versions)), RestoredHistory: restoredHistory,
+		Next: slices.Clone(answer.NextCursor)}, err
 }
 
 // ScanIdentities implements pointer.Ring.

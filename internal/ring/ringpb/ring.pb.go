@@ -1868,6 +1868,7 @@ type Answer struct {
 	HasUndecided     bool                   `protobuf:"varint,7,opt,name=has_undecided,json=hasUndecided,proto3" json:"has_undecided,omitempty"`                    // the member does not know whether some transactions are committed; index is then zero
 	UndecidedIndexes []uint32               `protobuf:"varint,8,rep,packed,name=undecided_indexes,json=undecidedIndexes,proto3" json:"undecided_indexes,omitempty"` // ascending; these pointers may be outdated
 	Identities       []byte                 `protobuf:"bytes,9,opt,name=identities,proto3" json:"identities,omitempty"`                                             // packed
+	RestoredHistory  []byte                 `protobuf:"bytes,13,opt,name=restored_history,json=restoredHistory,proto3" json:"restored_history,omitempty"`           // packed; see pointer.Retained
 	PinnedCount      uint32                 `protobuf:"varint,14,opt,name=pinned_count,json=pinnedCount,proto3" json:"pinned_count,omitempty"`                      // the first of versions, which records pin
 	Lease            *LeaseGrant            `protobuf:"bytes,15,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1963,6 +1964,13 @@ func (x *Answer) GetUndecidedIndexes() []uint32 {
 func (x *Answer) GetIdentities() []byte {
 	if x != nil {
 		return x.Identities
+	}
+	return nil
+}
+
+func (x *Answer) GetRestoredHistory() []byte {
+	if x != nil {
+		return x.RestoredHistory
 	}
 	return nil
 }
@@ -3167,7 +3175,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\x12!\n" +
 	"\fpinned_index\x18\x05 \x01(\x04R\vpinnedIndex\x12'\n" +
 	"\x0fpinned_versions\x18\x06 \x01(\fR\x0epinnedVersions\x12<\n" +
-	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\x97\x03\n" +
+	"\x1aexpiry_elapsed_nanoseconds\x18\a \x01(\x03R\x18expiryElapsedNanoseconds\"\xc2\x03\n" +
 	"\x06Answer\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -3180,7 +3188,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x11undecided_indexes\x18\b \x03(\rR\x10undecidedIndexes\x12\x1e\n" +
 	"\n" +
 	"identities\x18\t \x01(\fR\n" +
-	"identities\x12!\n" +
+	"identities\x12)\n" +
+	"\x10restored_history\x18\r \x01(\fR\x0frestoredHistory\x12!\n" +
 	"\fpinned_count\x18\x0e \x01(\rR\vpinnedCount\x12-\n" +
 	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +

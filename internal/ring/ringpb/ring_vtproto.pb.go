@@ -1694,6 +1694,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if len(m.RestoredHistory) > 0 {
+		i -= len(m.RestoredHistory)
+		copy(dAtA[i:], m.RestoredHistory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestoredHistory)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if len(m.Identities) > 0 {
 		i -= len(m.Identities)
 		copy(dAtA[i:], m.Identities)
@@ -3380,6 +3387,10 @@ func (m *Answer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.Identities)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RestoredHistory)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8469,6 +8480,40 @@ func (m *Answer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Identities = append(m.Identities[:0], dAtA[iNdEx:postIndex]...)
 			if m.Identities == nil {
 				m.Identities = []byte{}
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredHistory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredHistory = append(m.RestoredHistory[:0], dAtA[iNdEx:postIndex]...)
+			if m.RestoredHistory == nil {
+				m.RestoredHistory = []byte{}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -15506,6 +15551,37 @@ func (m *Answer) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Identities = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredHistory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredHistory = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {

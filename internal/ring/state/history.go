@@ -139,14 +139,18 @@ func formatTime(unixNano int64) string { return time.Unix(0, unixNano).UTC().For
 
 // ScanRetained returns one page of the versions in the retained history, in packed form. See
 // pointer.Ring.ScanRetained. A cursor is the key that the last row of the previous page has in the base.
-func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (versions, nextCursor []byte, err error) {
-	nextCursor, err = s.scanRetainedRows(partition, partitionCount, cursor, func(row historyRow) { versions = append(versions, row.Version[:]...) })
-	return versions, nextCursor, err
+func (s *Store) ScanRetained(partition, partitionCount uint32, cursor []byte) (versions, restoredHistory, nextCursor []byte, err error) {
+	nextCursor, err = s.scanRetainedRows(partition, partitionCount, cursor, func(row historyRow, isRestoredHistory bool) {
+		if versions = append(versions, row.Version[:]...); isRestoredHistory {
+			restoredHistory = append(restoredHistory, row.Version[:]...)
+		}
+	})
+	return versions, restoredHistory, nextCursor, err
 }
 
 // ScanIdentities is ScanRetained for the identities of the versions, in one partition.
 func (s *Store) ScanIdentities(cursor []byte) (identities, nextCursor []byte, err error) {
-	nextCursor, err = s.scanRetainedRows(0, 1, cursor, func(row historyRow) {
+	nextCursor, err = s.scanRetainedRows(0, 1, cursor, func(row historyRow, _ bool) {
 		if !bytes.HasSuffix(identities, row.identity[:]) {
 			identities = append(identities, row.identity[:]...)
 		}
@@ -154,7 +158,7 @@ func (s *Store) ScanIdentities(cursor []byte) (identities, nextCursor []byte, er
 	return identities, nextCursor, err
 }
 
-func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte, visit func(historyRow)) (nextCursor []byte, err error) {
+func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte, visit func(row historyRow, isRestoredHistory bool)) (nextCursor []byte, err error) {
 	if partition >= partitionCount {
 		return nil, errkind.Invalid.Errorf("partition %d is not below the partition count %d", partition, partitionCount)
 	}
@@ -168,13 +172,14 @@ func (s *Store) scanRetainedRows(partition, partitionCount uint32, cursor []byte
 	}
 	s.mutex.RLock()
 	stored, newestIndex := s.getStoredLocked(), id.CommitIndex(s.metadata.CommitIndex)
+	afterRestore := &ringpb.RetainedIndexes{Horizon: s.metadata.Membership.GetRestoredIndex(), Pinned: stored.Pinned}
 	s.mutex.RUnlock()
 	rowCount := 0
 	err = s.scanHistory(newestIndex, scanned, func(row historyRow, replacingIndex id.CommitIndex) bool {
 		isRepeated := row.getKey() == scanned.start
 		if !isRepeated && !row.Version.IsZero() && isVisible(stored, row.Index, replacingIndex) &&
 			(replacingIndex == notReplaced || !s.isPurged(row.identity)) {
-			visit(row)
+			visit(row, !isVisible(afterRestore, row.Index, replacingIndex))
 		}
 		if rowCount++; rowCount == scanPageRows {
 			nextCursor = baseGeneration.appendKey(nil, row.getKey())

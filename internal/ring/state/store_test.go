@@ -81,7 +81,7 @@ func (s *testStore) scanRetained() (versions []id.Version) {
 	for partition := range uint32(partitionCount) {
 		var cursor []byte
 		for isFirst := true; isFirst || cursor != nil; isFirst = false {
-			packed, nextCursor, err := s.ScanRetained(partition, partitionCount, cursor)
+			packed, _, nextCursor, err := s.ScanRetained(partition, partitionCount, cursor)
 			require.NoError(s.t, err)
 			page, _ := ringpb.UnpackVersions(packed)
 			versions, cursor = append(versions, page...), nextCursor
