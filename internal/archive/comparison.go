@@ -30,6 +30,7 @@ type comparison struct {
 	restorable []blockstore.Entry // those of them that have enough fragments
 
 	hasFailure   bool // a holder that the last census found did not answer, or its set changed meanwhile
+	hasConflict  bool // a set changed between the survey and the sending, so its holder refused the fragments
 	isUnknown    bool // the failure left the difference unknown
 	isIncomplete bool // the next round has more to do
 }
@@ -60,6 +61,11 @@ func (c *comparison) hasUnsentNewBlock() bool {
 	return c.isUnknown || slices.ContainsFunc(c.work, func(work *blockWork) bool {
 		return work.sendMask != 0 && work.isNew && bits.OnesCount64(work.sendMask) > bits.OnesCount64(c.answeredMask)/2
 	})
+}
+
+// hasRefusedNewBlock reports whether a conflict may have left a block unarchived.
+func (c *comparison) hasRefusedNewBlock(code fragment.Code) bool {
+	return c.hasConflict && slices.ContainsFunc(c.work, func(work *blockWork) bool { return work.sendMask != 0 && c.isUnarchived(work.lackingMask, code) })
 }
 
 // listing is the content that the sets with one digest share.

@@ -116,6 +116,7 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 			if digests := responses[holder].Digests; position >= len(digests) || digests[position] != d.digest {
 				compared := d.work[0].bucket
 				compared.slots[d.set.Index], compared.hasFailure = nil, true
+				compared.hasConflict = compared.hasConflict || position < len(digests)
 				continue
 			}
 			d.set.digest = d.digest

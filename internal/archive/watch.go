@@ -22,8 +22,10 @@ const (
 	substituteRoundPause = 250 * time.Millisecond
 
 	maxUrgentRoundCount = 3
-	urgentRoundDuration = 5 * time.Second
-	urgentBurstCost     = 64 << 20
+	// maxConflictRoundCount further rounds follow conflicts with the other senders to a bucket, one of which wins each time.
+	maxConflictRoundCount = 8
+	urgentRoundDuration   = 5 * time.Second
+	urgentBurstCost       = 64 << 20
 )
 
 // watch protects the blocks that wait for their encoder's next round. While this peer may have any, it probes the other
@@ -108,7 +110,7 @@ func (w *watch) checkPartners() bool {
 
 // runUrgentRounds sends the fragments of the blocks that have too few. It does not wait long for any holder at first.
 func (w *watch) runUrgentRounds(buckets []uint32, isSilent map[overlay.ID]bool) {
-	for attempt := range maxUrgentRoundCount {
+	for attempt, conflictCount := 0, 0; attempt < maxUrgentRoundCount && conflictCount <= maxConflictRoundCount; {
 		current := w.views.get()
 		buckets = slices.DeleteFunc(buckets, func(bucket uint32) bool {
 			return !current.hasWriteQuorum(w.getGroup(bucket)) || !w.isDue(current, bucket, false)
@@ -121,10 +123,18 @@ func (w *watch) runUrgentRounds(buckets []uint32, isSilent map[overlay.ID]bool) 
 		})
 		r.run(w.lifetime)
 		buckets = nil
+		hasConflict := false
 		for _, compared := range r.buckets {
-			if compared.hasFailure && (bits.OnesCount64(compared.answeredMask) < r.code.GetSafeCount() || compared.hasUnsentNewBlock()) {
+			if compared.hasRefusedNewBlock(r.code) {
+				buckets, hasConflict = append(buckets, compared.number), true
+			} else if compared.hasFailure && (bits.OnesCount64(compared.answeredMask) < r.code.GetSafeCount() || compared.hasUnsentNewBlock()) {
 				buckets = append(buckets, compared.number)
 			}
+		}
+		if hasConflict {
+			conflictCount++
+		} else {
+			attempt++
 		}
 	}
 }
