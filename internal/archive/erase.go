@@ -26,3 +26,6 @@ func (s *Service) DeleteFragments(isGarbage func(blockstore.Entry) bool) error {
 func (s *Service) EraseDeletedFragments(ctx context.Context, isRepeated bool) error {
 	return s.peer.fragments.EraseDeleted(ctx, isRepeated)
 }
+
+// CountRemovedSegments is fragmentstore.Store.CountRemovedSegments.
+func (s *Service) CountRemovedSegments() uint64 { return s.peer.fragments.CountRemovedSegments() }

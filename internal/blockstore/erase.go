@@ -42,6 +42,9 @@ func (s *Store) EraseDeleted(ctx context.Context, isRepeated bool) error {
 	return nil
 }
 
+// CountRemovedSegments returns a number that rises while EraseDeleted makes progress. It never blocks.
+func (s *Store) CountRemovedSegments() uint64 { return uint64(s.removedSegmentCount.Load()) }
+
 func (s *Store) removeQuarantineFiles(ctx context.Context) error {
 	if err := s.quarantineLock.acquire(ctx); err != nil {
 		return err

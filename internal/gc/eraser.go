@@ -24,6 +24,8 @@ const (
 	demandPollInterval = 10 * time.Second
 	// failedErasureDelay follows a failed cycle before a peer starts one for its erasure.
 	failedErasureDelay = 30 * time.Second
+	// erasureStallTimeout is how long a purge waits for a peer that makes no progress.
+	erasureStallTimeout = time.Minute
 
 	// The erasure file has the format version, and the revision and token of the last demand that this peer has fulfilled.
 	// A file of an earlier release ends before the token.
@@ -144,11 +146,24 @@ func (e *eraser) handleErase(ctx context.Context, _ *rpc.Caller, request *gcpb.E
 	if !request.Waits {
 		return &gcpb.Empty{}, nil
 	}
-	select {
-	case <-job.done: // The job of a later cycle covers this one's.
-		return &gcpb.Empty{}, job.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	return &gcpb.Empty{}, e.waitForJob(ctx, job) // The job of a later cycle covers this one's.
+}
+
+// waitForJob fails once no segment has been rewritten for erasureStallTimeout, as on a failed or full disk. The job continues.
+func (e *eraser) waitForJob(ctx context.Context, job *erasureJob) error {
+	countSegments := func() uint64 { return e.config.Store.CountRemovedSegments() + e.config.Archive.CountRemovedSegments() }
+	for {
+		previousCount := countSegments()
+		select {
+		case <-job.done:
+			return job.err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(erasureStallTimeout):
+		}
+		if countSegments() == previousCount {
+			return errkind.Unavailable.Errorf("the erasure has rewritten no segment for %s, and continues in the background", erasureStallTimeout)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/archivetest"
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/blockslice"
+	"github.com/pumalo/pumalo/internal/gc"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/retention"
@@ -244,5 +245,30 @@ func TestRetainedBlocksAreRepairedAndArchivedAfterAPurge(t *testing.T) {
 		f.deleteCopies(retained.hashes)
 		time.Sleep(10 * archivetest.Delay)
 		f.requireStored(retained.hashes)
+	})
+}
+
+func TestErasureDoesNotWaitForAFailingDisk(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for seed := byte(1); f.Peers[5].Store.GetUsage().LiveBytes == 0; seed++ { // The erasure must write these blocks again.
+			f.saveFile(id.Identity{seed}, seed)
+		}
+		var erasure *gc.Erasure
+		f.storePurgedBlocks()
+		require.NoError(t, retention.RunWithHold(t.Context(), f.tree.Ring, func(ctx context.Context, hold *retention.Hold) (err error) {
+			if _, err = hold.Renew(ctx, f.collectors[0].NewErasureDemand()); err == nil {
+				erasure, err = f.collectors[0].Erase(ctx, hold, nil)
+			}
+			return err
+		}))
+		f.hasFailingDisk.Store(true) // before the store's maintenance begins
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		require.NoError(t, erasure.Wait(ctx))
+		require.EqualValues(t, 1, erasure.Report.SkippedPeerCount)
+
+		f.hasFailingDisk.Store(false)
+		time.Sleep(5 * time.Minute)
+		f.requireErased(f.Peers)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/archive"
@@ -27,6 +28,9 @@ const testRetention = 40 * time.Second
 
 // fixture is a cluster whose first peer writes and coordinates.
 type fixture struct {
+	// hasFailingDisk fails the syncs of the block store of peer 5.
+	hasFailingDisk atomic.Bool
+
 	*namespacetest.Cluster
 	t          *testing.T
 	tree       *tree.Tree
@@ -60,10 +64,16 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
-		configure := func(_ int, config *replicationtest.PeerConfig) {
+		configure := func(index int, config *replicationtest.PeerConfig) {
 			config.Replication.BucketBits += f.extraBucketBits
 			config.Replication.TemporaryDirectory = "/dev/null/full" // no space for local copies
 			config.Cache.FS, config.Replication.Transport = config.Store.FS, delayingTransport{config.Replication.Transport, &f.delay}
+			config.Store.FS = errorfs.Wrap(config.Store.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if index == 5 && f.hasFailingDisk.Load() && operation.Kind == errorfs.OpFileSyncData {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))
 		}
 		f.Cluster = namespacetest.Start(t, namespacetest.Options{PeerCount: 6, Retention: testRetention, Configure: configure})
 		f.tree = f.Namespaces[0].Tree

@@ -79,3 +79,6 @@ func (s *Store) EraseDeleted(ctx context.Context, isRepeated bool) error {
 		}
 	}
 }
+
+// CountRemovedSegments returns a number that rises while EraseDeleted makes progress. It never blocks.
+func (s *Store) CountRemovedSegments() uint64 { return s.removedSegmentCount.Load() }

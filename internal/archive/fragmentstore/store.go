@@ -65,6 +65,8 @@ type summary struct {
 
 // Store is a collection of fragments. It is safe for concurrent use.
 type Store struct {
+	removedSegmentCount atomic.Uint64
+
 	config Config
 
 	// lock is a readers-writer lock that may be held during I/O. It guards the segments.

@@ -182,6 +182,7 @@ func (s *Store) dropSegment(victim *segment) {
 }
 
 func (s *Store) removeSegment(victim *segment) {
+	s.removedSegmentCount.Add(1)
 	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == victim })
 	if victim == s.active {
 		s.active = nil
