@@ -30,6 +30,7 @@ func (p *peer) createOverlayNode() {
 		Logger:       p.logger, Metrics: p.metrics,
 	})
 	p.addCleanup(p.overlay.Close)
+	p.serveKnownRing()
 }
 
 // getMachineID includes the host name, because machines cloned from one disk image share /etc/machine-id.
@@ -58,7 +59,8 @@ func (p *peer) joinOverlay(ctx context.Context) error {
 	})
 	p.startTask(p.agent.Run)
 	p.startTask(p.saveNeighbors)
-	return nil
+	p.startTask(p.watchForRestoredRing)
+	return cmp.Or(p.checkRingIsCurrent(ctx), ctx.Err())
 }
 
 func (p *peer) saveNeighbors(ctx context.Context) {

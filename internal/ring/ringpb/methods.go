@@ -42,8 +42,9 @@ var (
 	MethodReadStandby    = &rpc.Method{ID: 127, Name: "ring.ReadStandby", Callers: anyNode, MaxRequestSize: maxQuerySize, Inline: true}
 	MethodScanIdentities = &rpc.Method{ID: 128, Name: "ring.ScanIdentities", Callers: anyNode, Bulk: true}
 
-	// MethodRevoke is served by peers.
-	MethodRevoke = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}
+	// These are served by peers.
+	MethodGetKnownRing = &rpc.Method{ID: 131, Name: "ring.GetKnownRing", Callers: rpc.RolePeer}
+	MethodRevoke       = &rpc.Method{ID: 130, Name: "ring.Revoke", Callers: rpc.RoleRing, MaxRequestSize: 4 << 20}
 
 	MethodGetStatus       = &rpc.Method{ID: 140, Name: "ring.GetStatus", Callers: anyNode}
 	MethodAddMember       = &rpc.Method{ID: 141, Name: "ring.AddMember", Callers: rpc.RoleRing}

@@ -1,17 +1,18 @@
 """Backup, restore and recovery of the ring, with former members."""
 import contextlib
+import json
 import os
 import shutil
 import signal
 import subprocess
 import time
 
-from harness import expect, read_file, save_file, set_cluster_size
+from harness import expect, expect_equal, read_file, save_file, set_cluster_size, wait_until
 from operations import allocate_address, list_names, run_ring_command, stop_nodes
 
 
 @contextlib.contextmanager
-def run_ring_from_backup(cluster, backup_path, absent_peer=None):
+def run_ring_from_backup(cluster, backup_path, absent_peers=()):
     """Follows steps 1 to 4 of "Every ring machine is lost" in docs/administration.md. Yields the new member's process."""
     peers, address, config_path = list_names(cluster, "peer"), allocate_address(cluster, 77), cluster.directory / "new/node.toml"
     stop_nodes(cluster, *peers)
@@ -21,7 +22,7 @@ def run_ring_from_backup(cluster, backup_path, absent_peer=None):
     config_path.write_text(config_path.read_text() + f"runtime_directory = '{config_path.parent}/run'\n")
     process = subprocess.Popen([os.environ["PUMALO"], "ring", "run", "--config", config_path], stderr=subprocess.DEVNULL)
     try:
-        peers = [name for name in peers if name != absent_peer]
+        peers = [name for name in peers if name not in absent_peers]
         for name in peers:
             path = cluster.directory / name / "node.toml"
             path.write_text(path.read_text().replace("ring_members = [", f"ring_members = [{{name = 'new', address = '{address}'}},"))
@@ -65,11 +66,42 @@ def test_peer_that_missed_a_restore_reads_no_old_version(cluster):
     backup_path = cluster.directory / "backup"
     save_file(cluster.a / "scene", "take 1")
     run_ring_command(cluster, "backup", backup_path)
-    with run_ring_from_backup(cluster, backup_path, absent_peer="peer3"):
+    wait_for_saved_addresses(cluster, "peers", "peer3")
+    with run_ring_from_backup(cluster, backup_path, absent_peers=["peer3"]):
         save_file(cluster.a / "scene", "take 2")
-        cluster.manage("start", *list_names(cluster, "ring"), "peer3")
-        content = cluster.run_command("get", "/scene", "-", peer="peer3").stdout
+        wait_for_saved_addresses(cluster, "ring_id", "peer1", "peer2", "peer4", "peer5")
+        cluster.manage("start", *list_names(cluster, "ring"))
+        start = cluster.run_command("cluster", "start", "--dir", cluster.directory, "peer3")
+        content = cluster.run_command("get", "/scene", "-", "--timeout", "3s", peer="peer3").stdout
         expect(content in ("take 2", ""), f"peer3 read {content!r} after the acknowledged save of 'take 2'")
+        expect("use a restored ring" in start.stderr, f"the start of peer3 reported {start.stderr!r}")
+
+        shutil.copy(cluster.directory / "peer1/credentials/addresses.json", cluster.directory / "peer3/credentials")
+        cluster.manage("start", "peer3")
+        expect_equal(read_file(cluster.c / "scene"), "take 2")
+
+
+@set_cluster_size(6, 3)
+def test_trial_of_a_backup_by_half_of_the_peers_stops_no_other(cluster):
+    backup_path, production_peers = cluster.directory / "backup", ["peer1", "peer2", "peer3"]
+    run_ring_command(cluster, "backup", backup_path)
+    save_file(cluster.a / "scene", "take 2")
+    wait_for_saved_addresses(cluster, "peers", *list_names(cluster, "peer"))
+    with run_ring_from_backup(cluster, backup_path, absent_peers=production_peers):
+        wait_for_saved_addresses(cluster, "ring_id", "peer4", "peer5", "peer6")
+        cluster.manage("start", *list_names(cluster, "ring"))
+        for name in production_peers:
+            cluster.manage("start", name)
+        expect_equal(read_file(cluster.c / "scene"), "take 2")
+
+
+def wait_for_saved_addresses(cluster, key, *peers):
+    """Waits until each of peers has saved its ring ("ring_id") or three neighbors ("peers") in addresses.json."""
+    def is_saved(name):
+        path = cluster.directory / name / "credentials/addresses.json"
+        value = path.exists() and json.loads(path.read_text()).get(key)
+        return value and (key != "peers" or len(value) >= 3)
+    expect(wait_until(lambda: all(map(is_saved, peers)), 150), f"not all of {peers} have saved their {key}")
 
 
 def restore_ring(cluster, backup_path):
