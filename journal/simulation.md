@@ -87,5 +87,5 @@ which the planted-bug test does not count.
 
 | Seed | Report | Trace |
 |---|---|---|
-| 179 | A member never votes again | A wiped member was removed before it had fetched the state. It kept running, joined again as any empty member does, and the simulator then destroyed its machine. The simulator assumes that a removed member stays out; the manual has it stopped and revoked |
-| 575 | An archived block is on no reachable peer | All twelve peers started at one instant, and five formed an overlay of their own, which the simulator always permits and a running ring does not. The read failed 1.2 s later, when its peer knew ten of the others. With a probe added, it succeeded after one more second, when it knew all eleven |
+| 179 | A member never votes again | A wiped member was removed before it had fetched the state. It kept running, joined again as any empty member does, and the simulator then destroyed its machine. [Fixed](bugs/removed-member-joins-again.md) |
+| 575 | An archived block is on no reachable peer | All twelve peers started at one instant, and five formed an overlay of their own, which the simulator always permits and a running ring does not. The read failed 1.2 s later, when its peer knew ten of the others. With a probe added, it succeeded after one more second, when it knew all eleven. [Fixed](bugs/archived-block-counts-as-lost-after-start.md) |

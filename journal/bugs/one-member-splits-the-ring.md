@@ -23,4 +23,4 @@ That second fix made a restored ring yield at any later restart, and so give up 
 (`TestRestoredRingWithSavesOutlastsOldMembersThatStartFirst`).
 
 Cost: one probe of each silent member every 500 ms. A backup can no longer be tried on a machine that reaches the running ring. Old members that do not know the new address
-keep running until they are revoked. A peer that has never met the new ring [can still use them](peer-misses-a-restored-ring.md).
+keep running until they are revoked. A peer that has never met the new ring [stops if most other peers have](peer-misses-a-restored-ring.md).

@@ -1,9 +1,9 @@
-# About one seed in 280 fails the simulation, without lost data or a wrong answer
+# About one seed in 280 failed the simulation
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** a developer (a model), in a run of 564 seeds
-- **Test:** none that keeps failing: any change of the code changes what a seed does. `TestSeeds` in test/simulation makes the checks
+- **Test:** `TestSeeds` in test/simulation, and the tests of each linked bug
 
-[Both failures](../simulation.md#two-failing-seeds) were traced. In one, a removed member that kept running joined the ring again. In the other, peers that started at one instant
-formed two overlays, and a read failed in the second before they had merged. Neither the simulator nor the product was changed for them.
+[Both failures](../simulation.md#two-failing-seeds) were faults of the product: [a removed member joined the ring again](removed-member-joins-again.md), and
+[a read failed just after a start](archived-block-counts-as-lost-after-start.md). Further seeds found that [urgent archiving could lose a race](urgent-archiving-loses-a-race.md).
