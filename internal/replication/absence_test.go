@@ -189,3 +189,32 @@ func TestBlockOnAbsentSubstitutesIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptedLossAppliesWhileTheDeadHoldersArePublished(t *testing.T) {
+	for _, fault := range []string{"killed", "silent"} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, options{PeerCount: 8, Configure: useOneBucketBit}, func(t *testing.T, c *cluster) {
+				time.Sleep(5 * time.Minute)
+				hashes := uploadBlocks(t, c.Peers[0], 1, 1000)
+				holders, reader := listHolders(c, hashes[0]), findNonHolder(c, hashes[0])
+				require.NoError(t, c.Peers[0].Service.ClearCache(t.Context()))
+				setFault(c, fault, holders, true)
+				time.Sleep(time.Minute)
+				_, err := reader.Service.FindLost(t.Context(), hashes)
+				require.Equal(t, errkind.Unavailable, errkind.Of(err))
+				waitUntil(t, 2*time.Minute, "the loss is accepted", func() bool { return reader.Service.AcceptLoss(t.Context()) == nil })
+
+				blocks, err := reader.Service.FetchUncached(t.Context(), hashes)
+				require.NoError(t, err)
+				require.Nil(t, blocks[0])
+				isLost, err := reader.Service.FindLost(t.Context(), hashes)
+				require.NoError(t, err)
+				require.True(t, isLost[0])
+
+				setFault(c, fault, holders[:1], false)
+				time.Sleep(30 * time.Second)
+				requireReadable(t, reader, hashes)
+			})
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -45,6 +46,27 @@ func (c *Client) listAbsentPeers(ctx context.Context, s *search) ([]string, erro
 		return nil, fmt.Errorf("list the enrolled peers: %w", err)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return s.hasAnswered[name] }), nil
+}
+
+// recordLostHolders has later rounds omit the dead holders of f that are marked as lost or revoked. The overlay keeps their
+// publications for minutes, and each would count as a holder that may have the block.
+func (c *Client) recordLostHolders(f *fetch, s *search) {
+	f.mu.Lock()
+	wasDenied := f.wasDeniedByContinuousMember && len(s.locations[f.Hash]) == 0
+	f.mu.Unlock()
+	for _, holder := range c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)) {
+		if !wasDenied || s.hasAnswered[holder.Name] || !c.Peers.IsDown(holder.Peer) {
+			continue
+		}
+		if absentNames, err := s.getAbsentPeers(); err == nil && !slices.Contains(absentNames, holder.Name) {
+			holder.LostExpiryTime.Store(int64(c.Peers.GetUptime() + unmarkInterval))
+		}
+	}
+}
+
+// isLost reports whether a read omits holder.
+func (c *Client) isLost(holder *peers.Peer) bool {
+	return int64(c.Peers.GetUptime()) < holder.LostExpiryTime.Load() && c.Peers.IsDown(holder)
 }
 
 // checkAbsence fails with errkind.Unavailable unless s proves that no peer has the block of f.

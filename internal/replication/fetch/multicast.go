@@ -88,7 +88,9 @@ func (c *Client) runSearch(s *search, timeout time.Duration) {
 		hashes, err := replicationpb.DecodeHashes(reply.Payload)
 		s.hasAnswered[reply.Contact.Name] = err == nil
 		for _, hash := range slices.DeleteFunc(hashes, func(hash id.Hash) bool { return hash == searchTerminator }) {
-			s.locations[hash] = append(s.locations[hash], locator.Location{Peer: c.Peers.GetPeer(reply.Contact), State: bucket.Partial})
+			holder := c.Peers.GetPeer(reply.Contact)
+			holder.LostExpiryTime.Store(0)
+			s.locations[hash] = append(s.locations[hash], locator.Location{Peer: holder, State: bucket.Partial})
 		}
 	}
 }

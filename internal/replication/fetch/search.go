@@ -144,6 +144,7 @@ func (c *Client) fetchByMulticast(ctx context.Context, fetches []*fetch) map[*fe
 		}
 		for _, f := range batch {
 			searches[f] = s
+			c.recordLostHolders(f, s)
 			f.startRound(s.locations[f.Hash], true)
 		}
 		c.fetchFromUntried(ctx, batch, 0)

@@ -159,7 +159,7 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 		if f.isScan {
 			mode = replicationpb.ModeServeHot
 		}
-		target := f.takeNextTarget(mode, func(holder locator.Location) (rank int) {
+		target := f.takeNextTarget(mode, c.isLost, func(holder locator.Location) (rank int) {
 			if c.Peers.IsDown(holder.Peer) {
 				rank += 16
 			}
@@ -188,7 +188,7 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 }
 
 // takeNextTarget returns the upstream or relay, else a random one of the untried locations with the lowest rank, if any.
-func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, getRank func(locator.Location) int) fetchTarget {
+func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, isLost func(*peers.Peer) bool, getRank func(locator.Location) int) fetchTarget {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if source := p.upstream; source != nil {
@@ -206,7 +206,7 @@ func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, getRank fun
 	var best *peers.Peer
 	bestRank, tieCount := 0, 0
 	for _, holder := range p.locations {
-		if slices.Contains(p.tried, holder.Peer) {
+		if slices.Contains(p.tried, holder.Peer) || isLost(holder.Peer) {
 			continue
 		}
 		if rank := getRank(holder); best == nil || rank < bestRank {

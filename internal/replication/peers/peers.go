@@ -37,6 +37,8 @@ type Peer struct {
 	AlwaysOnRetryTime atomic.Int64
 	// LateCopyRetryTime is the uptime until which no acknowledgement waits for one either, because it is full or stalled.
 	LateCopyRetryTime atomic.Int64
+	// LostExpiryTime is the uptime until which reads omit this peer while it is down, because it is marked as lost or revoked.
+	LostExpiryTime atomic.Int64
 	// LastStoreTime is the uptime at which this peer last synced blocks of an upload.
 	LastStoreTime atomic.Int64
 
