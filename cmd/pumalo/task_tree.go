@@ -3,7 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"maps"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,41 +24,77 @@ func selectTaskTree(command *cobra.Command, arguments []string, timeout time.Dur
 		return nil
 	}
 	table, _ := mounttable.Load() // translatePaths reports a failure.
-	when, err := findTaskWhen(command.Context(), table, append(arguments, ".")[0], timeout)
+	localPath := append(arguments, ".")[0]
+	followsSymlink := !slices.Contains([]string{"log", "ls", "stat"}, command.Name())
+	when, viewPath, err := findTaskWhen(command.Context(), table, localPath, followsSymlink, timeout)
 	if when == "" {
 		return err
+	} else if viewPath != "" && len(arguments) > 0 {
+		arguments[0] = keepTrailingSlash(localPath, viewPath)
 	}
 	return command.Flags().Set("at", when)
 }
 
 // findTaskWhen returns the WHEN of the task's read-only tree if localPath leads into it, and otherwise the empty string.
-func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string, timeout time.Duration) (string, error) {
+// viewPath replaces a localPath that does so by a symlink in a --write directory, which that tree may lack.
+func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string, followsSymlink bool, timeout time.Duration) (when, viewPath string, err error) {
 	if workingDirectory, _ := unix.Getwd(); !filepath.IsAbs(localPath) {
 		localPath = workingDirectory + "/" + localPath
 	}
-	if mount, _, _ := table.FindMount(localPath); !mount.IsTaskView {
-		return "", nil
+	mount, _, _ := table.FindMount(localPath)
+	isInTask := slices.ContainsFunc(slices.Collect(maps.Values(table)), func(other mounttable.Entry) bool {
+		return other.IsTaskView && other.SocketPath == mount.SocketPath
+	})
+	if !isInTask {
+		return "", "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var index string
+	var index, resolvedPath string
 	result := make(chan error, 1)
 	go func() { // A call into the mount blocks while its peer is paused.
 		var err error
-		index, err = readViewIndex(localPath)
+		if mount.IsTaskView {
+			index, err = readViewIndex(localPath)
+		} else {
+			resolvedPath = resolveSymlinks(localPath, followsSymlink)
+			if target, _, _ := table.FindMount(resolvedPath); target.IsTaskView {
+				index, err = readViewIndex(resolvedPath)
+			}
+		}
 		result <- err
 	}()
 	select {
 	case <-ctx.Done():
-		return "", errkind.Unavailable.Errorf("read the task's commit index at %q: %w", localPath, ctx.Err())
+		return "", "", errkind.Unavailable.Errorf("read the task's commit index at %q: %w", localPath, ctx.Err())
 	case err := <-result:
 		if err != nil {
-			return "", errkind.Unavailable.Errorf("read the task's commit index at %q: %w", localPath, err)
+			return "", "", errkind.Unavailable.Errorf("read the task's commit index at %q: %w", localPath, err)
 		} else if index == "" {
-			return "", nil
+			return "", "", nil
 		}
-		return "@" + index, nil
+		return "@" + index, resolvedPath, nil
 	}
+}
+
+// resolveSymlinks resolves the absolute localPath as far as it exists, and its last component only if followsLast is set.
+func resolveSymlinks(localPath string, followsLast bool) string {
+	const maxSymlinkCount = 40
+	resolved, rest := "/", localPath
+	for symlinkCount := 0; rest != ""; {
+		name, after, hasSlash := strings.Cut(rest, "/")
+		resolved, rest = filepath.Join(resolved, name), after
+		if !hasSlash && !followsLast || symlinkCount == maxSymlinkCount {
+			continue
+		}
+		if target, err := os.Readlink(resolved); err == nil {
+			symlinkCount++
+			if resolved, rest = filepath.Dir(resolved), target+"/"+rest; filepath.IsAbs(target) {
+				resolved = "/"
+			}
+		}
+	}
+	return resolved
 }
 
 // readViewIndex returns the commit index of the view that has localPath, or else its nearest ancestor. It returns the
