@@ -20,12 +20,16 @@ import (
 const (
 	conflictKeyPrefix       = "conflict/"
 	conflictAuthorKeyPrefix = "conflict-author/"
+	fileXattr               = "pumalo.conflict.file" // only for ConflictOverwritten
 	pathXattr               = "pumalo.conflict.path"
 	reasonXattr             = "pumalo.conflict.reason"
 	sizeXattr               = "pumalo.conflict.size" // only if the version lacks the content
 	winnerHostXattr         = "pumalo.conflict.winner-host"
 	winnerUserXattr         = "pumalo.conflict.winner-user"
 )
+
+// authorSearchTimeout limits the wait for an expired version, which is unavailable while any peer is absent.
+const authorSearchTimeout = 5 * time.Second
 
 // ConflictReason says why content is not that of its file.
 type ConflictReason string
@@ -124,14 +128,29 @@ func (n *Namespace) CommitConflictWithoutContent(ctx context.Context, draft Conf
 // RecordOverwrite lists overwritten, which was current at sourceIndex, as a conflict of its author and of the user who
 // replaces it.
 func (n *Namespace) RecordOverwrite(ctx context.Context, credentials *Credentials, path string, overwritten tree.Node, sourceIndex id.CommitIndex) error {
-	previous := overwritten.Root
-	root := n.newConflictRoot(path, ConflictOverwritten, previous.Content, tree.Author{User: previous.Author, Host: previous.Host})
+	previous, author := overwritten.Root, n.findContentAuthor(ctx, overwritten.Root)
+	root := n.newConflictRoot(path, ConflictOverwritten, previous.Content, author)
+	root.Xattrs = slices.Insert(root.Xattrs, 0, version.Xattr{Name: fileXattr, Value: overwritten.Identity[:]})
 	root.Parent, root.Mode, root.UID, root.GID = overwritten.Pointer.Version, previous.Mode&0o444, previous.UID, previous.GID
 	setWinner(root, n.GetAuthor(credentials))
 	draft := ConflictDraft{Root: root, SourceIdentities: []id.Identity{overwritten.Identity}}
 	_, err := n.commitConflictRoot(ctx, draft, func(change *tree.Change) { change.RequireSource(sourceIndex) },
-		getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(previous.Author))
+		getConflictKeyPrefix(credentials.UID), getAuthorKeyPrefix(author.User))
 	return err
+}
+
+// findContentAuthor passes over the versions that changed only attributes or names, as far as their predecessors are readable.
+func (n *Namespace) findContentAuthor(ctx context.Context, root *version.Root) tree.Author {
+	ctx, cancel := context.WithTimeout(ctx, authorSearchTimeout)
+	defer cancel()
+	for root.ContentSequence != root.Sequence && !root.Parent.IsZero() && ctx.Err() == nil {
+		parent, err := n.Tree.Versions.LoadRoot(ctx, root.Parent)
+		if err != nil {
+			break
+		}
+		root = parent
+	}
+	return tree.Author{User: root.Author, Host: root.Host}
 }
 
 // DescribeKeptContent adds the result of KeepUnsavedContent to the text of refusal, and leaves its kind.

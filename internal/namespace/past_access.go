@@ -46,6 +46,9 @@ func NewPastEntry(parent *PastEntry, name string, node tree.Node) *PastEntry {
 	entry := &PastEntry{Parent: parent, Name: name}
 	if root := node.Root; root != nil {
 		entry.identity, entry.kind, entry.mode, entry.uid, entry.gid = node.Identity, root.Kind, root.Mode, root.UID, root.GID
+		if file, _ := findXattr(root, fileXattr); len(file) == len(entry.identity) { // An overwritten version is part of that file's past.
+			entry.identity = id.Identity(file)
+		}
 	}
 	return entry
 }
