@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/transfer"
@@ -26,6 +27,16 @@ func (c *Client) Export(ctx context.Context, path, localDirectory string, option
 	extractor := transfer.Extractor{
 		Directory: localDirectory, Overwrites: options.Overwrite, OnProblem: recorder.addSkip,
 		OnDroppedXattrs: func() { recorder.addResult(TransferResult{DroppedXattrCount: 1}) },
+		ListPastNames: func(ctx context.Context, relativePath string, index CommitIndex) (map[string]bool, error) {
+			names := map[string]bool{}
+			for entry, err := range c.List(ctx, string(stream.message.TargetPath)+"/"+relativePath, At(fmt.Sprintf("@%d", index))) {
+				if err != nil {
+					return nil, err
+				}
+				names[entry.Name] = true
+			}
+			return names, nil
+		},
 		OnFile: func(event *localapipb.StreamEvent, wasUnchanged bool) {
 			if wasUnchanged {
 				recorder.addResult(TransferResult{UnchangedCount: 1})

@@ -69,8 +69,8 @@ func (f *File) WriteLocalFile(localPath string, mode fs.FileMode, onProgress fun
 		return err
 	}
 	base := proto.CloneOf(f.base)
-	base.LocalMode = new(uint32(mode.Perm()))
-	return addPath(transfer.RecordFetchedFile(directory, base, f.info.Name, localName), directory)
+	base.LocalMode, base.LacksXattrs = new(uint32(mode.Perm())), true
+	return addPath(transfer.RecordFetchedFile(directory, base, f.info.Name, localName, uint32(f.info.Mode.Perm()), f.info.GID), directory)
 }
 
 // setLocalPermissions gives file the group of the file that it replaces, which may be nil, or else that of the version.
@@ -137,9 +137,9 @@ func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, o
 	if err != nil {
 		return nil, addPath(err, path)
 	}
-	c.advanceLastRead(path, saved.Identity, saved.Sequence)
+	c.advanceLastRead(path, saved.Identity, saved.Sequence, saved.CommitIndex)
 	if directory, name := filepath.Split(file.Name()); name == string(saved.Name) && saved.Base != nil {
-		_ = transfer.RecordSavedFile(cmp.Or(directory, "."), saved.Base) // without it, a later publish is refused
+		_ = transfer.RecordSavedFile(cmp.Or(directory, "."), saved) // without it, a later publish is refused
 	}
 	return decodeFileInfo(saved), nil
 }

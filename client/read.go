@@ -86,13 +86,16 @@ func (c *Client) OpenVersion(ctx context.Context, versionID VersionID) (*File, e
 
 func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*File, error) {
 	var response localapipb.OpenResponse
-	pin, err := c.openHandle(ctx, localapipb.OpenMethod, &localapipb.OpenRequest{Target: target, MaxInlineSize: maxInlineSize}, &response)
-	if len(target.Path) > 0 && len(target.When) == 0 {
-		if key := getPathKey(string(target.Path)); err == nil {
-			c.lastReads.Set(key, &localapipb.LastRead{Identity: bytes.Clone(response.Info.GetIdentity()), Sequence: response.Info.GetSequence()})
-		} else if errors.Is(err, ErrNotFound) {
-			c.lastReads.Set(key, &localapipb.LastRead{})
-		}
+	isCurrentRead := len(target.Path) > 0 && len(target.When) == 0
+	request := &localapipb.OpenRequest{Target: target, MaxInlineSize: maxInlineSize, ReportsAbsence: isCurrentRead}
+	pin, err := c.openHandle(ctx, localapipb.OpenMethod, request, &response)
+	if err == nil && response.Info == nil {
+		err = errkind.NotFound.Errorf("%s", response.AbsenceMessage)
+	}
+	if isCurrentRead && (err == nil || errors.Is(err, ErrNotFound)) {
+		c.lastReads.Set(getPathKey(string(target.Path)), &localapipb.LastRead{
+			Identity: bytes.Clone(response.Info.GetIdentity()), Sequence: response.Info.GetSequence(), CommitIndex: response.ObservedIndex,
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func (c *Client) Put(ctx context.Context, path string, content io.Reader, option
 	if err != nil {
 		return nil, addPath(err, path)
 	}
-	c.advanceLastRead(path, saved.Identity, saved.Sequence)
+	c.advanceLastRead(path, saved.Identity, saved.Sequence, saved.CommitIndex)
 	return decodeFileInfo(saved), nil
 }
 
@@ -158,17 +158,17 @@ func (c *Client) sendRename(ctx context.Context, request *localapipb.RenameReque
 	if err := c.callWrite(ctx, localapipb.RenameMethod, request, moved); err != nil {
 		return fmt.Errorf("%q to %q: %w", request.OldPath, request.NewPath, err)
 	}
-	c.advanceLastRead(string(request.NewPath), moved.Identity, moved.Sequence)
+	c.advanceLastRead(string(request.NewPath), moved.Identity, moved.Sequence, moved.CommitIndex)
 	return nil
 }
 
 // advanceLastRead records the client's own change of a path that it has read. An empty identity forgets the read.
-func (c *Client) advanceLastRead(path string, identity []byte, sequence uint64) {
+func (c *Client) advanceLastRead(path string, identity []byte, sequence, commitIndex uint64) {
 	c.lastReads.ComputeIfPresent(getPathKey(path), func(*localapipb.LastRead) (*localapipb.LastRead, otter.ComputeOp) {
 		if len(identity) == 0 {
 			return nil, otter.InvalidateOp
 		}
-		return &localapipb.LastRead{Identity: bytes.Clone(identity), Sequence: sequence}, otter.WriteOp
+		return &localapipb.LastRead{Identity: bytes.Clone(identity), Sequence: sequence, CommitIndex: commitIndex}, otter.WriteOp
 	})
 }
 

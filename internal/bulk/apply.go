@@ -147,9 +147,9 @@ func (a *application) removeNode(ctx context.Context, target namespace.Location,
 func (a *application) putDirectory(ctx context.Context, target namespace.Location, entry *Entry) (directory tree.Node, err error) {
 	isNew := !target.Node.Exists()
 	if directory = target.Node; isNew {
-		directory, err = a.createNode(ctx, target, entry.Template)
-	} else {
-		err = checkKinds(directory, entry.Template)
+		directory, err = a.createNode(ctx, target, entry.Template, false)
+	} else if err = checkKinds(directory, entry.Template); err == nil && !directory.IsLost() {
+		err = a.checkDirectoryRestore(directory.Root, entry.Template)
 	}
 	if err != nil {
 		return directory, err
@@ -172,12 +172,14 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 	if err := a.checkKeptContent(ctx, target, entry, template); err != nil {
 		return err
 	}
-	if current.Exists() && !current.IsLost() && current.Identity == template.Identity && a.needsOwner(current.Root, template) {
+	// Another user's file that has taken the name is replaced if it has another mode or group.
+	needsOwner := current.Exists() && !current.IsLost() && a.needsOwner(current.Root, template)
+	if needsOwner && current.Identity == template.Identity {
 		return errkind.NotPermitted.Errorf("only the owner can restore the mode or group of this file")
 	}
 	// Each name of current shows what a restore has left under another.
 	source, isKept := a.linkedSources[current.Identity]
-	isFree := !isKept || source == template.Identity
+	isFree := !needsOwner && (!isKept || source == template.Identity)
 	switch {
 	case entry.contentRefusal != nil || isFree && a.isUnchanged(ctx, target.Parent, template, current):
 		a.keepFile(current, template)
@@ -195,7 +197,7 @@ func (a *application) putFile(ctx context.Context, target namespace.Location, en
 		}
 	default:
 		a.noteReplacement(current)
-		_, err = a.createNode(ctx, target, revokeSetID(template, entry.Template))
+		_, err = a.createNode(ctx, target, revokeSetID(template, entry.Template), entry.kept.group)
 	}
 	if err == nil {
 		a.result.WrittenCount++
@@ -281,13 +283,18 @@ func checkBase(entry *Entry, current tree.Node) error {
 }
 
 // createNode drafts a new identity from template at target. Its owner can write to a directory until planDirectoryEdit's edit.
-func (a *application) createNode(ctx context.Context, target namespace.Location, template *version.Root) (tree.Node, error) {
+// keepsGroup states that template has the group of the file at target, which a set-group-ID parent must not change.
+func (a *application) createNode(ctx context.Context, target namespace.Location, template *version.Root, keepsGroup bool) (tree.Node, error) {
+	parent := target.Parent
+	if keepsGroup {
+		parent = tree.Node{}
+	}
 	root := &version.Root{Identity: id.NewIdentity(), Kind: template.Kind, Device: template.Device}
 	if template.Kind != version.KindDirectory {
 		a.change.SetContent(root, template)
 	}
 	return a.change.Create(ctx, target, root, func(_ *namespace.Credentials, root *version.Root) error {
-		if a.setFileAttributes(root, target.Parent, template); root.Kind == version.KindDirectory {
+		if a.setFileAttributes(root, parent, template); root.Kind == version.KindDirectory {
 			root.Mode |= ownerAccess
 		}
 		return nil

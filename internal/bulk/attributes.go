@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -30,19 +31,22 @@ func (a *application) setFileAttributes(root *version.Root, parent tree.Node, te
 }
 
 // setPermissions copies the owner, group, mode and extended attributes of template to root, which the caller owns. Only
-// root sets the owner. For other users, the group of a set-group-ID parent takes precedence over that of a local file.
+// root sets the owner. For other users, the group of a set-group-ID parent takes precedence over a local file's, unless they are in
+// that and it is not their primary group. parent does not exist if its group is not to apply.
 func (a *application) setPermissions(root *version.Root, parent tree.Node, template *version.Root) {
 	mode := template.Mode
+	inheritsGroup := parent.Exists() && parent.Root.Mode&syscall.S_ISGID != 0 && template.Identity.IsZero() && !a.Credentials.IsRoot()
+	if inheritsGroup && root.Kind == version.KindDirectory {
+		mode |= syscall.S_ISGID
+	}
 	switch {
 	case a.Credentials.IsRoot():
 		root.UID, root.GID = template.UID, template.GID
-	case parent.Root.Mode&syscall.S_ISGID == 0 || !template.Identity.IsZero():
+	case !inheritsGroup || template.GID != a.Credentials.GID && slices.Contains(a.Credentials.Groups, template.GID):
 		// A group that the caller is not in stays unset, and its permission must not pass to another.
 		if (namespace.Attributes{GID: &template.GID}).Apply(a.Credentials, root) != nil && mode&groupRead != 0 && mode&othersRead == 0 {
 			mode &^= 0o070
 		}
-	case root.Kind == version.KindDirectory:
-		mode |= syscall.S_ISGID
 	}
 	if root.UID != template.UID {
 		mode &^= syscall.S_ISUID
@@ -84,7 +88,23 @@ func (a *application) hasPermissions(root *version.Root, parent tree.Node, templ
 
 // needsOwner reports whether a restore of template must change a mode or group that only the owner of root can.
 func (a *application) needsOwner(root, template *version.Root) bool {
-	return !template.Identity.IsZero() && !a.Credentials.IsOwnerOrRoot(root) && (root.Mode&^setIDBits != template.Mode&^setIDBits || root.GID != template.GID)
+	changedBits := root.Mode ^ template.Mode
+	if root.Kind != version.KindDirectory {
+		changedBits &^= setIDBits
+	}
+	return !template.Identity.IsZero() && !a.Credentials.IsOwnerOrRoot(root) && (changedBits != 0 || root.GID != template.GID)
+}
+
+// checkDirectoryRestore refuses a restore of template if the caller cannot give directory its attributes.
+func (a *application) checkDirectoryRestore(directory, template *version.Root) error {
+	switch {
+	case template.Identity.IsZero() || a.Credentials.IsOwnerOrRoot(directory):
+	case a.needsOwner(directory, template):
+		return errkind.NotPermitted.Errorf("only the owner can restore the mode or group of this directory; restore its entries instead")
+	case !a.hasXattrs(directory, template) && (directory.Mode&syscall.S_ISVTX != 0 || a.Credentials.CheckAccess(directory, namespace.AccessWrite) != nil):
+		return errkind.NotPermitted.Errorf("the caller may not restore the extended attributes of this directory; restore its entries instead")
+	}
+	return nil
 }
 
 // hasXattrs reports whether copyXattrs would leave root as it is.
@@ -116,7 +136,11 @@ func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, director
 	template, isIncomplete := entry.Template, entry.IsIncomplete
 	wasIncomplete := hasIncompleteMark(directory.Root)
 	switch {
-	case !a.Credentials.IsOwnerOrRoot(directory.Root), wasIncomplete && isIncomplete:
+	case !a.Credentials.IsOwnerOrRoot(directory.Root):
+		if !isIncomplete && !template.Identity.IsZero() && !a.hasXattrs(directory.Root, template) {
+			return func(root *version.Root) { a.copyXattrs(root, template) }
+		}
+	case wasIncomplete && isIncomplete:
 	case isNew || wasIncomplete:
 		return func(root *version.Root) {
 			// A repeated import must be able to add what this one leaves out.

@@ -43,8 +43,8 @@ func (c *comparer) checkBaseTree(ctx context.Context, index int) (err error) {
 		return nil
 	case earlier.Exists() && namespace.GetBase(earlier) == namespace.GetBase(existing):
 		origin := c.FindOrigin(parentIndex, c.Existing[parentIndex].Identity, entry.Name)
-		entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.FetchedMode)
+		entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.Fetched)
 		return nil
 	}
-	return c.refuseUnseen(entry, existing, nil, fmt.Sprintf("after the base @%d", c.BaseIndex))
+	return c.refuseUnseen(entry, existing, FetchedAttributes{}, fmt.Sprintf("after the base @%d", c.BaseIndex))
 }

@@ -15,19 +15,38 @@ type keptAttributes struct {
 	seenXattrs *version.Root
 }
 
-// findKeptAttributes compares local with seen, the version from which it derives. fetchedMode may be nil.
-func findKeptAttributes(credentials *namespace.Credentials, local, seen *version.Root, fetchedMode *uint32) keptAttributes {
+// FetchedAttributes are those that a fetch has given local files instead of their versions'.
+type FetchedAttributes struct {
+	// Mode, which may be nil, has the permissions of this file.
+	Mode          *uint32
+	Modes, Groups []FetchedValue
+	// UIDs are the users who have fetched, and GIDs their primary groups.
+	UIDs, GIDs  []uint32
+	LacksXattrs bool
+}
+
+// FetchedValue is the attribute of a version, and that of its copy.
+type FetchedValue struct{ Tree, Local uint32 }
+
+// findKeptAttributes compares local with seen, the version from which it derives.
+func findKeptAttributes(credentials *namespace.Credentials, local, seen *version.Root, fetched FetchedAttributes) keptAttributes {
 	if local.Kind != seen.Kind {
 		return keptAttributes{}
 	}
 	seenXattrs := seen
-	if len(local.Xattrs) == 0 {
-		seenXattrs = local
+	if len(local.Xattrs) == 0 || fetched.LacksXattrs { // A missing attribute is no change.
+		seenXattrs = &version.Root{Xattrs: selectXattrs(seen, func(name string) bool {
+			return slices.ContainsFunc(local.Xattrs, func(xattr version.Xattr) bool { return xattr.Name == name })
+		})}
 	}
+	isUsersCopy := slices.Contains(fetched.UIDs, local.UID)
 	return keptAttributes{
-		mode:       local.Mode == seen.Mode || !credentials.IsRoot() && local.Mode == seen.Mode&^setIDBits || fetchedMode != nil && local.Mode == *fetchedMode,
-		owner:      local.UID == seen.UID || local.UID == credentials.UID,
-		group:      local.GID == seen.GID || local.GID == credentials.GID || !credentials.IsRoot() && !slices.Contains(credentials.Groups, seen.GID) && seen.GID != credentials.GID,
+		mode: local.Mode == seen.Mode || (isUsersCopy || !credentials.IsRoot()) && local.Mode == seen.Mode&^setIDBits ||
+			fetched.Mode != nil && local.Mode == *fetched.Mode || slices.Contains(fetched.Modes, FetchedValue{seen.Mode &^ setIDBits, local.Mode}),
+		owner: local.UID == seen.UID || local.UID == credentials.UID || isUsersCopy,
+		group: local.GID == seen.GID || local.GID == credentials.GID || isUsersCopy && slices.Contains(fetched.GIDs, local.GID) ||
+			slices.Contains(fetched.Groups, FetchedValue{seen.GID, local.GID}) ||
+			!credentials.IsRoot() && !slices.Contains(credentials.Groups, seen.GID) && seen.GID != credentials.GID,
 		seenXattrs: seenXattrs,
 	}
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,8 +27,12 @@ type Origin struct {
 	// HasName is set if the base is that of this one name. InodeNumber, if not zero, then had the name at FetchIndex.
 	HasName     bool
 	InodeNumber uint64
-	// FetchedMode, which may be nil, has the permissions that the local copy was given.
-	FetchedMode *uint32
+	// IsDeleted is set if the file was fetched, and a later export lacked it.
+	IsDeleted bool
+	// Fetched has the attributes that the local copy was given. AttributeIndex, if not zero, is the tree before FetchIndex
+	// that the others are from.
+	Fetched        FetchedAttributes
+	AttributeIndex id.CommitIndex
 	// OwnCommits saved files of the same local directory, and EarlierExports were exported into it. Both are oldest first.
 	OwnCommits, EarlierExports []uint64
 	// ExactCommits are those of OwnCommits that gave no version to any other file.
@@ -82,7 +87,7 @@ func (c *comparer) checkOrigin(ctx context.Context, entryIndex int, origin Origi
 	case !existing.Exists():
 		return c.checkNotDeleted(ctx, entry, origin, directory)
 	case origin.hasSeen(existing):
-		entry.kept = findKeptAttributes(c.Credentials, entry.Template, existing.Root, origin.FetchedMode)
+		entry.kept = findKeptAttributes(c.Credentials, entry.Template, existing.Root, origin.Fetched)
 		return c.keepOutdatedAttributes(ctx, entry, origin, directory, existing)
 	}
 	// Only the attributes may have changed. That cannot be established once the earlier tree has expired.
@@ -92,7 +97,7 @@ func (c *comparer) checkOrigin(ctx context.Context, entryIndex int, origin Origi
 			return err
 		}
 		if earlier.Exists() && origin.hasSeen(earlier) && namespace.GetBase(earlier) == namespace.GetBase(existing) {
-			entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.FetchedMode)
+			entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.Fetched)
 			if !earlier.Root.HasSameAttributes(existing.Root) {
 				c.OutdatedDirectories[c.parentIndexes[entryIndex]] = true
 			}
@@ -103,20 +108,21 @@ func (c *comparer) checkOrigin(ctx context.Context, entryIndex int, origin Origi
 	if !origin.IsFetched {
 		cause = "and the local directory has no record of that version"
 	}
-	return c.refuseUnseen(entry, existing, origin.FetchedMode, cause)
+	return c.refuseUnseen(entry, existing, origin.Fetched, cause)
 }
 
 // keepOutdatedAttributes also keeps the attributes that are as they were fetched, or all if that tree has expired.
 func (c *comparer) keepOutdatedAttributes(ctx context.Context, entry *Entry, origin Origin, directory, existing tree.Node) error {
-	if !origin.HasOutdatedAttributes || existing.Pointer.Index <= origin.FetchIndex || entry.Template.Kind != existing.Root.Kind {
+	index := cmp.Or(origin.AttributeIndex, origin.FetchIndex)
+	if !origin.HasOutdatedAttributes && origin.AttributeIndex == 0 || existing.Pointer.Index <= index || entry.Template.Kind != existing.Root.Kind {
 		return nil
 	}
-	fetched, err := c.lookupAt(ctx, origin.FetchIndex, directory.Identity, entry.Name)
+	fetched, err := c.lookupAt(ctx, index, directory.Identity, entry.Name)
 	switch {
 	case errors.Is(err, errkind.Expired):
 		entry.kept = keptAttributes{mode: true, owner: true, group: true, seenXattrs: entry.Template}
 	case fetched.Exists() && fetched.Root.Kind == existing.Root.Kind:
-		also := findKeptAttributes(c.Credentials, entry.Template, fetched.Root, nil)
+		also := findKeptAttributes(c.Credentials, entry.Template, fetched.Root, origin.Fetched)
 		entry.kept = keptAttributes{entry.kept.mode || also.mode, entry.kept.owner || also.owner, entry.kept.group || also.group, also.seenXattrs}
 	case !errors.Is(err, errkind.NotFound):
 		return err
@@ -125,8 +131,8 @@ func (c *comparer) keepOutdatedAttributes(ctx context.Context, entry *Entry, ori
 }
 
 // refuseUnseen accepts entry only if it would change nothing but the times of existing.
-func (c *comparer) refuseUnseen(entry *Entry, existing tree.Node, fetchedMode *uint32, cause string) error {
-	entry.kept, entry.refusesAttributes = findKeptAttributes(c.Credentials, entry.Template, existing.Root, fetchedMode), true
+func (c *comparer) refuseUnseen(entry *Entry, existing tree.Node, fetched FetchedAttributes, cause string) error {
+	entry.kept, entry.refusesAttributes = findKeptAttributes(c.Credentials, entry.Template, existing.Root, fetched), true
 	hasSameSize := existing.Root.Kind == version.KindFile && entry.Template.Kind == version.KindFile && existing.Root.Content.Size == entry.Size
 	return c.requireSameContent(entry, existing, hasSameSize || entry.matchesFile(existing),
 		errkind.Stale.Errorf("stale update refused: %q on %q saved it at @%d, %s", existing.Root.Author, existing.Root.Host, existing.Pointer.Index, cause))
@@ -139,6 +145,8 @@ func (c *comparer) checkNotDeleted(ctx context.Context, entry *Entry, origin Ori
 	switch {
 	case !origin.IsFetched:
 		return nil
+	case origin.IsDeleted && !hasIncompleteMark(directory.Root):
+		return errDeleted
 	case origin.FetchIndex == 0:
 		// An import may itself have created the directory, in an earlier batch.
 		if !hasIncompleteMark(directory.Root) && origin.IsReplaced && (origin.HasName || precedesExport) {

@@ -38,7 +38,7 @@ func (h *History) Log(ctx context.Context, request Request, index id.CommitIndex
 		return err
 	})
 	walker.cursors = make([]nameCursor, len(walker.path.components))
-	for err == nil && index > 0 {
+	for err == nil && index > 0 && index >= request.OldestIndex {
 		var current binding
 		err = request.runStep(ctx, func(ctx context.Context) (err error) {
 			current, err = walker.resolveBinding(ctx, index)
@@ -68,6 +68,8 @@ type binding struct {
 	since    pointer.Pointer
 	// isCutOff is set if the name of a directory on the path was unused.
 	isCutOff bool
+	// isFollowed is set if the path was unused, and identity is a directory that had another name.
+	isFollowed bool
 }
 
 // nameCursor holds the bindings of one name in one directory that have been read and not yet passed, newest first.
@@ -105,6 +107,7 @@ func (w *logWalker) resolveBinding(ctx context.Context, index id.CommitIndex) (b
 		}
 		if found.identity.IsZero() && !w.hasDiverged {
 			err = w.enterDirectory(ctx, &current, component.directory, index)
+			current.isFollowed = position == len(w.cursors)-1
 		} else if !component.directory.IsZero() && found.identity != component.directory {
 			w.hasDiverged = true
 		}
@@ -229,6 +232,9 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 		} else if (!current.parent.IsZero() || current.isCutOff) && current.parent != w.previous.parent {
 			// The pending version came to the path when its directory got its name.
 			w.pending.Pointer.Index, w.pending.Pointer.UnixNano = w.previous.since.Index, w.previous.since.UnixNano
+		}
+		if w.previous.isFollowed && !current.identity.IsZero() {
+			w.pending = tree.Node{} // It is from when the path named another directory, and has never been there.
 		}
 		if err := w.flushPending(ctx); err != nil {
 			return err

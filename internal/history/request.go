@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -13,6 +14,8 @@ type Request struct {
 	Path        string
 	// StepTimeout is how long each step waits through a failover.
 	StepTimeout time.Duration
+	// OldestIndex lets Log end with the version that the path had at that commit.
+	OldestIndex id.CommitIndex
 }
 
 func (r Request) runStep(ctx context.Context, step func(context.Context) error) error {

@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -80,7 +83,7 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if request.NoReplace {
 		mode = namespace.RenameNoReplace
 	} else if request.LastRead != nil {
-		if replaced.Base, err = s.findReplacedBase(ctx, credentials, request.LastRead, target.Node); err != nil {
+		if replaced.Base, err = s.findReplacedBase(ctx, credentials, request, target.Node); err != nil {
 			return nil, err
 		}
 	}
@@ -88,12 +91,12 @@ func (s *Server) handleRename(ctx context.Context, caller *rpc.Caller, request *
 	if err != nil || !outcome.Node.Exists() || source.Node.Identity == target.Node.Identity { // Nothing has moved.
 		return cmp.Or(request.LastRead, &localapipb.LastRead{}), err
 	}
-	return &localapipb.LastRead{Identity: outcome.Node.Identity[:], Sequence: outcome.Node.Root.Sequence}, nil
+	return &localapipb.LastRead{Identity: outcome.Node.Identity[:], Sequence: outcome.Node.Root.Sequence, CommitIndex: uint64(outcome.Node.Pointer.Index)}, nil
 }
 
-// findReplacedBase returns the content that a rename may replace after lastRead: that of current if the client has read it,
+// findReplacedBase returns the content that a rename may replace after request.LastRead: that of current if the client has read it,
 // or if its user has made every save since through this peer, and otherwise none.
-func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Credentials, lastRead *localapipb.LastRead, current tree.Node,
+func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Credentials, request *localapipb.RenameRequest, current tree.Node,
 ) (namespace.Base, error) {
 	noContent := namespace.Base{ContentSequence: 1} // No file has the zero identity.
 	switch {
@@ -102,7 +105,7 @@ func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Cr
 	case current.IsLost() || current.Root.Kind != version.KindFile: // A read follows a symlink, and a rename does not.
 		return namespace.Base{}, nil
 	}
-	own, wasMovedByOther := s.Namespace.GetAuthor(credentials), false
+	own, lastRead := s.Namespace.GetAuthor(credentials), request.LastRead
 	for root := current.Root; ; {
 		isReadFile, isOwn := bytes.Equal(lastRead.Identity, root.Identity[:]), own == tree.Author{User: root.Author, Host: root.Host}
 		previousVersion := root.Parent
@@ -112,17 +115,47 @@ func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Cr
 		switch {
 		case isReadFile && root.ContentSequence <= lastRead.Sequence:
 			return namespace.GetBase(current), nil
-		case !isOwn && (root.ContentSequence == root.Sequence || !root.Replaced.IsZero()), previousVersion.IsZero() && wasMovedByOther:
+		case !isOwn && (root.ContentSequence == root.Sequence || !root.Replaced.IsZero()):
 			return noContent, nil
-		case previousVersion.IsZero(): // The user created the file.
+		case previousVersion.IsZero(): // The user created the file. Nothing in it says what had the name before, or who gave it the name.
+			if isOwn, err := s.isOwnPathHistory(ctx, credentials, string(request.NewPath), lastRead); !isOwn {
+				return noContent, err
+			}
 			return namespace.GetBase(current), nil
 		}
 		previous, err := s.Namespace.Tree.Versions.LoadRoot(ctx, previousVersion)
 		if err != nil {
 			return noContent, ctx.Err()
 		}
-		// A version that changes neither content nor attributes is a rename.
-		wasMovedByOther = wasMovedByOther || !isOwn && root.HasSameAttributes(previous) && root.ModifyTime.Equal(previous.ModifyTime) && root.LinkCount == previous.LinkCount
 		root = previous
 	}
+}
+
+// isOwnPathHistory reports whether the user has, through this peer, made every save at path since lastRead, and put every file there.
+func (s *Server) isOwnPathHistory(ctx context.Context, credentials *namespace.Credentials, path string, lastRead *localapipb.LastRead) (bool, error) {
+	own, readIndex := s.Namespace.GetAuthor(credentials), id.CommitIndex(lastRead.CommitIndex)
+	isOwn := func(root *version.Root) bool { return own == tree.Author{User: root.Author, Host: root.Host} }
+	var newer *version.Root
+	request := history.Request{Credentials: credentials, Path: path, StepTimeout: namespace.DefaultTimeout, OldestIndex: readIndex}
+	err := s.getHistory().Log(ctx, request, s.Namespace.Tree.Ring.GetObservedIndex(), func(entry history.LogEntry) error {
+		root := entry.Root
+		if newer != nil && (newer.Identity != entry.Identity || entry.RemovalIndex != 0) && !isOwn(newer) {
+			return fs.SkipAll // The version newer took the name.
+		}
+		// A client of an earlier release sends no commit index for an unused path.
+		isRead := entry.Pointer.Index <= readIndex || readIndex == 0 && len(lastRead.Identity) == 0 && entry.RemovalIndex != 0 ||
+			bytes.Equal(lastRead.Identity, entry.Identity[:]) && root.ContentSequence <= lastRead.Sequence
+		if isRead {
+			newer = nil
+			return fs.SkipAll
+		}
+		if newer = root; !isOwn(root) && root.ContentSequence == root.Sequence {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, fs.SkipAll) && !errors.Is(err, errkind.NotFound) {
+		return false, err
+	}
+	return newer == nil || isOwn(newer), nil
 }

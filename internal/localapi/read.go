@@ -88,7 +88,10 @@ func (f pinnedFile) release() { f.unpin() }
 func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *localapipb.OpenRequest) (*localapipb.OpenResponse, error) {
 	observedIndex := s.Namespace.Tree.Ring.GetObservedIndex()
 	location, err := s.resolveTarget(ctx, caller, request.Target, namespace.AccessRead)
-	if err != nil {
+	resolvedIndex := uint64(s.Namespace.Tree.Ring.GetObservedIndex())
+	if request.ReportsAbsence && errkind.Of(err) == errkind.NotFound {
+		return &localapipb.OpenResponse{ObservedIndex: resolvedIndex, AbsenceMessage: []byte(err.Error())}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	target, err := expandControlPath(request.Target)
@@ -99,7 +102,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	if err := checkRegularFile(credentials, node, namespace.AccessRead); err != nil {
 		return nil, err
 	}
-	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node)}
+	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node), ObservedIndex: resolvedIndex}
 	if location.Parent.Exists() {
 		response.Base = newFileBase(location.Parent, string(target.GetPath()), location.Name, node)
 		if len(target.GetWhen()) == 0 { // The version was current then too, and a later index loses less when bases merge.

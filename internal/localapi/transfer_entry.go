@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -67,10 +68,10 @@ func listDirectoryPaths(request *localapipb.OpenBatchRequest) map[int]string {
 
 // newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
 func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[int]string) func(int, id.Identity, string) bulk.Origin {
-	exactCommits := map[int][]uint64{}
+	exactCommits, fetchedAttributes := map[int][]uint64{}, map[int]bulk.FetchedAttributes{}
 	for index, entry := range request.Entries {
 		if entry.FetchRecord != nil {
-			exactCommits[index] = entry.FetchRecord.ListExactCommits()
+			exactCommits[index], fetchedAttributes[index] = entry.FetchRecord.ListExactCommits(), decodeFetchedAttributes(entry.FetchRecord)
 		}
 	}
 	return func(directoryIndex int, directory id.Identity, name string) bulk.Origin {
@@ -79,18 +80,32 @@ func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[in
 			return bulk.Origin{}
 		}
 		origin := bulk.Origin{OwnCommits: record.OwnCommits, EarlierExports: record.EarlierExports,
-			ExactCommits: exactCommits[directoryIndex], HasOutdatedAttributes: record.HasOutdatedAttributes}
+			ExactCommits: exactCommits[directoryIndex], HasOutdatedAttributes: record.HasOutdatedAttributes,
+			IsDeleted: record.HasDeletedName(name), Fetched: fetchedAttributes[directoryIndex]}
 		if record.ExportUnixNano != 0 {
 			origin.ExportTime = time.Unix(0, record.ExportUnixNano)
 		}
 		key := localapipb.NewFetchBase(directory, directoryPaths[directoryIndex], 0).WithName(name)
 		if base := record.FindBase(key); base != nil {
 			origin.IsFetched, origin.IsReplaced, origin.HasName = !base.IsSaved, base.Directory != key.Directory, base.NameHash != 0
-			if origin.FetchedMode = base.LocalMode; !origin.IsReplaced {
-				origin.FetchIndex, origin.InodeNumber = id.CommitIndex(base.CommitIndex), base.File
+			if origin.Fetched.Mode, origin.Fetched.LacksXattrs = base.LocalMode, base.LacksXattrs; origin.HasName {
+				origin.Fetched.Modes = nil
+			}
+			if !origin.IsReplaced {
+				origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
 			}
 		}
 		return origin
+	}
+}
+
+func decodeFetchedAttributes(record *localapipb.FetchRecord) bulk.FetchedAttributes {
+	decode := func(fetched *localapipb.FetchedAttribute) bulk.FetchedValue {
+		return bulk.FetchedValue{Tree: fetched.GetTreeValue(), Local: fetched.GetLocalValue()}
+	}
+	return bulk.FetchedAttributes{
+		Modes: sliceutil.Map(record.FetchedModes, decode), Groups: sliceutil.Map(record.FetchedGroups, decode),
+		UIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetUid), GIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetGid),
 	}
 }
 

@@ -16,8 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
@@ -39,6 +41,8 @@ type Extractor struct {
 	Overwrites bool
 	// ReadExtent passes the bytes of part of a version to consume, in order.
 	ReadExtent func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error
+	// ListPastNames, which may be nil, returns the names that the directory at relativePath had at an earlier commit.
+	ListPastNames func(ctx context.Context, relativePath string, index id.CommitIndex) (map[string]bool, error)
 	// OnFile is called for everything but a directory, once it is in place.
 	OnFile func(event *localapipb.StreamEvent, wasUnchanged bool)
 	// OnProblem is called for an entry that is left out.
@@ -66,8 +70,11 @@ type localDirectory struct {
 
 	// olderNames are those that the directory had before this export. keptNames are the ones that it leaves as they are.
 	olderNames map[string]bool
-	mu         sync.Mutex
-	keptNames  []string
+	// exportedNames are those of olderNames that this export has, and earlierRecord is the record that preceded it.
+	exportedNames map[string]bool
+	earlierRecord *localapipb.FetchRecord
+	mu            sync.Mutex
+	keptNames     []string
 }
 
 // addProblem notes that the entry name was left out.
@@ -79,6 +86,13 @@ func (d *localDirectory) addProblem(name string) {
 	}
 }
 
+// addExportedName accepts a nil directory. Only the goroutine that reads the events calls it.
+func (d *localDirectory) addExportedName(name string) {
+	if d != nil && d.olderNames[name] {
+		d.exportedNames[name] = true
+	}
+}
+
 // beginFetch precedes the first file, so that the record also holds for an export that is killed.
 func (d *localDirectory) beginFetch(isEmpty bool) error {
 	if !isEmpty {
@@ -86,7 +100,7 @@ func (d *localDirectory) beginFetch(isEmpty bool) error {
 		if err != nil {
 			return err
 		}
-		d.olderNames = make(map[string]bool, len(names))
+		d.olderNames, d.exportedNames = make(map[string]bool, len(names)), map[string]bool{}
 		for _, name := range names {
 			d.olderNames[name] = true
 		}
@@ -95,17 +109,52 @@ func (d *localDirectory) beginFetch(isEmpty bool) error {
 		return nil
 	}
 	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
-		record.ExportUnixNano = time.Now().UnixNano()
+		d.earlierRecord, record.ExportUnixNano = proto.CloneOf(record), time.Now().UnixNano()
+		record.AddUser(uint32(os.Geteuid()), uint32(os.Getegid()))
 		record.BeginFetch(d.event.Base, len(d.olderNames) > 0)
 	})
 }
 
 // finishFetch follows the last file of a complete directory.
-func (d *localDirectory) finishFetch() error {
-	if d.olderNames == nil || d.event.Base == nil {
+func (x *Extractor) finishFetch(ctx context.Context, d *localDirectory) error {
+	if d.olderNames == nil || d.earlierRecord == nil {
 		return nil
 	}
-	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) { record.FinishFetch(d.event.Base, d.keptNames) })
+	deletedNames := x.findDeletedNames(ctx, d)
+	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
+		record.FinishFetch(d.event.Base, d.keptNames)
+		record.SetDeletedNames(deletedNames)
+		record.HasOnlyFetchedNames = len(d.exportedNames)+len(deletedNames) == len(d.olderNames)
+	})
+}
+
+// findDeletedNames returns the local names that were fetched earlier, and that this export lacks. Their bases are about to be replaced.
+func (x *Extractor) findDeletedNames(ctx context.Context, d *localDirectory) (deletedNames []string) {
+	record, whole := d.earlierRecord, d.earlierRecord.FindBase(d.event.Base)
+	listFetchedNames := sync.OnceValues(func() (map[string]bool, error) {
+		if whole.GetCommitIndex() == 0 || whole.IsSaved || x.ListPastNames == nil {
+			return nil, nil
+		}
+		return x.ListPastNames(ctx, string(d.event.Path), id.CommitIndex(whole.CommitIndex))
+	})
+	wasFetched := func(name string) bool {
+		if base := record.FindBase(d.event.Base.WithName(name)); record.HasDeletedName(name) || base.GetNameHash() != 0 && !base.IsSaved {
+			return true
+		}
+		// After another error, a publish still looks the name up in the trees of the earlier exports.
+		fetchedNames, err := listFetchedNames()
+		if !errors.Is(err, errkind.Expired) {
+			return fetchedNames[name]
+		}
+		info, err := os.Lstat(getDescriptorPath(d.descriptor) + "/" + name)
+		return record.HasOnlyFetchedNames && err == nil && !info.IsDir() && info.ModTime().Before(time.Unix(0, record.ExportUnixNano))
+	}
+	for name := range d.olderNames {
+		if !d.exportedNames[name] && wasFetched(name) {
+			deletedNames = append(deletedNames, name)
+		}
+	}
+	return deletedNames
 }
 
 // linkSource is the first name of a file with several. isPresent is set before done is closed.
@@ -136,6 +185,7 @@ func (x *Extractor) Run(ctx context.Context, readEvents func(ctx context.Context
 func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent) error {
 	if event.IsUnreadable {
 		if depth := bytes.Count(event.Path, []byte("/")); depth < len(x.openDirectories) && x.openDirectories[depth] != nil {
+			x.openDirectories[depth].addExportedName(path.Base(string(event.Path)))
 			x.openDirectories[depth].addProblem(path.Base(string(event.Path)))
 		}
 		x.OnProblem(string(event.Path), errkind.AccessDenied)
@@ -148,6 +198,9 @@ func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent)
 	isDirectory := getType(entry) == unix.S_IFDIR
 	if isDirectory || depth != len(x.openDirectories) {
 		x.leaveDirectories(ctx, depth)
+	}
+	if depth > 0 {
+		x.openDirectories[depth-1].addExportedName(string(entry.Name))
 	}
 	switch {
 	case depth == 0:
@@ -237,7 +290,7 @@ func (x *Extractor) leaveDirectories(ctx context.Context, depth int) {
 func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirectory) {
 	for ; directory != nil && directory.userCount.Add(-1) == 0; directory = directory.parent {
 		if ctx.Err() == nil {
-			x.reportError(directory.event, directory.finishFetch())
+			x.reportError(directory.event, x.finishFetch(ctx, directory))
 		}
 		if directory.isCreated && ctx.Err() == nil {
 			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))

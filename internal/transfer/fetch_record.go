@@ -105,25 +105,27 @@ func isXattrRefusal(err error) bool {
 }
 
 // RecordFetchedFile records in directory that the file of base was fetched. A copy that has another name than in the
-// tree says nothing about a local file of that name, or one that a base already describes.
-func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, localName string) error {
+// tree says nothing about a local file of that name, or one that a base already describes. treeMode and treeGID are the version's.
+func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, localName string, treeMode, treeGID uint32) error {
+	var status unix.Stat_t
+	statErr := unix.Lstat(directory+"/"+localName, &status)
 	_, err := os.Lstat(directory + "/" + name)
 	hasSameName, isUnused := name == localName, err != nil
 	return updateFetchRecord(directory, true, func(record *localapipb.FetchRecord) {
 		if hasSameName || record.FindBase(base) == nil && isUnused {
 			record.SetBase(base)
+			record.AddUser(uint32(os.Geteuid()), uint32(os.Getegid()))
+			if statErr == nil {
+				record.AddFetchedAttributes(&localapipb.FetchedAttribute{TreeValue: treeMode, LocalValue: status.Mode & 0o777},
+					&localapipb.FetchedAttribute{TreeValue: treeGID, LocalValue: status.Gid})
+			}
 		}
 	})
 }
 
-// RecordSavedFile records in directory that the file of base was saved from there.
-func RecordSavedFile(directory string, base *localapipb.FetchBase) error {
-	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) {
-		if known := record.FindBase(base); known != nil {
-			base.IsSaved, base.LocalMode = known.IsSaved, known.LocalMode
-		}
-		record.SetBase(base)
-	})
+// RecordSavedFile records in directory that the result of a put was saved from there.
+func RecordSavedFile(directory string, saved *localapipb.FileInfo) error {
+	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) { record.SetSavedBase(saved.Base, saved.ReplacedIndex) })
 }
 
 // SavedDirectory is what a batch has saved from one local directory.

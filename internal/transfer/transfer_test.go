@@ -90,7 +90,7 @@ func TestFetchRecordIsAFileWhereTheAttributeDoesNotFit(t *testing.T) {
 	for size := 4096; size > 0; size-- { // fills the attribute space of ext4
 		_ = unix.Setxattr(directory, "user.filler"+string(rune('a'+size%26)), make([]byte, size), unix.XATTR_CREATE)
 	}
-	require.NoError(t, RecordFetchedFile(directory, base, "f", "f"))
+	require.NoError(t, RecordFetchedFile(directory, base, "f", "f", 0o644, 0))
 	require.NoError(t, os.WriteFile(directory+"/f", nil, 0o644))
 	var scanned []Entry
 	scanner := Scanner{Directory: directory, Limits: Limits{10, 1 << 20, 1 << 20}, OnBatch: func(entries []Entry) error { scanned = entries; return nil }}

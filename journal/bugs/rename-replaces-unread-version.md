@@ -12,7 +12,7 @@ same user's from that workstation. The temporary file stays.
 
 The first attempt checked only the author of the newest content, and did not advance the record at the client's own `Rename`. A second tester (a model) found that an own append hid a colleague's save, and that
 a second `Rename` of a colleague's file was refused. The peer now checks the saves back to the read, and `Put` and `Rename` advance the record.
-A third found false refusals in that, after 256 own versions and after a colleague's `chmod`; both are fixed. If another of the user's programs removes the colleague's save and creates the file anew, `Rename` replaces only that program's content, and succeeds.
+A third found false refusals in that, after 256 own versions and after a colleague's `chmod`; both are fixed. [Two more ways](rename-misses-a-save-behind-a-new-file.md) to hide a save were fixed later.
 
 `pumalo mv`, and a `Client` that has not read the target, have no earlier version to be stale against, like [`cp`](save-without-a-read-is-unchecked.md). `mv -n` never replaces.
 

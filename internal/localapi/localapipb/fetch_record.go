@@ -17,7 +17,11 @@ const (
 	maxFetchBaseBytes = 2560
 	maxOwnCommits     = 128
 	maxEarlierExports = 8
+	maxFetchedValues  = 16
 )
+
+// maxDeletedNames bounds the record where it is a file.
+const maxDeletedNames = 1 << 14
 
 // hashText is never zero.
 func hashText(text string) uint64 {
@@ -79,11 +83,13 @@ func (r *FetchRecord) shrinkBases() {
 		r.Bases = slices.Delete(r.Bases, position, position+1)
 		return
 	}
-	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex, LocalMode: merged.LocalMode}
+	key := &FetchBase{Directory: merged.Directory, PathHash: merged.PathHash, CommitIndex: merged.CommitIndex, LocalMode: merged.LocalMode,
+		LacksXattrs: merged.LacksXattrs, AttributeIndex: merged.AttributeIndex}
 	if whole := r.FindBase(key); whole == nil {
 		r.Bases[position] = key
 	} else {
 		whole.lowerTo(merged)
+		whole.LacksXattrs, whole.AttributeIndex = whole.LacksXattrs || merged.LacksXattrs, cmp.Or(whole.AttributeIndex, merged.AttributeIndex)
 		r.Bases = slices.Delete(r.Bases, position, position+1)
 	}
 }
@@ -99,6 +105,7 @@ func (b *FetchBase) lowerTo(other *FetchBase) {
 // hasFiles states that the local directory has files already, which without a base are of unknown origin.
 func (r *FetchRecord) BeginFetch(base *FetchBase, hasFiles bool) {
 	whole := r.FindBase(base)
+	r.HasOnlyFetchedNames = !hasFiles
 	if whole != nil && whole.CommitIndex != 0 && !slices.Contains(r.EarlierExports, whole.CommitIndex) {
 		r.EarlierExports = keepLast(append(r.EarlierExports, whole.CommitIndex), maxEarlierExports)
 	}
@@ -124,9 +131,61 @@ func (r *FetchRecord) FinishFetch(base *FetchBase, keptNames []string) {
 	}
 	r.SetBase(base)
 	r.HasOutdatedAttributes = r.HasOutdatedAttributes && len(keptNames) > 0
+	if len(keptNames) == 0 {
+		r.FetchedModes, r.FetchedGroups = nil, nil
+	}
 	for _, known := range kept {
 		r.appendBase(known)
 	}
+}
+
+// SetDeletedNames records the local names that were fetched earlier, and that the last export lacked.
+func (r *FetchRecord) SetDeletedNames(names []string) {
+	r.DeletedNames = nil
+	for _, name := range names[:min(len(names), maxDeletedNames)] {
+		r.DeletedNames = append(r.DeletedNames, hashText(name))
+	}
+	slices.Sort(r.DeletedNames)
+}
+
+// HasDeletedName reports whether SetDeletedNames has recorded name.
+func (r *FetchRecord) HasDeletedName(name string) bool {
+	_, isFound := slices.BinarySearch(r.DeletedNames, hashText(name))
+	return isFound
+}
+
+// AddFetchedAttributes records the permissions and the group of a copy that differ from those of its version.
+func (r *FetchRecord) AddFetchedAttributes(mode, group *FetchedAttribute) {
+	if mode.TreeValue != mode.LocalValue {
+		r.FetchedModes = appendNewest(r.FetchedModes, mode)
+	}
+	if group.TreeValue != group.LocalValue {
+		r.FetchedGroups = appendNewest(r.FetchedGroups, group)
+	}
+}
+
+// AddUser records who has fetched files. Root's copies keep their owners.
+func (r *FetchRecord) AddUser(uid, gid uint32) {
+	if uid != 0 {
+		r.Users = appendNewest(r.Users, &FetchingUser{Uid: uid, Gid: gid})
+	}
+}
+
+// appendNewest moves or adds value to the end of the last maxFetchedValues values.
+func appendNewest[T proto.Message](values []T, value T) []T {
+	values = append(slices.DeleteFunc(values, func(known T) bool { return proto.Equal(known, value) }), value)
+	return values[max(len(values)-maxFetchedValues, 0):]
+}
+
+// SetSavedBase is SetBase for a put over the version at replacedIndex, which saves no attribute of the local file and gives it none.
+func (r *FetchRecord) SetSavedBase(base *FetchBase, replacedIndex uint64) {
+	if known := r.FindBase(base); known != nil {
+		base.IsSaved, base.LocalMode, base.LacksXattrs, base.AttributeIndex = known.IsSaved, known.LocalMode, known.LacksXattrs, known.AttributeIndex
+		if isSeen := replacedIndex <= known.CommitIndex || !r.HasOutdatedAttributes && slices.Contains(r.OwnCommits, replacedIndex); !isSeen {
+			base.AttributeIndex = cmp.Or(known.AttributeIndex, known.CommitIndex)
+		}
+	}
+	r.SetBase(base)
 }
 
 // AdvanceBase records that the local directory had seen every file of the directory of base, as of its commit index.

@@ -176,7 +176,8 @@ type FileInfo struct {
 	Author            []byte                 `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	Host              []byte                 `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
 	SymlinkTarget     []byte                 `protobuf:"bytes,16,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
-	Base              *FetchBase             `protobuf:"bytes,17,opt,name=base,proto3" json:"base,omitempty"` // only in the response to a put
+	Base              *FetchBase             `protobuf:"bytes,17,opt,name=base,proto3" json:"base,omitempty"`                                         // only in the response to a put
+	ReplacedIndex     uint64                 `protobuf:"varint,18,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"` // only from Put: the commit of the version that it replaced
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -328,6 +329,13 @@ func (x *FileInfo) GetBase() *FetchBase {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *FileInfo) GetReplacedIndex() uint64 {
+	if x != nil {
+		return x.ReplacedIndex
+	}
+	return 0
 }
 
 // Target selects the version to read: by version ID, else by path as of when, else by path in the current tree.
@@ -504,12 +512,13 @@ func (x *ListResponse) GetNext() *ListRequest {
 }
 
 type OpenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	MaxInlineSize uint32                 `protobuf:"varint,2,opt,name=max_inline_size,json=maxInlineSize,proto3" json:"max_inline_size,omitempty"` // a file of at most this size comes back whole
-	NeedsExtents  bool                   `protobuf:"varint,3,opt,name=needs_extents,json=needsExtents,proto3" json:"needs_extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Target         *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	MaxInlineSize  uint32                 `protobuf:"varint,2,opt,name=max_inline_size,json=maxInlineSize,proto3" json:"max_inline_size,omitempty"` // a file of at most this size comes back whole
+	NeedsExtents   bool                   `protobuf:"varint,3,opt,name=needs_extents,json=needsExtents,proto3" json:"needs_extents,omitempty"`
+	ReportsAbsence bool                   `protobuf:"varint,4,opt,name=reports_absence,json=reportsAbsence,proto3" json:"reports_absence,omitempty"` // an unused path gives absence_message instead of an error
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
@@ -563,15 +572,24 @@ func (x *OpenRequest) GetNeedsExtents() bool {
 	return false
 }
 
+func (x *OpenRequest) GetReportsAbsence() bool {
+	if x != nil {
+		return x.ReportsAbsence
+	}
+	return false
+}
+
 type OpenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Info          *FileInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`  // pins the version; zero if data is the whole file
-	Base          *FetchBase             `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`       // absent for a version that was found by its ID
-	Extents       []*Extent              `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"` // the ranges that may have data, if needs_extents was set
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Info           *FileInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Data           []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Handle         uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`                                      // pins the version; zero if data is the whole file
+	Base           *FetchBase             `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`                                           // absent for a version that was found by its ID
+	Extents        []*Extent              `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`                                     // the ranges that may have data, if needs_extents was set
+	ObservedIndex  uint64                 `protobuf:"varint,6,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`   // the newest commit that the peer knew after it had resolved the target
+	AbsenceMessage []byte                 `protobuf:"bytes,7,opt,name=absence_message,json=absenceMessage,proto3" json:"absence_message,omitempty"` // with reports_absence: the text of the error; only observed_index is set too
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenResponse) Reset() {
@@ -639,6 +657,20 @@ func (x *OpenResponse) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *OpenResponse) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
+}
+
+func (x *OpenResponse) GetAbsenceMessage() []byte {
+	if x != nil {
+		return x.AbsenceMessage
+	}
+	return nil
+}
+
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -693,16 +725,18 @@ func (x *Extent) GetEnd() int64 {
 
 // FetchBase states that local files were fetched from one directory of the tree, as of a commit index.
 type FetchBase struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`               // its inode number
-	PathHash      uint64                 `protobuf:"fixed64,2,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"` // of its path
-	NameHash      uint64                 `protobuf:"fixed64,3,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"` // of one file's name; zero: every name that has no FetchBase of its own
-	CommitIndex   uint64                 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	IsSaved       bool                   `protobuf:"varint,5,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`             // the files were saved from the local directory, not fetched into it
-	File          uint64                 `protobuf:"fixed64,6,opt,name=file,proto3" json:"file,omitempty"`                                 // with name_hash, if not zero: the inode that had the name at commit_index
-	LocalMode     *uint32                `protobuf:"varint,7,opt,name=local_mode,json=localMode,proto3,oneof" json:"local_mode,omitempty"` // with name_hash: the permissions that the local copy was given
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Directory      uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`               // its inode number
+	PathHash       uint64                 `protobuf:"fixed64,2,opt,name=path_hash,json=pathHash,proto3" json:"path_hash,omitempty"` // of its path
+	NameHash       uint64                 `protobuf:"fixed64,3,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"` // of one file's name; zero: every name that has no FetchBase of its own
+	CommitIndex    uint64                 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsSaved        bool                   `protobuf:"varint,5,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`                      // the files were saved from the local directory, not fetched into it
+	File           uint64                 `protobuf:"fixed64,6,opt,name=file,proto3" json:"file,omitempty"`                                          // with name_hash, if not zero: the inode that had the name at commit_index
+	LocalMode      *uint32                `protobuf:"varint,7,opt,name=local_mode,json=localMode,proto3,oneof" json:"local_mode,omitempty"`          // with name_hash: the permissions that the local copy was given
+	LacksXattrs    bool                   `protobuf:"varint,8,opt,name=lacks_xattrs,json=lacksXattrs,proto3" json:"lacks_xattrs,omitempty"`          // the local copy was given no extended attributes
+	AttributeIndex uint64                 `protobuf:"varint,9,opt,name=attribute_index,json=attributeIndex,proto3" json:"attribute_index,omitempty"` // if not zero, the local attributes are from this earlier commit
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchBase) Reset() {
@@ -784,6 +818,126 @@ func (x *FetchBase) GetLocalMode() uint32 {
 	return 0
 }
 
+func (x *FetchBase) GetLacksXattrs() bool {
+	if x != nil {
+		return x.LacksXattrs
+	}
+	return false
+}
+
+func (x *FetchBase) GetAttributeIndex() uint64 {
+	if x != nil {
+		return x.AttributeIndex
+	}
+	return 0
+}
+
+// FetchedAttribute states that a fetch gave local_value to the copy of a file that had tree_value.
+type FetchedAttribute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TreeValue     uint32                 `protobuf:"varint,1,opt,name=tree_value,json=treeValue,proto3" json:"tree_value,omitempty"`
+	LocalValue    uint32                 `protobuf:"varint,2,opt,name=local_value,json=localValue,proto3" json:"local_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchedAttribute) Reset() {
+	*x = FetchedAttribute{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchedAttribute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchedAttribute) ProtoMessage() {}
+
+func (x *FetchedAttribute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchedAttribute.ProtoReflect.Descriptor instead.
+func (*FetchedAttribute) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FetchedAttribute) GetTreeValue() uint32 {
+	if x != nil {
+		return x.TreeValue
+	}
+	return 0
+}
+
+func (x *FetchedAttribute) GetLocalValue() uint32 {
+	if x != nil {
+		return x.LocalValue
+	}
+	return 0
+}
+
+// FetchingUser has fetched files, which got that owner, and that group unless the user is in theirs.
+type FetchingUser struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchingUser) Reset() {
+	*x = FetchingUser{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchingUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchingUser) ProtoMessage() {}
+
+func (x *FetchingUser) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchingUser.ProtoReflect.Descriptor instead.
+func (*FetchingUser) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FetchingUser) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *FetchingUser) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
 // FetchRecord is stored with a local directory; see docs/formats/fetch-record.md.
 type FetchRecord struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -795,13 +949,18 @@ type FetchRecord struct {
 	HasOutdatedAttributes bool                   `protobuf:"varint,6,opt,name=has_outdated_attributes,json=hasOutdatedAttributes,proto3" json:"has_outdated_attributes,omitempty"` // a save from here has kept attributes that changed in the tree after the fetch
 	FirstExactCommit      uint64                 `protobuf:"varint,7,opt,name=first_exact_commit,json=firstExactCommit,proto3" json:"first_exact_commit,omitempty"`                // own commits from this one on gave versions only to this directory's files
 	InexactCommits        []uint64               `protobuf:"varint,8,rep,packed,name=inexact_commits,json=inexactCommits,proto3" json:"inexact_commits,omitempty"`                 // except for these, which replaced a name of a hard link
+	DeletedNames          []uint64               `protobuf:"fixed64,9,rep,packed,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`                      // the sorted hashes of the local names that were fetched, and that the last export lacked
+	HasOnlyFetchedNames   bool                   `protobuf:"varint,10,opt,name=has_only_fetched_names,json=hasOnlyFetchedNames,proto3" json:"has_only_fetched_names,omitempty"`    // the last export left no other name that it lacked
+	FetchedModes          []*FetchedAttribute    `protobuf:"bytes,11,rep,name=fetched_modes,json=fetchedModes,proto3" json:"fetched_modes,omitempty"`                              // for the files whose base has been merged
+	FetchedGroups         []*FetchedAttribute    `protobuf:"bytes,12,rep,name=fetched_groups,json=fetchedGroups,proto3" json:"fetched_groups,omitempty"`
+	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"` // other than root
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FetchRecord) Reset() {
 	*x = FetchRecord{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +972,7 @@ func (x *FetchRecord) String() string {
 func (*FetchRecord) ProtoMessage() {}
 
 func (x *FetchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +985,7 @@ func (x *FetchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRecord.ProtoReflect.Descriptor instead.
 func (*FetchRecord) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchRecord) GetFormatVersion() uint32 {
@@ -885,6 +1044,41 @@ func (x *FetchRecord) GetInexactCommits() []uint64 {
 	return nil
 }
 
+func (x *FetchRecord) GetDeletedNames() []uint64 {
+	if x != nil {
+		return x.DeletedNames
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetHasOnlyFetchedNames() bool {
+	if x != nil {
+		return x.HasOnlyFetchedNames
+	}
+	return false
+}
+
+func (x *FetchRecord) GetFetchedModes() []*FetchedAttribute {
+	if x != nil {
+		return x.FetchedModes
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetFetchedGroups() []*FetchedAttribute {
+	if x != nil {
+		return x.FetchedGroups
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetUsers() []*FetchingUser {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -897,7 +1091,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1103,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1116,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRequest) GetVersion() []byte {
@@ -963,7 +1157,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1169,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1182,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetSlices() [][]byte {
@@ -1014,7 +1208,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1220,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1233,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -1061,7 +1255,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1267,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1280,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Destination) GetPath() []byte {
@@ -1119,7 +1313,7 @@ type OpenUploadResponse struct {
 
 func (x *OpenUploadResponse) Reset() {
 	*x = OpenUploadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1325,7 @@ func (x *OpenUploadResponse) String() string {
 func (*OpenUploadResponse) ProtoMessage() {}
 
 func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1338,7 @@ func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadResponse.ProtoReflect.Descriptor instead.
 func (*OpenUploadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenUploadResponse) GetHandle() uint64 {
@@ -1165,7 +1359,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1371,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1384,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteRequest) GetHandle() uint64 {
@@ -1225,7 +1419,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1431,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1444,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutRequest) GetDestination() *Destination {
@@ -1285,7 +1479,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1491,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1504,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MkdirRequest) GetPath() []byte {
@@ -1346,7 +1540,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1552,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1565,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenameRequest) GetOldPath() []byte {
@@ -1407,13 +1601,14 @@ type LastRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	CommitIndex   uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"` // if not zero, the path had that version, or none, at this commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastRead) Reset() {
 	*x = LastRead{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1620,7 @@ func (x *LastRead) String() string {
 func (*LastRead) ProtoMessage() {}
 
 func (x *LastRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1633,7 @@ func (x *LastRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRead.ProtoReflect.Descriptor instead.
 func (*LastRead) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LastRead) GetIdentity() []byte {
@@ -1455,6 +1650,13 @@ func (x *LastRead) GetSequence() uint64 {
 	return 0
 }
 
+func (x *LastRead) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1466,7 +1668,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1680,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1693,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1526,7 +1728,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1740,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1753,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -1586,7 +1788,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1800,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1813,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -1638,7 +1840,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1852,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1865,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -1691,7 +1893,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1905,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1918,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -1750,7 +1952,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1964,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1977,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -1802,7 +2004,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0fpath_conditions\x18\xe8\a \x03(\v2\x1e.pumalo.localapi.PathConditionR\x0epathConditions\"F\n" +
 	"\rPathCondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
-	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\x8a\x04\n" +
+	"\finode_number\x18\x02 \x01(\x06R\vinodeNumber\"\xb1\x04\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x18\n" +
@@ -1822,7 +2024,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x06author\x18\x0e \x01(\fR\x06author\x12\x12\n" +
 	"\x04host\x18\x0f \x01(\fR\x04host\x12%\n" +
 	"\x0esymlink_target\x18\x10 \x01(\fR\rsymlinkTarget\x12.\n" +
-	"\x04base\x18\x11 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"g\n" +
+	"\x04base\x18\x11 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x12%\n" +
+	"\x0ereplaced_index\x18\x12 \x01(\x04R\rreplacedIndex\"g\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04when\x18\x02 \x01(\fR\x04when\x12\x18\n" +
@@ -1833,20 +2036,23 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"u\n" +
 	"\fListResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.pumalo.localapi.FileInfoR\aentries\x120\n" +
-	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"\x8b\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x1c.pumalo.localapi.ListRequestR\x04next\"\xb4\x01\n" +
 	"\vOpenRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.pumalo.localapi.TargetR\x06target\x12&\n" +
 	"\x0fmax_inline_size\x18\x02 \x01(\rR\rmaxInlineSize\x12#\n" +
-	"\rneeds_extents\x18\x03 \x01(\bR\fneedsExtents\"\xcc\x01\n" +
+	"\rneeds_extents\x18\x03 \x01(\bR\fneedsExtents\x12'\n" +
+	"\x0freports_absence\x18\x04 \x01(\bR\x0ereportsAbsence\"\x9c\x02\n" +
 	"\fOpenResponse\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.pumalo.localapi.FileInfoR\x04info\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12.\n" +
 	"\x04base\x18\x04 \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\x121\n" +
-	"\aextents\x18\x05 \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\"2\n" +
+	"\aextents\x18\x05 \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\x12%\n" +
+	"\x0eobserved_index\x18\x06 \x01(\x04R\robservedIndex\x12'\n" +
+	"\x0fabsence_message\x18\a \x01(\fR\x0eabsenceMessage\"2\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xe8\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xb4\x02\n" +
 	"\tFetchBase\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
 	"\tpath_hash\x18\x02 \x01(\x06R\bpathHash\x12\x1b\n" +
@@ -1855,8 +2061,18 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\bis_saved\x18\x05 \x01(\bR\aisSaved\x12\x12\n" +
 	"\x04file\x18\x06 \x01(\x06R\x04file\x12\"\n" +
 	"\n" +
-	"local_mode\x18\a \x01(\rH\x00R\tlocalMode\x88\x01\x01B\r\n" +
-	"\v_local_mode\"\xe9\x02\n" +
+	"local_mode\x18\a \x01(\rH\x00R\tlocalMode\x88\x01\x01\x12!\n" +
+	"\flacks_xattrs\x18\b \x01(\bR\vlacksXattrs\x12'\n" +
+	"\x0fattribute_index\x18\t \x01(\x04R\x0eattributeIndexB\r\n" +
+	"\v_local_mode\"R\n" +
+	"\x10FetchedAttribute\x12\x1d\n" +
+	"\n" +
+	"tree_value\x18\x01 \x01(\rR\ttreeValue\x12\x1f\n" +
+	"\vlocal_value\x18\x02 \x01(\rR\n" +
+	"localValue\"2\n" +
+	"\fFetchingUser\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\x8a\x05\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
@@ -1866,7 +2082,13 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x10export_unix_nano\x18\x05 \x01(\x03R\x0eexportUnixNano\x126\n" +
 	"\x17has_outdated_attributes\x18\x06 \x01(\bR\x15hasOutdatedAttributes\x12,\n" +
 	"\x12first_exact_commit\x18\a \x01(\x04R\x10firstExactCommit\x12'\n" +
-	"\x0finexact_commits\x18\b \x03(\x04R\x0einexactCommits\"o\n" +
+	"\x0finexact_commits\x18\b \x03(\x04R\x0einexactCommits\x12#\n" +
+	"\rdeleted_names\x18\t \x03(\x06R\fdeletedNames\x123\n" +
+	"\x16has_only_fetched_names\x18\n" +
+	" \x01(\bR\x13hasOnlyFetchedNames\x12F\n" +
+	"\rfetched_modes\x18\v \x03(\v2!.pumalo.localapi.FetchedAttributeR\ffetchedModes\x12H\n" +
+	"\x0efetched_groups\x18\f \x03(\v2!.pumalo.localapi.FetchedAttributeR\rfetchedGroups\x123\n" +
+	"\x05users\x18\r \x03(\v2\x1d.pumalo.localapi.FetchingUserR\x05users\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1901,10 +2123,11 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\bnew_path\x18\x02 \x01(\fR\anewPath\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x126\n" +
-	"\tlast_read\x18\x04 \x01(\v2\x19.pumalo.localapi.LastReadR\blastRead\"B\n" +
+	"\tlast_read\x18\x04 \x01(\v2\x19.pumalo.localapi.LastReadR\blastRead\"e\n" +
 	"\bLastRead\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"b\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12\x1a\n" +
@@ -1941,7 +2164,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*RequestHeader)(nil),      // 1: pumalo.localapi.RequestHeader
@@ -1954,23 +2177,25 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*OpenResponse)(nil),       // 8: pumalo.localapi.OpenResponse
 	(*Extent)(nil),             // 9: pumalo.localapi.Extent
 	(*FetchBase)(nil),          // 10: pumalo.localapi.FetchBase
-	(*FetchRecord)(nil),        // 11: pumalo.localapi.FetchRecord
-	(*ReadRequest)(nil),        // 12: pumalo.localapi.ReadRequest
-	(*ReadResponse)(nil),       // 13: pumalo.localapi.ReadResponse
-	(*CloseRequest)(nil),       // 14: pumalo.localapi.CloseRequest
-	(*Destination)(nil),        // 15: pumalo.localapi.Destination
-	(*OpenUploadResponse)(nil), // 16: pumalo.localapi.OpenUploadResponse
-	(*WriteRequest)(nil),       // 17: pumalo.localapi.WriteRequest
-	(*PutRequest)(nil),         // 18: pumalo.localapi.PutRequest
-	(*MkdirRequest)(nil),       // 19: pumalo.localapi.MkdirRequest
-	(*RenameRequest)(nil),      // 20: pumalo.localapi.RenameRequest
-	(*LastRead)(nil),           // 21: pumalo.localapi.LastRead
-	(*RemoveRequest)(nil),      // 22: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 23: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 24: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 25: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 26: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 27: pumalo.localapi.WarmResponse
+	(*FetchedAttribute)(nil),   // 11: pumalo.localapi.FetchedAttribute
+	(*FetchingUser)(nil),       // 12: pumalo.localapi.FetchingUser
+	(*FetchRecord)(nil),        // 13: pumalo.localapi.FetchRecord
+	(*ReadRequest)(nil),        // 14: pumalo.localapi.ReadRequest
+	(*ReadResponse)(nil),       // 15: pumalo.localapi.ReadResponse
+	(*CloseRequest)(nil),       // 16: pumalo.localapi.CloseRequest
+	(*Destination)(nil),        // 17: pumalo.localapi.Destination
+	(*OpenUploadResponse)(nil), // 18: pumalo.localapi.OpenUploadResponse
+	(*WriteRequest)(nil),       // 19: pumalo.localapi.WriteRequest
+	(*PutRequest)(nil),         // 20: pumalo.localapi.PutRequest
+	(*MkdirRequest)(nil),       // 21: pumalo.localapi.MkdirRequest
+	(*RenameRequest)(nil),      // 22: pumalo.localapi.RenameRequest
+	(*LastRead)(nil),           // 23: pumalo.localapi.LastRead
+	(*RemoveRequest)(nil),      // 24: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 25: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 26: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 27: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 28: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 29: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
@@ -1983,15 +2208,18 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	10, // 7: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
 	9,  // 8: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
 	10, // 9: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
-	15, // 10: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	21, // 11: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
-	4,  // 12: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	25, // 13: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 10: pumalo.localapi.FetchRecord.fetched_modes:type_name -> pumalo.localapi.FetchedAttribute
+	11, // 11: pumalo.localapi.FetchRecord.fetched_groups:type_name -> pumalo.localapi.FetchedAttribute
+	12, // 12: pumalo.localapi.FetchRecord.users:type_name -> pumalo.localapi.FetchingUser
+	17, // 13: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	23, // 14: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
+	4,  // 15: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	27, // 16: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -2006,7 +2234,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

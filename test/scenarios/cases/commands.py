@@ -302,8 +302,8 @@ def save_during_publish(cluster, watched_name):
     source = cluster.directory / "source"
     create_files(source / "frames", 10000)
     (source / "content").write_text("x")
+    cluster.run_script(f"mkdir shot; printf original > shot/scene; $PUMALO get shot/scene {source}")
     (source / "scene").write_text("build")
-    cluster.run_script("mkdir shot; printf original > shot/scene")
     publish = start_publish_and_wait_for_open(cluster, source, source / watched_name)
     publish.send_signal(signal.SIGSTOP)
     save_file(cluster.a / "shot/scene", "colleague")
@@ -475,6 +475,13 @@ def test_logged_index_restores_that_version_after_directory_swaps(cluster):
 
 def control_logged_index_restores_that_version_after_file_renames(cluster):
     restore_logged_version(cluster, "mv next/scene shot/scene; rmdir next")
+
+
+def test_log_of_a_replaced_directory_selects_its_versions(cluster):
+    cluster.run_script("mkdir shot shot.new; echo new > shot.new/new; echo old > shot/old; mv shot shot.old; mv shot.new shot")
+    for row in cluster.run_json("log", "/shot"):
+        selected = cluster.run_json("stat", "/shot", "--at", f"@{row['commit_index']}")
+        expect(selected["version_id"] == row["version_id"], f"@{row['commit_index']} selects another version than its row has")
 
 
 def restore_changed_path(cluster, path, change):
