@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -56,6 +57,19 @@ func (t *Table) advanceNameBasesLocked(a author, name Name, rule namespace.SaveR
 			other.bases.set(name, base{Base: next, isUnconfirmed: known.isUnconfirmed, isUnread: known.isUnread}, rule == namespace.RuleScene)
 		}
 	})
+}
+
+// adoptContentBase gives a name that reader has never used the base of its file, which reader may have read under another name.
+// It returns that base, or zero if it has changed nothing.
+func (t *Table) adoptContentBase(reader *process, name Name, identity id.Identity, rule namespace.SaveRule) base {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	read := reader.bases.getContent(identity)
+	if !read.isKnown() || reader.bases.get(name).isKnown() {
+		return base{}
+	}
+	reader.bases.set(name, read, rule == namespace.RuleScene)
+	return read
 }
 
 // checkBase fails with errkind.Stale if someone else has saved the name since known. current exists.
@@ -124,6 +138,9 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 		return ErrRepeatOpen
 	case !o.current.Exists() || o.isUnchecked:
 		return nil
+	}
+	if read := t.adoptContentBase(o.opener, name, o.current.Identity, o.rule); read.isKnown() {
+		o.initialBase = read
 	}
 	if err = o.checkOpenerBase(ctx, o.getNameBase(), o.current); errkind.Of(err) == errkind.Stale {
 		o.file.group.editMu.Lock()

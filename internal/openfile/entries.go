@@ -196,6 +196,9 @@ func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetNam
 	if err != nil {
 		return err
 	}
+	if c.getLastSavedName(sourceName.Directory) == sourceName.Name { // Other renames, such as a log's rotation, are no saves.
+		t.adoptContentBase(c.process, targetName, targetIdentity, c.rules.Classify(targetName.Name))
+	}
 	source, target := c.useName(sourceName), c.useName(targetName)
 	hasFailed, err := t.hasFailedSave(ctx, sourceIdentity)
 	if err != nil {
@@ -257,6 +260,9 @@ func (c entryChange) rename(ctx context.Context, source, target *usedName, mode 
 			c.setDisplacedDirectory(source.Name, outcome.Node)
 		}
 		c.recordPlacement(target, t.getLookedUpBase(outcome.Target.Identity), outcome.Node)
+		if source.rule != namespace.RuleLog { // A rotated log still grows, and its rotator replaces it unread.
+			t.adoptContentBase(c.process, target.Name, outcome.Node.Identity, target.rule)
+		}
 		return nil
 	}
 }
@@ -452,30 +458,37 @@ func (c entryChange) recordPlacement(used *usedName, replaced namespace.Base, pl
 }
 
 // keepRefusedFile lists the temporary file of a save that is stale, because applications delete it after the error. It
-// returns refusal, with the outcome added to its text.
+// returns refusal, with the outcome added to its text, or the error that kept it from finding that file.
 func (c entryChange) keepRefusedFile(ctx context.Context, refusal error, temporary, saved Name) error {
 	if errkind.Of(refusal) != errkind.Stale {
 		return refusal
 	}
 	refused, err := c.table.loadName(ctx, temporary)
+	if isTransient(err) {
+		return err
+	}
 	if err != nil || !refused.node.Exists() || refused.node.Root.Kind != version.KindFile || c.credentials.CheckAccess(refused.node.Root, namespace.AccessRead) != nil {
 		return refusal
 	}
 	winner, err := c.table.loadName(ctx, saved)
 	if err != nil {
-		return refusal
+		return err
 	}
-	request := namespace.SaveRequest{Content: refused.node.Root.Content, SourceIndex: refused.index, SourceIdentities: []id.Identity{refused.node.Identity}, Path: saved.Path}
-	kept, err := c.table.Namespace.KeepUnsavedContent(ctx, c.credentials, request, namespace.ConflictStale, winner.node)
-	return namespace.DescribeKeptContent(refusal, kept, err)
+	request := namespace.SaveRequest{Content: refused.node.Root.Content, SourceIdentities: []id.Identity{refused.node.Identity}, Path: saved.Path}
+	conflict := &unlistedConflict{draft: c.table.Namespace.DraftConflict(c.credentials, request, namespace.ConflictStale, winner.node)}
+	kept, err := c.table.Namespace.CommitConflict(ctx, conflict.draft, request.Content, nil, refused.index)
+	if !isTransient(err) {
+		return namespace.DescribeKeptContent(refusal, kept, err)
+	}
+	source := c.table.tree.Versions.NewFileEditor(request.Content, nil)
+	defer source.Close()
+	return c.table.deferListing(conflict, source, refusal)
 }
 
 // keepTemporaryFile is keepRefusedFile for a save that was refused as it moved the previous scene out of the way. The
 // temporary file is the one that the caller saved last beside the scene, if that is named after it.
 func (c entryChange) keepTemporaryFile(ctx context.Context, refusal error, scene *usedName) error {
-	c.table.mu.Lock()
-	temporary, sceneName := c.lastSavedNames[scene.Directory], scene.Name.Name
-	c.table.mu.Unlock()
+	temporary, sceneName := c.getLastSavedName(scene.Directory), scene.Name.Name
 	isNamedAfter := strings.Contains(temporary, strings.TrimSuffix(sceneName, path.Ext(sceneName)))
 	if scene.rule != namespace.RuleScene { // Text editors keep swap files and backups beside it.
 		isNamedAfter = strings.HasPrefix(temporary, sceneName) && !strings.HasSuffix(temporary, "~")
@@ -484,4 +497,10 @@ func (c entryChange) keepTemporaryFile(ctx context.Context, refusal error, scene
 		return refusal
 	}
 	return c.keepRefusedFile(ctx, refusal, Name{Directory: scene.Directory, Name: temporary}, scene.Name)
+}
+
+func (c entryChange) getLastSavedName(directory id.Identity) string {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	return c.lastSavedNames[directory]
 }

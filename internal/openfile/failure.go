@@ -138,6 +138,11 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 			return namespace.DescribeKeptContent(cause, kept, err)
 		}
 	}
+	return t.deferListing(conflict, source, cause)
+}
+
+// deferListing is queueConflict that returns cause with the outcome.
+func (t *Table) deferListing(conflict *unlistedConflict, source *version.FileEditor, cause error) error {
 	if err := t.queueConflict(conflict, source); err != nil {
 		return namespace.DescribeKeptContent(cause, id.Version{}, err)
 	}
