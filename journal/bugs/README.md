@@ -7,17 +7,11 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 1 | [A save that is refused after a purge is not listed, if its file had been replaced by one that moved out of the purged directory](purge-drops-a-later-refusal-of-a-replaced-file.md) |
-| 1 | [A lock ends before the writes of a worker thread or a goroutine to another file are saved](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
 | 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
 | 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
 | 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published](killed-mapper-on-older-kernels.md) |
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
-| 2 | [A workstation that was off during a ring restore can use members of the replaced ring that run again](peer-misses-a-restored-ring.md) |
-| 2 | [An append of the last second can survive a later truncation, while a third process has the file open with `O_TRUNC`](pending-append-survives-a-truncation.md) |
-| 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
-| 2 | [The next local holder of a separate lock file can see the size that a killed holder left, and save zeros](successor-sees-a-killed-holders-size.md) |
 | 2 | [Truncations by several local processes that append to one file can keep bytes that a local disk would drop](truncations-of-several-local-writers-differ.md) |
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a hard link in a private directory, if 0.2.0 made it and `pumalo du` has not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
@@ -25,12 +19,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
 | 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
-| 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's attributes](long-publish-starves.md) |
+| 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner](long-publish-starves.md) |
 | 3 | [The purge of a renamed file keeps its refused save, and lists it, if another file has taken the old name](purge-keeps-the-conflict-of-a-renamed-file.md) |
 | 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
 | 3 | [A removal of a tree that a checkout refuses can list the intact file in `conflicts`](refused-tree-removal-lists-a-conflict.md) |
-| 3 | [After a ring restore, `fsck` and `purge` fail until the history that was collected since the backup has expired again](restore-lists-collected-history.md) |
-| 3 | [About one seed in 280 fails the simulation, without lost data or a wrong answer](simulation-fails-rare-seeds.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
 | 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED` instead of `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
@@ -42,9 +34,11 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [Another process can publish what a mapping or a database connection has written](mapped-writes-have-no-author.md) |
 | 1 | [A program that reads a colleague's newer version and then saves its old content is not refused](read-is-taken-for-a-reload.md) |
 | 1 | [A new block is lost if its three holders fail for good within about two seconds](three-holders-fail-within-seconds.md) |
+| 1 | [The next holder of a lock reads an old file if a worker thread or a goroutine wrote it, and has not closed or synced it 2 s after the unlock](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [Locks on a directory exclude only on one workstation](directory-locks-are-local.md) |
 | 2 | [One user's programs on one workstation overwrite each other, and writes to a file that they removed are discarded](one-user-acts-as-on-a-local-disk.md) |
 | 2 | [A purge leaves names, open files and absent disks, and a new root directory is world-writable](purge-and-root-leave-traces.md) |
+| 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [`cp` of an old copy replaces a colleague's save, and a name that was deleted since the read is created again](save-without-a-read-is-unchecked.md) |
 | 3 | [Appends that follow their descriptor's first truncation are not committed until the close](appends-after-a-truncation-wait.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
@@ -82,6 +76,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A lock ended before the writes that it guarded were saved](lock-ends-before-guarded-writes.md) |
 | 1 | [`msync` succeeded and saved nothing, and LMDB lost commits, when several processes had a file open](mapped-writes-go-to-the-wrong-owner.md) |
 | 1 | [A new file lost its mode if another workstation created its name, and its content if one removed its directory](new-file-loses-mode-or-content.md) |
+| 1 | [A program with threads that unlocked and then closed its file lost the race with the next holder on another workstation](next-holder-overtakes-a-close-after-the-unlock.md) |
 | 1 | [A ring backup that was older than the retention period restored a tree whose root directory was gone](old-backup-names-collected-versions.md) |
 | 1 | [One member with a restored or foreign state took peers away from a healthy majority](one-member-splits-the-ring.md) |
 | 1 | [One peer with another `bucket_bits` made garbage collection delete current files on every peer](other-bucket-bits-delete-current-files.md) |
@@ -94,6 +89,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A purge could fail an unrelated save that was in progress on a paused workstation whose disk was over 90% full](purge-beside-a-nearly-full-disk.md) |
 | 1 | [Purging a directory destroyed the snapshots of files outside it that were once linked inside](purge-destroys-history-of-linked-files.md) |
 | 1 | [A purge of an unrelated file destroyed a save in progress on a paused workstation](purge-destroys-open-save.md) |
+| 1 | [A save that was refused after a purge was not listed, if its file had been replaced by one that the purge kept](purge-drops-a-later-refusal-of-a-replaced-file.md) |
 | 1 | [A purge removed what its prompt had not shown, and a refused one had already deleted files](purge-exceeds-or-abandons-its-plan.md) |
 | 1 | [A purge destroyed the conflicts of files that had moved out, and left those of a renamed directory](purge-matches-conflicts-by-old-path.md) |
 | 1 | [A purge destroyed the snapshots of a directory that had been renamed away and deleted](purge-reaches-renamed-directory.md) |
@@ -106,6 +102,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A relative PATH acted on another directory after a colleague had renamed the working directory](relative-path-acts-on-another-directory.md) |
 | 1 | [A lock file that another workstation had removed still showed one link](removed-lock-file-keeps-a-link.md) |
 | 1 | [Two workstations both succeeded in renaming one source to one target](rename-has-two-winners.md) |
+| 1 | [The Go client's `Rename` replaced an unread save, if a new file of its own user had the name](rename-misses-a-save-behind-a-new-file.md) |
 | 1 | [Restoring an older ring backup destroyed the files of every newer backup](restore-destroys-newer-backups.md) |
 | 1 | [After a ring restore, `@INDEX` of a lost commit showed another tree, and a second restore reused indexes](restore-reuses-commit-indexes.md) |
 | 1 | [Retired peers counted as switched off, which stopped repair and left the archive short while `status` showed it complete](retired-peers-count-as-absent.md) |
@@ -120,6 +117,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [`publish` and `import` replaced saves made while they ran, and an import could continue in another directory](transfer-resolves-base-and-path-again.md) |
 | 1 | [`import` and `export` skipped a changed file of equal size and modification time](transfer-skips-changed-file.md) |
 | 1 | [A file on absent substitutes counted as lost, and `rm -r` removed it as such](unreachable-block-counts-as-lost.md) |
+| 1 | [A new block was lost although its holders failed two seconds apart](urgent-archiving-loses-a-race.md) |
+| 2 | [Just after a peer had started, a block that only the archive had was reported as nonexistent](archived-block-counts-as-lost-after-start.md) |
 | 2 | [`ring backup` to a symbolic link replaced the link, and left its target outdated](backup-replaces-symbolic-link.md) |
 | 2 | [`status` listed no problem after the three substitutes that held a block had left](blocks-on-absent-substitutes-are-unreported.md) |
 | 2 | [A change that had failed with an unknown outcome could commit inside the next holder's lock](change-commits-after-its-unlock.md) |
@@ -139,6 +138,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [After many saves, earlier versions stayed readable although the file had become private](former-owner-reads-an-often-saved-file.md) |
 | 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
 | 2 | [`fsck --read-data` verified the page cache and not the disk](fsck-reads-the-page-cache.md) |
+| 2 | [In a task, `pumalo get` read today's file through a symlink in a `--write` directory](get-in-a-task-leaves-its-tree.md) |
 | 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
 | 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
 | 2 | [`import` made a hard link to another user's private file](import-links-private-file.md) |
@@ -151,6 +151,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [On one workstation, appends were reordered, and a process did not see its own write by path](local-writes-hide-in-an-older-inode.md) |
 | 2 | [A reader got half of each version after another local process took a lock](lock-mixes-versions-for-a-reader.md) |
 | 2 | [`log` gave a commit index that restored another version, and past retention a version of another name](log-lists-wrong-commit-or-version.md) |
+| 2 | [`log` of a directory that had replaced another listed a row whose commit selected the other one](log-of-a-replaced-directory-selects-the-old-one.md) |
 | 2 | [A rewrite silently replaced a colleague's locked write, after the process's own locked save had been merged with it](merged-save-counts-as-a-read.md) |
 | 2 | [The metrics port named directories inside private ones](metrics-name-private-directories.md) |
 | 2 | [`open` of an existing path failed with `ESTALE` after another workstation had moved a directory of it](moved-directory-gives-estale.md) |
@@ -159,11 +160,18 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [No quota applied more than 4,096 directories deep](no-quota-below-4096-directories.md) |
 | 2 | [An open succeeded just after its directory was moved into a checkout](open-passes-after-move-into-checkout.md) |
 | 2 | [The child of a killed `flock` could save after its lock had expired](orphan-is-not-fenced.md) |
+| 2 | [After someone else's `chgrp` or rename, an overwrite was not listed to the content's author](overwrite-is-listed-to-the-wrong-author.md) |
+| 2 | [An `overwritten` conflict stayed readable after its file was made private](overwritten-conflict-stays-readable.md) |
 | 2 | [The past of a file stayed readable after it was made private](past-of-private-file-stays-readable.md) |
 | 2 | [While a ring member replayed its log, a past time was "in the future" and `.pumalo/at/TIME` did not exist](past-time-is-in-the-future.md) |
+| 2 | [A workstation that was off during a ring restore used members of the replaced ring that ran again](peer-misses-a-restored-ring.md) |
+| 2 | [An append of the last second could survive a later truncation, while a third process had the file open](pending-append-survives-a-truncation.md) |
 | 2 | [At the end of a stall of the ring, "2s ago" named an older tree, and a past time was "in the future"](present-time-is-old-after-stall.md) |
 | 2 | [An owner could not read their old versions after a colleague's private file had taken the name](private-successor-closes-owners-history.md) |
+| 2 | [`publish` applied attributes that the user had never changed in the copy](publish-applies-attributes-that-nobody-changed.md) |
 | 2 | [Editing a local copy changed the groups and modes of files in the tree](publish-changes-permissions.md) |
+| 2 | [`publish` and `import` gave a restricted file the group of a set-group-ID directory](publish-gives-a-file-the-directorys-group.md) |
+| 2 | [`publish` recreated a fetched file that a colleague had deleted, once `export` had refreshed the copy](publish-recreates-a-deleted-file-after-exports.md) |
 | 2 | [After a purge, only its owner kept the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
@@ -174,29 +182,36 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An append that a checkout or quota refused failed other users' calls, and was committed after the check-in](refused-append-fails-other-users.md) |
 | 2 | [Open files that a full cluster had refused made every write on their workstation fail, also after space was freed](refused-files-fail-other-writes.md) |
 | 2 | [The Go client's `Rename` replaced a colleague's save that its caller had not read](rename-replaces-unread-version.md) |
+| 2 | [A program that had read a file under an earlier name replaced a colleague's later save, unrefused and unlisted](renamed-file-is-saved-unchecked.md) |
 | 2 | [A repeated `publish` reverted a colleague's attributes, or dropped the user's own `chmod`](repeated-publish-changes-attributes.md) |
 | 2 | [`restore` gave linked files the wrong content, or separated them](restore-and-hard-links.md) |
 | 2 | [`restore` of one file recreated its private directory as 0755](restore-opens-private-parent.md) |
+| 2 | [A colleague's `restore` skipped modes and extended attributes, and reported success](restore-skips-a-colleagues-attributes.md) |
 | 2 | [A ring restore readmitted machines that were revoked since the backup, and a repeated `join` forgot the revoked keys](revocations-are-forgotten.md) |
 | 2 | [After a ring restore, `ring revoke NAME` exited 0 and the machine kept its access](revoke-misses-key-after-restore.md) |
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
+| 2 | [While all always-on peers were slow, a save was acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
 | 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |
 | 2 | [`status` forgot a block without an intact copy once its holders had restarted](status-forgets-corrupt-block.md) |
 | 2 | [The next local holder of a separate lock file could read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
+| 2 | [After a lock, `SEEK_END` could give the size that a killed holder had left, or that of an older and longer version](successor-sees-a-killed-holders-size.md) |
 | 2 | [A running task saw later saves and deletes, and a nested task left the outer tree](task-tree-moves.md) |
 | 2 | [A typed or printed time selected another version](time-selects-another-version.md) |
 | 2 | [`import --overwrite` recreated deleted files at its second run or in a replaced directory, and `publish` a purged one](transfer-recreates-deleted-file.md) |
+| 2 | [An unsaved write to an empty file survived the same user's later truncation](truncation-of-an-empty-file-keeps-a-write.md) |
 | 2 | [`stat`, `ls` and `log` showed the version ID of an unreadable file, which confirms a guess of its content](version-id-confirms-guess.md) |
 | 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
+| 3 | [For over ten minutes after three holders had died, `fsck` listed no file although their loss was accepted](accepted-loss-applies-late.md) |
 | 3 | [One always-on peer that failed at night made up to two thirds of the files unreadable](always-on-peer-fails-at-night.md) |
 | 3 | [Shrinking the ring to one voter could hang `ring backup`](backup-hangs-after-shrinking-to-one-voter.md) |
 | 3 | [Saves that shared a batch failed after 30 s of an outage, although `timeout` was longer](batch-ignores-long-timeout.md) |
 | 3 | [One bind mount of a file, or of a renamed directory, kept every task from starting](bind-mount-stops-tasks.md) |
+| 3 | [A blocking lock got `EIO` a few seconds into an outage of the ring](blocking-lock-fails-in-a-short-outage.md) |
 | 3 | [A checkout blocked a private subdirectory, and files whose link had been removed](checkout-blocks-too-much.md) |
 | 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
 | 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
@@ -205,6 +220,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A bucket that was placed while a zone was absent kept its copies in fewer zones](copies-stay-in-too-few-zones.md) |
 | 3 | [An `fcntl` deadlock over several files and workstations waited for ever](deadlock-across-files-never-ends.md) |
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
+| 3 | [The holder of an expired lock got `ESTALE` instead of `EIO`](expired-holder-gets-estale.md) |
 | 3 | [The bytes of an append whose `close` had timed out were nowhere after a crash](failed-append-is-spooled-late.md) |
 | 3 | [A process could never again save a name that had become a symlink, and `fileinput` got a false conflict](false-stale-refusals.md) |
 | 3 | [The fault test reported the error of a call that its own stop signal had interrupted](fault-test-interrupts-its-own-calls.md) |
@@ -235,16 +251,23 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A 22 s pause of a majority that included the leader expired healthy workstations' locks](paused-leader-expires-locks.md) |
 | 3 | [`TestPlansOfTwoPartitionsMerge` failed 9 of 260 runs](plan-merge-test-fails-at-random.md) |
 | 3 | [`publish` refused the directory's own link or `chmod`, and any file after about 60 `get`s](publish-refuses-its-own-saves.md) |
+| 3 | [A large publish timed out beside a program that kept touching its directory or setting its extended attributes](publish-starves-beside-touch.md) |
+| 3 | [`purge` never returned while one peer's disk failed its writes](purge-waits-for-a-failing-disk.md) |
 | 3 | [`tar` and `publish` failed with "file changed" on a log that nobody wrote to meanwhile](read-changes-the-times-of-a-log.md) |
 | 3 | [A process got `ESTALE` when it removed a file that it had followed to its end, or a directory with a file that it had polled](reader-cannot-remove-a-file.md) |
 | 3 | [A rebooted ring member never returned if all others had moved while it was off](rebooted-member-misses-moved-ring.md) |
 | 3 | [`ring recover` on a disk in a spare machine gave a ring that nobody could join](recover-ignores-configured-address.md) |
 | 3 | [Reads failed with `EACCES` or `EDQUOT` beside appends that a checkout or quota had refused](refused-appends-fail-readers.md) |
+| 3 | [A stale save by rename was refused and never listed, if its peer could not store three copies at that moment](refused-rename-is-not-listed-in-an-outage.md) |
+| 3 | [A ring member that was removed while it fetched the state added itself again](removed-member-joins-again.md) |
+| 3 | [A ring member on a nearly full disk leaked two descriptors a second](reopening-leaks-a-descriptor.md) |
 | 3 | [A restore of fewer than 25,000 changes took two transactions](restore-counts-directories.md) |
+| 3 | [After a ring restore, `fsck` and `purge` failed until the history that was collected since the backup had expired again](restore-lists-collected-history.md) |
 | 3 | [`ring restore`, `ring recover` and `init` spun on a full disk](restore-spins-on-full-disk.md) |
 | 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
 | 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
 | 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
+| 3 | [About one seed in 280 failed the simulation](simulation-fails-rare-seeds.md) |
 | 3 | [A test of corrupt slices panicked in one run of 128, which made CI refuse a submission](slice-test-fails-at-random.md) |
 | 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
 | 3 | [Smaller faults of the commands: a blocked `get`, a snapshot limit, `mv` of a symlink, long paths and huge files](small-faults-of-commands.md) |
