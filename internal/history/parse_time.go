@@ -21,10 +21,10 @@ const (
 var (
 	errNotTime = errkind.Invalid.Errorf("not a time")
 
-	// timePattern captures a date, a time of day, and a UTC offset or else a zone's abbreviation, each of which is optional.
+	// timePattern captures a date, a time of day, and a UTC offset with a second zone or else a zone's abbreviation, each of which is optional.
 	timePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d?[-/]\d\d?|today|yesterday|(?:last )?(?:sun|mon|tues|wednes|thurs|fri|satur)day)?` +
 		`(?:(?:^|[t _-]| at |, )(noon|\d\d?(?:(?::\d\d){1,2}(?:[.,]\d+)?(?: ?[ap]m)?| ?[ap]m))` +
-		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: (?:` + zoneSyntax + `))?| (` + zoneSyntax + `))?)?$`)
+		`(?: ?(z|utc|[+-]\d\d(?::?\d\d)?)(?: (` + zoneSyntax + `))?| (` + zoneSyntax + `))?)?$`)
 	// dateWordPattern matches the last words that look like the abbreviation of a zone.
 	dateWordPattern  = regexp.MustCompile(` (sat|last|next|past|oct|sept|night)$`)
 	meridiemReplacer = strings.NewReplacer(" a.m.", " am", " p.m.", " pm")
@@ -92,15 +92,17 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	case match == nil || text == "" || text == "yesterday":
 		return time.Time{}, errNotTime
 	}
-	if match[4] == "gmt" {
-		match[3], match[4] = "z", ""
+	if match[5] == "gmt" {
+		match[3], match[5] = "z", ""
 	}
 	if match[3] != "" {
-		zone, err := parseField("UTC offset", strings.Replace(match[3], "utc", "z", 1), "Z07:00", "Z0700", "Z07")
+		offset, err := parseOffset(match[3])
 		if err != nil {
 			return time.Time{}, err
 		}
-		_, offset := zone.Zone()
+		if second, err := parseOffset(match[4]); err == nil && second != offset {
+			return time.Time{}, errkind.Invalid.Errorf("%q and %q are different time zones: write only the UTC offset", strings.ToUpper(match[3]), strings.ToUpper(match[4]))
+		}
 		now = now.In(time.FixedZone("", offset))
 	}
 	date, dateErr := parseDate(match[1], now)
@@ -110,7 +112,14 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, err
 	}
 	wallClock := time.Date(date.Year(), date.Month(), date.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), time.UTC)
-	return resolveWallClock(wallClock, now.Location(), match[4])
+	return resolveWallClock(wallClock, now.Location(), match[5])
+}
+
+// parseOffset returns seconds east of UTC.
+func parseOffset(text string) (int, error) {
+	zone, err := parseField("UTC offset", strings.Replace(text, "utc", "z", 1), "Z07:00", "Z0700", "Z07")
+	_, offset := zone.Zone()
+	return offset, err
 }
 
 func parseField(name, text string, layouts ...string) (time.Time, error) {
