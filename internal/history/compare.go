@@ -31,6 +31,8 @@ type Pair struct {
 	grants  [2]namespace.Access
 	// isRetargeted marks the compared path if a symlink on it leads elsewhere than at the earlier time.
 	isRetargeted bool
+	// trackedText is trackedPath.text of the compared path.
+	trackedText string
 }
 
 func (p *Pair) getNodes() [2]tree.Node { return [...]tree.Node{p.From, p.To} }
@@ -83,7 +85,7 @@ func (h *History) resolvePair(ctx context.Context, request Request, from, to id.
 	if err != nil {
 		return Pair{}, err
 	}
-	pair := Pair{From: earlier, To: later.node, entries: [2]*namespace.PastEntry{
+	pair := Pair{From: earlier, To: later.node, trackedText: later.text, entries: [2]*namespace.PastEntry{
 		namespace.NewPastEntry(later.entry.Parent, later.entry.Name, earlier), namespace.NewPastEntry(later.entry.Parent, later.entry.Name, later.node)}}
 	if later.isRedirected || !earlier.Exists() { // A symlink counts as it was at each time.
 		past, err := h.trackPath(ctx, request.Credentials, h.tree.At(min(from, to)), request.Path)
@@ -91,7 +93,7 @@ func (h *History) resolvePair(ctx context.Context, request Request, from, to id.
 			return Pair{}, err
 		}
 		if past.node.Exists() && past.node.Identity != earlier.Identity {
-			pair.From, pair.entries[0], pair.isRetargeted = past.node, past.entry, later.isRedirected && past.start != later.start
+			pair.From, pair.entries[0], pair.isRetargeted = past.node, past.entry, later.isDangling || later.isRedirected && past.start != later.start
 		}
 	}
 	if from > to {

@@ -10,6 +10,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // trackedPath is a path of one snapshot, in a form that can be followed into others. At a time when a name on it was
@@ -20,9 +21,11 @@ type trackedPath struct {
 	start id.Identity // the root, or where the last symlink or ".." leads
 	// isRedirected is set if the path has a symlink or "..".
 	isRedirected bool
-	components   []pathComponent
-	node         tree.Node            // in the original snapshot
-	entry        *namespace.PastEntry // of node
+	// isDangling is set if the target of a symlink is missing. text then has that target in the symlink's place.
+	isDangling bool
+	components []pathComponent
+	node       tree.Node            // in the original snapshot
+	entry      *namespace.PastEntry // of node
 }
 
 type pathComponent struct {
@@ -40,9 +43,25 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	for index, name := range names {
 		prefix += "/" + name
-		location, err := h.namespace.ResolvePast(ctx, snapshot, credentials, prefix, index < len(names)-1 || strings.HasSuffix(path, "/"), 0)
+		followsSymlink := index < len(names)-1 || strings.HasSuffix(path, "/")
+		location, err := h.namespace.ResolvePast(ctx, snapshot, credentials, prefix, followsSymlink, 0)
 		if err != nil && !errors.Is(err, errkind.NotFound) && !errors.Is(err, errkind.NotDirectory) {
 			return trackedPath{}, err
+		}
+		if followsSymlink && !location.Node.Exists() && !errors.Is(err, errkind.NotDirectory) && tracked.node.IsDirectory() {
+			link, err := snapshot.Lookup(ctx, tracked.node, name)
+			if err != nil {
+				return trackedPath{}, err
+			}
+			if link.Exists() && link.Root.Kind == version.KindSymlink {
+				expanded := h.expandSymlink(prefix, link) + "/" + strings.Join(names[index+1:], "/")
+				if strings.HasSuffix(path, "/") && index < len(names)-1 {
+					expanded += "/"
+				}
+				tracked, err = h.trackPath(ctx, credentials, snapshot, expanded)
+				tracked.isRedirected, tracked.isDangling = true, true
+				return tracked, err
+			}
 		}
 		switch isRedirected := location.Parent.Identity != tracked.node.Identity || location.Name != name; {
 		case !location.Node.IsDirectory():
@@ -62,6 +81,16 @@ func (h *History) trackPath(ctx context.Context, credentials *namespace.Credenti
 		return trackedPath{}, fmt.Errorf("%q: %w", path, err)
 	}
 	return tracked, nil
+}
+
+// expandSymlink returns the path to which link, which is at linkPath, leads.
+func (h *History) expandSymlink(linkPath string, link tree.Node) string {
+	target := namespace.GetSymlinkTarget(link.Root)
+	if strings.HasPrefix(target, "/") {
+		target, _ = h.namespace.FindTreePath(target) // The walk has refused one that is not in the tree.
+		return target
+	}
+	return linkPath[:strings.LastIndexByte(linkPath, '/')+1] + target
 }
 
 // checkSearchableToday applies today's permissions to a past directory, under whichever name it now has.

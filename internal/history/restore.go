@@ -39,7 +39,11 @@ func (h *History) Restore(ctx context.Context, request Request, options RestoreO
 		batch: bulk.Batch{Namespace: h.namespace, Credentials: request.Credentials, Path: request.Path, SourceIndex: options.Source}}
 	err := request.runStep(ctx, r.clearLostRoot)
 	if err == nil {
-		err = request.runStep(ctx, func(ctx context.Context) error { return h.checkSource(ctx, request, r.RestoreOptions) })
+		err = request.runStep(ctx, func(ctx context.Context) (err error) {
+			request.Path, err = h.checkSource(ctx, request, r.RestoreOptions)
+			return err
+		})
+		r.Path, r.batch.Path = request.Path, request.Path
 	}
 	if err == nil {
 		err = r.findParents(ctx)
@@ -59,17 +63,18 @@ func (h *History) Restore(ctx context.Context, request Request, options RestoreO
 	return r.commitBatch(ctx)
 }
 
-// checkSource refuses a restore that would only delete the path, which is more likely a mistaken time.
-func (h *History) checkSource(ctx context.Context, request Request, options RestoreOptions) error {
+// checkSource refuses a restore that would only delete the path, which is more likely a mistaken time. It returns the path
+// with the missing target of a symlink in that symlink's place.
+func (h *History) checkSource(ctx context.Context, request Request, options RestoreOptions) (string, error) {
 	top, err := h.resolvePair(ctx, request, options.Current, options.Source)
 	if err == nil && !top.To.Exists() {
-		return errkind.NotFound.Errorf("%q did not exist at @%d; `pumalo log` shows when it did", request.Path, options.Source)
+		return "", errkind.NotFound.Errorf("%q did not exist at @%d; `pumalo log` shows when it did", request.Path, options.Source)
 	}
 	if err == nil && top.isRetargeted {
-		return errkind.Invalid.Errorf("%q: a symlink on the path led to another directory at @%d; restore the symlink, or give the path without it",
+		return "", errkind.Invalid.Errorf("%q: a symlink on the path led to another directory at @%d; restore the symlink, or give the path without it",
 			request.Path, options.Source)
 	}
-	return err
+	return top.trackedText, err
 }
 
 // findParents gives the batch the versions of the missing parents, so that a private directory returns as one.

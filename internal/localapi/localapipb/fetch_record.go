@@ -127,6 +127,9 @@ func (r *FetchRecord) FinishFetch(base *FetchBase, keptNames []string) {
 	for _, name := range keptNames {
 		key := base.WithName(name)
 		known := proto.CloneOf(cmp.Or(r.FindBase(key), &FetchBase{Directory: base.Directory, PathHash: base.PathHash}))
+		if known.Directory != base.Directory { // Under another path, only the inode of the new directory matches.
+			kept = append(kept, &FetchBase{Directory: base.Directory, PathHash: base.PathHash, NameHash: key.NameHash})
+		}
 		known.NameHash, kept = key.NameHash, append(kept, known)
 	}
 	r.SetBase(base)

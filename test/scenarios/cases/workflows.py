@@ -294,3 +294,68 @@ def test_get_in_a_task_follows_its_own_symlink_into_its_tree(cluster):
 
 def control_get_in_a_task_reads_its_tree(cluster):
     check_get_in_task(cluster, "input/scene")
+
+
+def check_parent_after_restore(cluster, path):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir v1; echo first >v1/scene; ln -s v1 latest")
+    when = get_current_when(cluster)
+    run_as_user(cluster, AUTHOR, f"rm -r v1; pumalo restore {path} --at {when}")
+    expect_equal(oct((cluster.b / "show/v1").stat().st_mode & 0o7777), "0o2775")
+
+
+def test_restore_through_a_symlink_recreates_the_parent_as_it_was(cluster):
+    check_parent_after_restore(cluster, "latest/scene")
+
+
+def control_restore_recreates_the_parent_as_it_was(cluster):
+    check_parent_after_restore(cluster, "v1/scene")
+
+
+def check_restore_of_deleted_target(cluster, path):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir v1; echo first >v1/scene; ln -s v1 latest")
+    when = get_current_when(cluster)
+    run_as_user(cluster, AUTHOR, f"rm -r v1; pumalo log {path}scene; pumalo restore {path} --at {when}")
+    expect_equal(read_file(cluster.b / "show/v1/scene"), "first\n")
+
+
+def test_restore_through_a_symlink_recreates_several_directories(cluster):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir -p all/v1; echo first >all/v1/scene; ln -s all/v1 relative; ln -s $PWD/relative latest")
+    when = get_current_when(cluster)
+    run_as_user(cluster, AUTHOR, f"rm -r all; pumalo restore latest/scene --at {when}")
+    expect_equal((read_file(cluster.b / "show/all/v1/scene"), oct((cluster.b / "show/all").stat().st_mode & 0o7777)), ("first\n", "0o2775"))
+
+
+def test_restore_refuses_a_dangling_symlink_that_replaced_the_directory(cluster):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir shot; echo first >shot/scene")
+    when = get_current_when(cluster)
+    result = run_as_user(cluster, AUTHOR, f"rm -r shot; ln -s missing shot; pumalo restore shot/scene --at {when}", check=False)
+    expect_equal(("a symlink on the path" in result.stderr, os.listdir(cluster.b / "show")), (True, ["shot"]))
+
+
+def test_restore_through_a_symlink_recreates_its_deleted_directory(cluster):
+    check_restore_of_deleted_target(cluster, "latest/")
+
+
+def control_restore_recreates_a_deleted_directory(cluster):
+    check_restore_of_deleted_target(cluster, "v1/")
+
+
+def check_publish_of_left_out_file(cluster, destination):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir v1; echo first >v1/scene; ln -s v1 latest; pumalo export latest $L/edit; echo edited >$L/edit/scene")
+    run_as_user(cluster, COLLEAGUE, "mkdir v2; echo second >v2/scene; ln -sfn v2 latest")
+    expect_equal(run_as_user(cluster, AUTHOR, "pumalo export latest $L/edit", check=False).returncode, 1)
+    result = run_as_user(cluster, AUTHOR, f"pumalo publish $L/edit {destination}", check=False)
+    expect_equal((result.returncode, read_file(cluster.b / "show/v2/scene")), (3, "second\n"))
+
+
+def test_publish_by_another_path_keeps_a_file_that_the_export_left_out(cluster):
+    check_publish_of_left_out_file(cluster, "v2")
+
+
+def control_publish_by_the_same_path_keeps_a_file_that_the_export_left_out(cluster):
+    check_publish_of_left_out_file(cluster, "latest")
