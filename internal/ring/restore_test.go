@@ -310,3 +310,27 @@ func TestRestoredRingWithSavesOutlastsOldMembersThatStartFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRestoreSkipsTheEpochsOfEveryEarlierRing(t *testing.T) {
+	runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
+		f.Members[0].ClockOffset.Store(int64(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))))
+		f.incrementCounter()
+		var backups [][]byte
+		// Backup 1 is of the first restored ring.
+		for _, backupIndex := range []int{0, 0, 1, 1, 0} {
+			backups = append(backups, f.takeBackup())
+			for range 4 {
+				_, err := f.client.AdvanceEpoch(f.newContext(), f.client.GetEpoch())
+				require.NoError(f.t, err)
+				time.Sleep(time.Second)
+			}
+			lostEpoch := f.client.GetEpoch()
+			f.Members[0].Kill()
+			require.NoError(f.t, f.restoreAlone(f.Members[0], backups[backupIndex]))
+			f.Members[0].Start()
+			f.client = f.NewClient(nil)
+			f.readPointer(f.identity)
+			require.Greater(f.t, f.client.GetEpoch(), lostEpoch)
+		}
+	})
+}

@@ -16,16 +16,15 @@ import (
 // Reassign makes a restored store the initial state of a new ring, and sets membership.RestoredIndex. It skips many commit
 // indexes and epochs, because peers remember those that the old ring assigned after the backup.
 //
-// The store knows nothing of other rings that were restored since the backup. So commit indexes and the membership's
+// The store knows nothing of other rings that were restored since the backup. So commit indexes, epochs and the membership's
 // version also skip to the clock, now, which no ring overtakes. now is zero if several members must reach the same state.
 func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership, now time.Time) error {
-	const indexGap, epochGap = pointer.RestoreIndexGap, 1 << 16
 	s.mutex.Lock()
 	before := &ringpb.TimeSample{CommitIndex: s.metadata.CommitIndex, UnixNano: s.metadata.UnixNano}
-	after := &ringpb.TimeSample{CommitIndex: before.CommitIndex + indexGap}
+	after := &ringpb.TimeSample{CommitIndex: before.CommitIndex + pointer.RestoreIndexGap}
 	if now.After(time.Unix(0, 0)) {
 		clockIndex := uint64(now.UnixMicro())
-		// If the store's indexes already follow the clock, indexGap would overtake it, and a later restore reuse them.
+		// If the store's indexes already follow the clock, the gap would overtake it, and a later restore reuse them.
 		if clockIndex > after.CommitIndex || s.metadata.Membership.RestoredIndex != 0 && clockIndex > before.CommitIndex {
 			after.CommitIndex = clockIndex
 		}
@@ -33,11 +32,21 @@ func (s *Store) Reassign(ctx context.Context, membership *ringpb.Membership, now
 	}
 	s.metadata.Gaps = append(s.metadata.Gaps, &ringpb.Gap{Before: before, After: after})
 	s.metadata.CommitIndex, membership.RestoredIndex = after.CommitIndex, after.CommitIndex
-	s.metadata.Epoch += epochGap
+	s.metadata.Epoch = selectRestoredEpoch(s.metadata.Epoch, s.metadata.Membership.RestoredIndex != 0, now)
 	s.metadata.InSyncSet = nil
 	s.mutex.Unlock()
 	s.ApplyMembership(s.GetSummary().Applied, membership)
 	return s.Flush(ctx)
+}
+
+// selectRestoredEpoch returns the first epoch of a ring whose state has epoch. wasRestored means that it may follow the clock already.
+func selectRestoredEpoch(epoch uint32, wasRestored bool, now time.Time) uint32 {
+	const epochGap, clockEpochDuration, maxClockEpoch = 1 << 16, 250 * time.Millisecond, 15 << 28 // reached in 2057
+	clockEpoch := int64(now.Sub(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)) / clockEpochDuration)
+	if clockEpoch < maxClockEpoch && (clockEpoch > int64(epoch)+epochGap || wasRestored && clockEpoch > int64(epoch)) {
+		return uint32(clockEpoch)
+	}
+	return epoch + epochGap
 }
 
 // checkIndexNotSkippedLocked fails with errkind.NotFound if only a replaced ring can have assigned index. It is for
