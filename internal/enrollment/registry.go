@@ -49,6 +49,15 @@ func decodeNode(record pointer.Record, isRevoked bool) (Node, error) {
 
 func getRevocationKey(publicKey []byte) string { return revokedPrefix + hex.EncodeToString(publicKey) }
 
+// CheckNameIsUnused fails if hasRecord, which reads a backup, finds an enrollment of name. Its key could not be revoked beside
+// a ring member of that name.
+func CheckNameIsUnused(name string, hasRecord func(key string) bool) error {
+	if hasRecord(enrolledPrefix + name) {
+		return errkind.Exists.Errorf("node name %q is enrolled with another key in the backup: choose another with --name", name)
+	}
+	return nil
+}
+
 // registerNode binds the name of node to its key, and records its format level. Repeating it is harmless; any other
 // use of the name is refused. Without hasToken, it revokes an unknown key whose name was revoked since the last restore.
 func registerNode(ctx context.Context, ring pointer.Ring, node Node, hasToken bool) error {

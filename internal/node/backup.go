@@ -138,7 +138,10 @@ func CreateFromBackup(configPath string, config *Config, name string, backup io.
 	}
 	config.Cluster = enrollment.ClusterSettings{BucketBits: int(header.BucketBits), AllowSameMachine: header.AllowSameMachine}
 	return createNode(configPath, config, name, &pki.Authority{Key: ed25519.NewKeyFromSeed(header.AuthorityKeySeed[:])},
-		func(ringConfig ring.Config) error { return ring.Restore(ringConfig, backup) })
+		func(ringConfig ring.Config) error {
+			ringConfig.CheckBackup = func(hasRecord func(string) bool) error { return enrollment.CheckNameIsUnused(name, hasRecord) }
+			return ring.Restore(ringConfig, backup)
+		})
 }
 
 // RestoreMember makes a stopped member, whose data directory is empty, the only member of a ring with the state of backup.

@@ -46,8 +46,10 @@ func Restore(config Config, backup io.Reader) error {
 			return err
 		}
 		return reassignIncomingState(config, directory, func(store *state.Store) error {
-			store.PinBackupTree()
-			return nil
+			if store.PinBackupTree(); config.CheckBackup == nil {
+				return nil
+			}
+			return config.CheckBackup(func(key string) bool { return store.ReadRecords([][]byte{[]byte(key)})[0].Revision != 0 })
 		})
 	})
 }

@@ -39,6 +39,8 @@ type Config struct {
 	// PreviousAddresses are where Restore and Recover look for running members, besides the addresses in the state. They do
 	// so only with a Transport.
 	PreviousAddresses []string
+	// CheckBackup, if not nil, can fail Restore because of the backup's records.
+	CheckBackup func(hasRecord func(key string) bool) error
 	// AcceptsIncompleteLog keeps Recover from failing with ErrIncompleteLog.
 	AcceptsIncompleteLog bool
 

@@ -163,6 +163,7 @@ func TestDeployment(t *testing.T) {
 		d.stoppers[name]()
 	}
 	d.hosts["ring-e"] = d.hosts["ring-b"]
+	requireFailure(t, d.setUp("ring-e", "init", "--backup", backupPath, "--name", "ring-d"), 1, "is enrolled with another key")
 	d.mustSetUp("ring-e", "init", "--backup", backupPath)
 	d.startNode("ring", "ring-e")
 	waitForVoters(t, d.program, d.getConfigPath("ring-e"), 1)
