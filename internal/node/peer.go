@@ -63,6 +63,11 @@ func (p *peer) start(ctx context.Context) error {
 	memoryCacheBytes := int64(cmp.Or(p.config.Peer.MemoryCache, DefaultMemoryCache))
 	witnessService := witness.NewService(p.credentials.Name, p.endpoint) // first, because the ring may be waiting for it
 	seal.ServeRegisters(p.credentials.Name, p.endpoint, vfs.Default, filepath.Join(p.config.DataDirectory, "ring-registers"))
+	checkOwnAddress := func(ctx context.Context) error { return p.checkOwnAddress(ctx, witnessService.GetIncarnation()) }
+	if err := checkOwnAddress(ctx); err != nil {
+		return err
+	}
+	p.startCheck(ownAddressCheckInterval, checkOwnAddress)
 	p.createOverlayNode()
 	_, storeErr := os.Stat(filepath.Join(p.config.DataDirectory, "blocks"))
 	if err := p.openStorage(memoryCacheBytes / 3 * 2); err != nil {

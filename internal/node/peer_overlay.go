@@ -59,7 +59,7 @@ func (p *peer) joinOverlay(ctx context.Context) error {
 	})
 	p.startTask(p.agent.Run)
 	p.startTask(p.saveNeighbors)
-	p.startTask(p.watchForRestoredRing)
+	p.startCheck(ringCheckInterval, p.checkRingIsCurrent)
 	return cmp.Or(p.checkRingIsCurrent(ctx), ctx.Err())
 }
 
@@ -74,4 +74,15 @@ func (p *peer) saveNeighbors(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// startCheck repeats check at about every interval, and stops the peer with its first error.
+func (p *peer) startCheck(interval time.Duration, check func(context.Context) error) {
+	p.startTask(func(ctx context.Context) {
+		for goroutine.Sleep(ctx, goroutine.AddJitter(interval)) {
+			if err := check(ctx); err != nil {
+				p.abort(err)
+			}
+		}
+	})
 }

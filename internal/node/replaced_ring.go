@@ -9,7 +9,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/enrollment"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
@@ -38,15 +37,6 @@ func (p *peer) serveKnownRing() {
 		reply, _ := p.addresses.getKnownRing().MarshalVT() // generated marshalers do not fail
 		return reply
 	})
-}
-
-// watchForRestoredRing stops the peer once checkRingIsCurrent fails.
-func (p *peer) watchForRestoredRing(ctx context.Context) {
-	for goroutine.Sleep(ctx, goroutine.AddJitter(ringCheckInterval)) {
-		if err := p.checkRingIsCurrent(ctx); err != nil {
-			p.abort(err)
-		}
-	}
 }
 
 // checkRingIsCurrent fails if most peers that this peer's ring has enrolled have met a ring that replaces it. It waits for

@@ -153,6 +153,25 @@ func TestCloneOfARunningPeerIsRefused(t *testing.T) {
 	saveFile(t, cluster.Connect("peer3"), "/scene")
 }
 
+func TestCloneWithTheAddressOfItsOriginalIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Ring: 1})
+	cluster.Stop("peer4")
+	original, _ := loadCredentials(t, cluster, "peer3")
+	_, cloneDirectory := loadCredentials(t, cluster, "peer4")
+	require.NoError(t, original.Save(cloneDirectory))
+	configPath := cluster.GetNode("peer4").ConfigPath
+	require.NoError(t, node.EditConfig(configPath, func(config *node.Config) {
+		config.ListenAddress, config.Address = config.Address, cluster.GetNode("peer3").Address
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, string(cluster.Program), "peer", "run", "--config", configPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "with the same credentials")
+	saveFile(t, cluster.Connect("peer3"), "/scene")
+}
+
 func TestInitIgnoresTheUmaskForTheConfigurationDirectory(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -60,7 +60,7 @@ var (
 	MethodWithdrawWitness = &rpc.Method{ID: 154, Name: "ring.WithdrawWitness", Callers: rpc.RolePeer}
 
 	// These are served by peers, and by members as their own witnesses.
-	MethodProbeWitness  = &rpc.Method{ID: 151, Name: "ring.ProbeWitness", Callers: rpc.RoleRing, Inline: true}
+	MethodProbeWitness  = &rpc.Method{ID: 151, Name: "ring.ProbeWitness", Callers: anyNode, Inline: true}
 	MethodGrantStandby  = &rpc.Method{ID: 152, Name: "ring.GrantStandby", Callers: rpc.RoleRing, Inline: true}
 	MethodExcludeMember = &rpc.Method{ID: 153, Name: "ring.ExcludeMember", Callers: rpc.RoleRing}
 	MethodSwapRegister  = &rpc.Method{ID: 155, Name: "ring.SwapRegister", Callers: rpc.RoleRing}

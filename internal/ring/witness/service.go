@@ -57,6 +57,9 @@ func NewService(name string, transport rpc.Transport) *Service {
 	return s
 }
 
+// GetIncarnation returns the number with which this run of the witness answers probes.
+func (s *Service) GetIncarnation() uint64 { return s.incarnation }
+
 // checkName keeps a node that took over a witness's address from answering for it.
 func (s *Service) checkName(request *ringpb.WitnessRequest) error {
 	if request.Name != s.name {
