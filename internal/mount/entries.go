@@ -117,7 +117,11 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 			return err
 		}
 		err := r.changeEntries(func(r *request) error {
-			return fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), fs.inodes.findIdentity(dentry{r.inode, name}))
+			removed := fs.inodes.findIdentity(dentry{r.inode, name})
+			if err := r.waitForRepeatedWalks(removed); err != nil {
+				return err
+			}
+			return fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), removed)
 		}, r.getUsedEntry(dentry{r.inode, name}))
 		if err == nil {
 			fs.inodes.dropCachedEntry(dentry{r.inode, name})
@@ -147,6 +151,11 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 			replaced = r.getUsedEntry(target)
 		}
 		err := r.changeEntries(func(r *request) error {
+			if mode == namespace.RenameReplace {
+				if err := r.waitForRepeatedWalks(inodes.findIdentity(target)); err != nil {
+					return err
+				}
+			}
 			return fs.openFiles.Rename(r, r.getCaller(), inodes.getName(source), inodes.getName(target),
 				inodes.findIdentity(source), inodes.findIdentity(target), mode)
 		}, r.getUsedEntry(source), replaced)

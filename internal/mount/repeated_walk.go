@@ -4,10 +4,13 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/process"
 )
@@ -104,4 +107,37 @@ func (c *runningChange) endDivergedWalk() error {
 		return nil
 	}
 	return errkind.OutcomeUnknown.Errorf("the path of a waiting change no longer leads to it, and the change may have committed")
+}
+
+// waitForRepeatedWalks precedes the removal of a directory, after which the kernel fails each walk through it without a
+// request. A removal that cannot be detached holds a kernel lock that those walks need, so it gets EBUSY.
+func (r *request) waitForRepeatedWalks(removed id.Identity) error {
+	for start := time.Now(); r.fs.changes.hasCommittedWalkThrough(removed); {
+		if !r.isDetached.Load() && time.Since(start) > 2*detachDelay {
+			return syscall.EBUSY
+		}
+		if !goroutine.Sleep(r, expiryPollInterval) {
+			return errkind.NewContextError(r, "wait for the return of an earlier change in the directory")
+		}
+	}
+	return nil
+}
+
+// hasCommittedWalkThrough reports a detached change that may have committed, and whose paths search directory.
+func (t *changeTable) hasCommittedWalkThrough(directory id.Identity) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, change := range t.detached {
+		if _, isSearched := change.walked.permissions[directory]; !isSearched {
+			continue
+		}
+		select {
+		case <-change.done:
+			if change.mayHaveCommitted() {
+				return true
+			}
+		default:
+		}
+	}
+	return false
 }

@@ -171,3 +171,18 @@ for member_id in {member_ids[:2]}:
     cluster.manage("up")
     holder.popen.kill()
     expect_equal(waiters.call("[wait.result() for wait in waits]"), "ok")
+
+
+def test_slow_rename_succeeds_beside_removal_of_its_source_directory(cluster):
+    pairs = [(cluster.start_process(cluster.a), cluster.start_process(cluster.a)) for _ in range(6)]
+    for round_index in range(24):
+        names = [f"{round_index}.{index}" for index in range(len(pairs))]
+        cluster.run_script(f"for name in {' '.join(names)}; do mkdir -p $name/source; echo frame > $name/source/frame; done")
+        with cluster.pause_nodes(*SILENT_PEERS):
+            renames = [start_call(pair[0], f"os.rename(path + '/{name}/source/frame', path + '/{name}/frame')") for name, pair in zip(names, pairs)]
+            time.sleep(0.15)
+            removals = [start_call(pair[1], f"os.rmdir(path + '/{name}/source')") for name, pair in zip(names, pairs)]
+            time.sleep(0.55 + round_index % 4 * 0.05)
+        for name, wait_for_rename, wait_for_removal in zip(names, renames, removals):
+            expect_equal((name, wait_for_rename(), read_file(cluster.b / name / "frame")), (name, "ok", "frame\n"))
+            expect_equal((name, wait_for_removal() == "ok"), (name, not (cluster.b / name / "source").exists()))
