@@ -143,11 +143,28 @@ func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset
 	}
 	h.logOffset, f.hasOutdatedSize = offset+length, f.hasOutdatedSize || offset != state.Size
 	if h.changes != nil || h.isDiscardingWrites() {
-		change := newWrite(ctx, writer, data, state.Size)
-		change.isAppend = true
-		return state.Size, h.modify(ctx, change)
+		return state.Size, h.appendToChanges(ctx, writer, data)
 	}
 	return state.Size, h.append(ctx, writer, data)
+}
+
+// appendToChanges adds data to the handle's unsaved writes. The view shows it at its own end.
+func (h *Handle) appendToChanges(ctx context.Context, writer *process, data []byte) error {
+	f := h.file
+	if err := h.settleEarlierAppends(ctx); err != nil {
+		return err
+	}
+	offset := h.getEndOffset()
+	change := newWrite(ctx, writer, data, offset)
+	if change.isAppend = true; h.changes != nil && offset != f.editor.Size() {
+		change.apply = func(editor *version.FileEditor) error {
+			if editor == f.editor {
+				return editor.WriteAt(ctx, data, editor.Size())
+			}
+			return editor.WriteAt(ctx, data, offset)
+		}
+	}
+	return h.modify(ctx, change)
 }
 
 // isLive reports whether the handle is a logger's, whose changes are published without waiting for a close. A program
@@ -421,6 +438,7 @@ func (f *File) failAppends(ctx context.Context, cause error, winner tree.Node) e
 
 // restartLog commits the truncation of a log at once, so that everything after it is an append.
 func (f *File) restartLog(ctx context.Context, handle *Handle) error {
+	handle.changes.restartsLog = true
 	handle.changes.ignoresBase = handle.rule == namespace.RuleLog && !handle.getOpenerBase().isKnown()
 	return f.saveChanges(ctx, handle.changes)
 }

@@ -40,13 +40,17 @@ type changeSet struct {
 	truncatedSize, size int64
 	sourceIndex         id.CommitIndex
 	sourceIdentities    []id.Identity
+	// endOffset replaces the size of the view for appends and allocations, if hasEndOffset is set.
+	endOffset    int64
+	hasEndOffset bool
 	// editor has the written bytes once the File's view also has those of another set.
 	editor *version.FileEditor
 	// movedAppends are where appends were committed that the set writes again at another offset.
 	movedAppends rangeSet
 	// order has the sequence numbers of the changes that overlap those of another set, and lastSequence the highest.
-	order        sequenceMap
-	lastSequence uint64
+	// ownSequence leaves out the appends that the set has followed.
+	order                     sequenceMap
+	lastSequence, ownSequence uint64
 	// rangeCount is the set's share of Table.rangeCount.
 	rangeCount int
 
@@ -62,8 +66,8 @@ type changeSet struct {
 	hasOwnContent bool
 	// isWALFile is Handle.isWALFile.
 	isWALFile bool
-	// ignoresBase marks the restart of a log by a process that has not read it.
-	ignoresBase bool
+	// restartsLog marks a truncation that is saved at once, and ignoresBase one by a process that has not read the log.
+	restartsLog, ignoresBase bool
 	// isSuperseded reports a mere truncation that a later save of the same user has made pointless.
 	isSuperseded bool
 }
@@ -89,12 +93,12 @@ func (c *changeSet) isOnlyTruncation() bool { return c.isWhole() && c.size == 0 
 
 func (c *changeSet) recordWrite(start, end int64) {
 	c.written.add(start, end)
-	c.size, c.isSuperseded = max(c.size, end), false
+	c.size = max(c.size, end)
 }
 
 func (c *changeSet) recordTruncation(size int64) {
 	c.written.remove(size, endOfFile)
-	c.truncatedSize, c.size, c.isSuperseded = min(c.truncatedSize, size), size, false
+	c.truncatedSize, c.size = min(c.truncatedSize, size), size
 }
 
 // addSource records that the set shares blocks with versions of identities, which were current at index.
@@ -265,11 +269,16 @@ func (c *changeSet) separateEditor(ctx context.Context) error {
 // addChangeSet starts the unsaved writes of handle. Once a File has two sets, each keeps its own bytes, so that
 // overlapping writes of one are never published by the other.
 func (f *File) addChangeSet(ctx context.Context, handle *Handle) (*changeSet, error) {
-	node := f.getNode()
+	node, endOffset := f.getNode(), handle.getEndOffset()
 	if f.editor == nil {
 		f.editor = f.newEditor(node.Root.Content)
 	}
 	added := &changeSet{handle: handle, base: handle.base, truncatedSize: endOfFile, isWALFile: handle.isWALFile(nil)}
+	if endOffset != f.editor.Size() {
+		if err := added.setEndOffset(ctx, endOffset); err != nil {
+			return nil, err
+		}
+	}
 	if len(f.changeSets) > 0 {
 		for _, changes := range append(f.changeSets, added) {
 			if err := changes.separateEditor(ctx); err != nil {

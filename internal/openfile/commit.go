@@ -69,6 +69,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	t, next, name, rule := f.table, namespace.GetBase(saved), s.handle.getName(), s.handle.rule
 	t.advanceContentBases(s.author, rule, previous, next)
 	t.markUnsaved(previous, false)
+	f.group.lastSave = savedSize{next, saved.Root.Content.Size}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.group.notifyWatchesLocked(f)
@@ -90,7 +91,9 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 				}
 			}
 			own := handle.ownVersion
-			isContinued := (file == f && !own.Exists()) || (own.Exists() && namespace.GetBase(own) == previous && (file == f || !s.isReplacing()))
+			// A handle that cannot read does not continue the content of a rival's whole save, even in the same pages.
+			isRival := s.isReplacing() && (file != f || (s.changes.isWhole() && s.changes.hasOwnContent && !handle.intent.Reads && !s.author.isOrDescendsFrom(handle.opener)))
+			isContinued := (file == f && !own.Exists()) || (own.Exists() && namespace.GetBase(own) == previous && !isRival)
 			if handle.isReplacing() && (handle == s.handle || isContinued) {
 				handle.ownVersion = saved
 			}
@@ -263,6 +266,11 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, source ver
 // or read it under that writer's lock.
 func (f *File) dropChanges(changes *changeSet) {
 	f.removeChangeSet(changes)
+	for _, other := range f.listGroupChanges() {
+		if !other.isWhole() { // The bytes that changes would have cut off stay, so no append may overwrite them.
+			other.endOffset = max(other.endOffset, other.handle.file.getSizeBeforeAppends())
+		}
+	}
 	if !changes.isAbandoned || f.isDiverged() || (!changes.handle.hasOtherMapper() && !f.hasAbandonedGuards()) || f.restoreView() != nil {
 		f.updateView(tree.Node{}, true)
 	}

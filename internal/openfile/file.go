@@ -27,6 +27,8 @@ type fileGroup struct {
 	editMu editMutex
 	// commitCount is odd during a commit.
 	commitCount atomic.Uint64
+	// lastSave is the newest content that the Files have saved. It is guarded by editMu.
+	lastSave savedSize
 
 	// These are guarded by Table.mu.
 	files []*File // the one that was looked up last is last

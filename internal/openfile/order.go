@@ -43,6 +43,7 @@ func (c *changeSet) recordOrder(sets []*changeSet, change edit) {
 		return other != c && (change.byteCount == 0 || other.overlaps(change.affected))
 	}) {
 		c.setSequence(change.affected, getNextSequence(sets, c))
+		c.ownSequence = c.lastSequence
 	}
 }
 
@@ -53,7 +54,8 @@ func (c *changeSet) setSequence(r byteRange, sequence uint64) {
 
 func (c *changeSet) overlaps(r byteRange) bool {
 	first, limit := c.written.findOverlap(r.start, r.end)
-	return first < limit || r.end > c.truncatedSize
+	firstOrdered, orderedLimit := c.order.findOverlap(r.start, r.end)
+	return first < limit || firstOrdered < orderedLimit || r.end > c.truncatedSize
 }
 
 // isReplacing reports a save of the whole file, or a later part of one.
@@ -66,12 +68,13 @@ func (c *changeSet) isSupersededByLocked(s save) bool {
 	if !c.isWhole() || c.hasOwnContent || !s.isReplacing() || c.isEmptiedBy(s) {
 		return false
 	}
-	return c.handle.file != s.handle.file || (s.changes.lastSequence >= c.lastSequence && !s.author.isOrDescendsFrom(c.handle.opener))
+	return s.changes.ownSequence >= c.ownSequence && (c.handle.file != s.handle.file || !s.author.isOrDescendsFrom(c.handle.opener))
 }
 
-// isEmptiedBy reports that both the set and s only empty the file. The set goes on following, because its handle may still write.
+// isEmptiedBy reports that s only empties the file, and so does the set, which goes on following because its handle may
+// still write. A logger's truncation is no rival of an appender either, because its next appends will be followed.
 func (c *changeSet) isEmptiedBy(s save) bool {
-	return c.isWhole() && !c.hasOwnContent && s.changes != nil && s.changes.isOnlyTruncation()
+	return c.isWhole() && s.changes != nil && s.changes.isOnlyTruncation() && (!c.hasOwnContent || (s.changes.restartsLog && c.handle.intent.Appends))
 }
 
 // mustFollow reports whether the set must keep the changes that s has just published as saved. Otherwise it is stale, or
@@ -81,14 +84,19 @@ func (c *changeSet) mustFollow(s save, saved tree.Node) bool {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
 	switch {
-	case c.isSuperseded, c.base != next && !s.author.actsForLocked(h.opener, h.credentials.UID, s.handle.rule):
+	case c.base != next && !s.author.actsForLocked(h.opener, h.credentials.UID, s.handle.rule):
 		return false
 	case !c.isWhole():
-		return c.isStrict || !h.ownVersion.Exists() || namespace.GetBase(h.ownVersion) == next
+		return c.isStrict || !h.ownVersion.Exists() || (namespace.GetBase(h.ownVersion) == next && (h.file == s.handle.file || !s.isReplacing()))
 	case !s.isReplacing(), c.isEmptiedBy(s):
 		return true
 	}
-	// The opener has left the file to its child, and may read what that has written.
+	return c.isLeftToChildLocked(s)
+}
+
+// isLeftToChildLocked reports that the opener has left the file to its child, which makes s, and may read what that writes.
+func (c *changeSet) isLeftToChildLocked(s save) bool {
+	h := c.handle
 	return h.file == s.handle.file && (h.intent.Reads || c.isOnlyTruncation()) && s.author.isOrDescendsFrom(h.opener)
 }
 
@@ -102,11 +110,13 @@ func (f *File) followSavedChanges(ctx context.Context, s save, source version.Co
 		}
 		if err := other.followChanges(ctx, s.changes, source, saved); err != nil {
 			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
-		} else if other.handle.file != f && other.isEmptiedBy(s) {
-			emptiedSets = append(emptiedSets, other)
+		} else if other.isEmptiedBy(s) {
+			if other.moveEndOffset(ctx, other.size); other.handle.file != f {
+				emptiedSets = append(emptiedSets, other)
+			}
 		}
 	}
-	// Later appends go to the end of such a set's view, which has the changes of the File's other sets too.
+	// The view has the changes of the File's other sets too, so it is rebuilt once they have all followed.
 	for _, other := range emptiedSets {
 		if err := other.handle.file.rebuildView(ctx); err != nil {
 			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{})
@@ -117,6 +127,11 @@ func (f *File) followSavedChanges(ctx context.Context, s save, source version.Co
 // rebuildView shows a change that the File's sets have followed, and that was made through another File.
 func (f *File) rebuildView(ctx context.Context) error {
 	previous, _ := f.getView()
+	for _, changes := range f.changeSets { // The new view applies the sets in the order of their first changes.
+		if err := changes.setEndOffset(ctx, changes.getEndOffset()); err != nil {
+			return err
+		}
+	}
 	if err := f.rebuildEditor(ctx, previous.Node); err != nil {
 		return err
 	}
@@ -226,16 +241,23 @@ func (f *File) followSavedAppend(ctx context.Context, saved tree.Node) {
 	committed := byteRange{max(saved.Root.Content.Size-length, 0), saved.Root.Content.Size}
 	sequence, offsets := getNextSequence(sets, nil), map[*File]int64{}
 	for _, changes := range sets {
-		if (changes.truncatedSize == endOfFile && changes.size <= committed.start) || !changes.mustFollow(s, saved) {
+		if !changes.mustFollow(s, saved) {
+			continue
+		}
+		if changes.truncatedSize == endOfFile && changes.size <= committed.start {
+			changes.moveEndOffset(ctx, changes.getEndOffset()+length)
 			continue
 		}
 		var err error
 		file := changes.handle.file
 		offset, isShown := offsets[file]
 		if !isShown {
-			if offset = file.editor.Size() - int64(file.appends.getLength()); file != f {
+			if offset = file.getSizeBeforeAppends(); file != f {
 				err = file.insertAppend(ctx, data, offset)
 			}
+		}
+		if offsets[file] = offset; err == nil && changes.hasEndOffset {
+			offset = changes.endOffset
 		}
 		if err == nil && changes.editor != nil {
 			err = changes.editor.WriteAt(ctx, data, offset)
@@ -244,7 +266,7 @@ func (f *File) followSavedAppend(ctx context.Context, saved tree.Node) {
 			_ = file.failChanges(ctx, changes, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
 			continue
 		}
-		offsets[file] = offset
+		changes.endOffset = offset + length
 		changes.movedAppends.add(committed.start, committed.end)
 		changes.recordWrite(offset, offset+length)
 		changes.setSequence(byteRange{offset, offset + length}, sequence)

@@ -183,6 +183,7 @@ func (r *LockRequest) rebaseView(ctx context.Context, current tree.Node) error {
 				rebased.Close()
 				return err
 			}
+			changes.hasEndOffset = false
 		}
 		f.editor.Close()
 		f.editor = rebased

@@ -81,23 +81,28 @@ func newTruncation(ctx context.Context, size int64) edit {
 func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int64, zero, keepSize bool) error {
 	writer := h.beginWrite(caller)
 	defer h.file.group.editMu.Unlock()
-	state, _ := h.file.getView()
-	end := offset + length
+	if keepSize && !zero {
+		return nil
+	}
+	if err := h.settleEarlierAppends(ctx); err != nil {
+		return err
+	}
+	size, end := h.getEndOffset(), offset+length
 	if keepSize {
-		end = min(end, state.Size)
+		end = min(end, size)
 	}
 	if !zero {
 		offset = end
 	}
-	if offset >= end && end <= state.Size {
+	if offset >= end && end <= size {
 		return nil
 	}
 	return h.modify(ctx, edit{
-		writer: writer, affected: byteRange{min(offset, state.Size), end},
+		writer: writer, affected: byteRange{min(offset, size), end},
 		apply: func(editor *version.FileEditor) error {
 			start := offset
 			if editor != h.file.editor {
-				start = min(offset, state.Size) // The set's own copy may have bytes that another set has cut off.
+				start = min(offset, size) // The set's own copy may have bytes that another set has cut off.
 			}
 			if err := editor.ZeroRange(ctx, start, end-start); err != nil || end <= editor.Size() {
 				return err
@@ -160,6 +165,7 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 			return f.failChanges(ctx, changes, err, tree.Node{})
 		}
 	}
+	previousSize := f.editor.Size()
 	f.group.waitForCluster(func() {
 		if err = change.apply(f.editor); err == nil && changes.editor != nil {
 			err = change.apply(changes.editor)
@@ -176,8 +182,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if err := changes.limitRanges(sets); err != nil {
 		return f.failChanges(ctx, changes, err, tree.Node{})
 	}
-	changes.hasOwnContent = change.affected != byteRange{0, endOfFile}
+	changes.hasOwnContent, changes.isSuperseded = change.affected != byteRange{0, endOfFile}, false
 	h.hasTruncatedToZero = h.hasTruncatedToZero || (change.writer != nil && !changes.hasOwnContent)
+	changes.moveEndOffsets(ctx, sets, change, previousSize)
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil {

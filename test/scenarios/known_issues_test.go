@@ -8,7 +8,6 @@ var knownIssues = map[string]string{
 	"guarded_files/appends_after_a_truncating_open_are_committed":                              "appends-after-a-truncation-wait",
 	"kernel_caches/follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender":           "follower-misreads-cached-appends",
 	"kernel_caches/idle_reader_gets_the_saved_order_after_a_cached_append_during_a_ring_pause": "follower-misreads-cached-appends",
-	"local_writers/unsaved_appends_do_not_survive_a_later_ftruncate":                           "truncations-of-several-local-writers-differ",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                          "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                          "killed-mapper-on-older-kernels",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took":        "purge-keeps-the-conflict-of-a-renamed-file",

@@ -1,5 +1,5 @@
 """Truncations beside the later changes of the same user's other processes, whose result must equal that on a local disk."""
-from harness import expect_equal, read_file, save_file
+from harness import expect, expect_equal, read_file, save_file
 
 APPEND = "printf {} | dd of=report oflag=append conv=notrunc,fsync status=none"
 
@@ -101,3 +101,35 @@ def test_unsaved_appends_do_not_survive_a_later_ftruncate(cluster):
     for process in idle, last, first:
         process.require("os.close(descriptor)")
     expect_equal(read_file(cluster.b / "report"), "444")
+
+
+def test_append_follows_an_unsaved_write_through_an_older_inode(cluster):
+    save_file(cluster.a / "report", "old")
+    writer, reader, appender = (cluster.start_process(cluster.a / "report") for _ in range(3))
+    writer.require("descriptor = os.open(path, os.O_WRONLY)")
+    reader.require("descriptor = os.open(path, os.O_RDONLY)")
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)")
+    writer.require("os.write(descriptor, b'first')")
+    appender.require("os.write(descriptor, b'later'); os.close(descriptor)")
+    writer.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "firstlater")
+
+
+def test_append_survives_a_truncating_descriptor_that_writes_after_another_save(cluster):
+    save_file(cluster.a / "report", "old")
+    writer = cluster.start_process(cluster.a / "report")
+    writer.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)")
+    cluster.run_script(f"printf replaced >report; {APPEND.format('appended')}")
+    writer.require("os.write(descriptor, b'written'); os.close(descriptor)")
+    content = read_file(cluster.b / "report")
+    expect(content in ("appendedwritten", "replacedappendedwritten"), f"the append is lost: {content!r}")
+
+
+def test_truncating_open_empties_the_earlier_writes_of_a_save_that_closes_first(cluster):
+    save_file(cluster.a / "report", "old")
+    writer, truncator = (cluster.start_process(cluster.a / "report") for _ in range(2))
+    writer.require("descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(descriptor, b'removed')")
+    truncator.require("descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC)")
+    for process in writer, truncator:
+        process.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "")
