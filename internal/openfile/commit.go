@@ -3,6 +3,7 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -154,6 +155,9 @@ func (f *File) saveChanges(ctx context.Context, changes *changeSet) error {
 				if err := f.checkChanges(ctx, changes, current); err != nil {
 					return version.Content{}, err
 				}
+				if err := changes.checkName(ctx, current); err != nil {
+					return version.Content{}, err
+				}
 				change.RequireUnpurged(changes.sourceIdentities...)
 				target := changes.findTarget(current)
 				isViewTarget := target.Root.ContentSequence == node.Root.ContentSequence
@@ -205,6 +209,32 @@ func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tre
 		return staleErr
 	}
 	return nil
+}
+
+// checkName fails with errkind.Stale if the set saves a whole file, or a scene, under a name that someone else has given to
+// other content since its opener read it. current lives on as a backup or under another link. It got a version as it left
+// the name, so a commit that races with that is repeated.
+func (c *changeSet) checkName(ctx context.Context, current tree.Node) error {
+	h, t := c.handle, c.handle.file.table
+	if (!c.isWhole() && h.rule != namespace.RuleScene) || h.rule == namespace.RuleDescriptorOnly || h.isLog || current.Pointer.Index <= h.openIndex {
+		return nil
+	}
+	name := Name{Directory: h.directory, Name: path.Base(h.openPath), Path: h.openPath}
+	t.mu.Lock()
+	known := h.opener.bases.get(name)
+	t.mu.Unlock()
+	if known.Identity != current.Identity {
+		return nil // The opener has not read the name, or knows that the file has left it.
+	}
+	successor, err := t.loadName(ctx, name)
+	if err != nil && errkind.Of(err) != errkind.NotFound {
+		return err
+	}
+	if err != nil || !successor.node.Exists() || successor.node.Identity == current.Identity ||
+		successor.node.Root.Kind != version.KindFile || successor.node.Root.Content.Size == 0 {
+		return nil // The file was only moved, or rotated.
+	}
+	return t.checkBase(ctx, h.credentials, known, h.rule, successor.node)
 }
 
 // isRangeUnchanged does not count the zeros that a write beyond r has added to it.
