@@ -117,6 +117,9 @@ func (s *Store) CheckSpace(entries []Entry) error {
 // checkSpace fails with errkind.NoSpace unless newBytes more bytes of class fit.
 func (s *Store) checkSpace(class admissionClass, newBytes int64) error {
 	reading := s.readDisk()
+	if class == reserveClass && newBytes > reading.getSpareBytes(class) {
+		reading = s.releaseBallast()
+	}
 	s.mu.RLock()
 	diskBytes := s.mu.diskBytes
 	s.mu.RUnlock()
@@ -135,8 +138,19 @@ func (s *Store) checkSpace(class admissionClass, newBytes int64) error {
 	return err
 }
 
+// releaseBallast makes space for the blocks of a removal on a file system that other programs have filled.
+func (s *Store) releaseBallast() diskReading {
+	if err := s.removeFile(ballastName); err != nil {
+		s.config.Logger.Warn("cannot remove the ballast file", "error", err)
+	}
+	s.mu.Lock()
+	s.mu.diskReading.expiry = time.Time{}
+	s.mu.Unlock()
+	return s.readDisk()
+}
+
 // resizeBallast keeps an allocated file of up to an eighth of the store, at most 128 MiB. Another program can fill
-// the file system completely, and reclaiming space takes space; reportDiskError then removes the file.
+// the file system completely, and reclaiming space takes space; reportDiskError or releaseBallast then removes the file.
 func (s *Store) resizeBallast() error {
 	const minBallastSize, maxBallastSize = 1 << 20, 128 << 20
 	usage := s.GetUsage()

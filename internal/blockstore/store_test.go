@@ -270,7 +270,8 @@ func TestStoreLeavesFreeSpaceOnFileSystem(t *testing.T) {
 	putBlocks(t, store, 0, 1, 1000)
 }
 
-func TestCompletelyFullFileSystem(t *testing.T) {
+// openStoreOnFullFileSystem returns a store with a ballast file and the returned blocks, whose file system another file has filled.
+func openStoreOnFullFileSystem(t *testing.T) (*Store, []Block) {
 	directory := t.TempDir()
 	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=48m"); err != nil {
 		testenv.SkipMissing(t, "cannot mount a tmpfs: %v", err)
@@ -283,7 +284,21 @@ func TestCompletelyFullFileSystem(t *testing.T) {
 		return err == nil && info.Size() == 2<<20
 	}, time.Minute, 10*time.Millisecond)
 	require.ErrorIs(t, os.WriteFile(directory+"/other", make([]byte, 48<<20), 0o600), syscall.ENOSPC)
+	return store, blocks
+}
 
+func TestRemovalIsAdmittedOnCompletelyFullFileSystem(t *testing.T) {
+	store, _ := openStoreOnFullFileSystem(t)
+	time.Sleep(diskReadingLifetime)
+	block := newBlock(1000, 10_000)
+	require.ErrorIs(t, store.Put(t.Context(), []Block{block}), errkind.NoSpace)
+	block.UseReserve = true
+	require.NoError(t, store.Put(t.Context(), []Block{block}))
+	requireBlocks(t, store, []Block{block})
+}
+
+func TestCompletelyFullFileSystem(t *testing.T) {
+	store, blocks := openStoreOnFullFileSystem(t)
 	require.ErrorIs(t, store.Put(t.Context(), []Block{newBlock(1000, 100_000)}), errkind.NoSpace)
 	requireBlocks(t, store, blocks)
 	var kept, deleted []Block
@@ -296,7 +311,7 @@ func TestCompletelyFullFileSystem(t *testing.T) {
 	require.Eventually(t, func() bool { return store.GetUsage().FreeBytes > 4<<20 }, time.Minute, 10*time.Millisecond)
 	kept = append(kept, putBlocks(t, store, 1000, 10, 100_000)...) // The compaction of the next segment takes space until it ends.
 	require.NoError(t, store.Close())
-	requireBlocks(t, openStore(t, Config{Directory: directory + "/blocks"}), kept)
+	requireBlocks(t, openStore(t, Config{Directory: store.config.Directory}), kept)
 }
 
 func TestInvalidUseIsRefused(t *testing.T) {
