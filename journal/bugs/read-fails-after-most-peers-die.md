@@ -1,13 +1,15 @@
-# Right after most peers fail, a read can be unavailable although one holder is up
+# Right after most peers had failed, a read could be unavailable although one holder was up
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
-- **Test:** `TestEveryBlockWithAHolderIsReadableRightAfterMostPeersFail` in internal/replication
+- **Test:** `TestBlockWithAKnownHolderDoesNotWaitForTheLookupOfAnother` in internal/replication
 
-The reader may need longer than the read's 8 s timeout to find the last holder. The error is "unavailable", and a later read succeeds.
+It was seen once after 60% of the peers had died. With 90 of 100 silent and all ten survivors reading, about one read in fifteen took 7 to 10 s, and some of those failed.
 
-It was seen once after 60% of the peers had died. It did not repeat in 74 simulated runs with 30 of 50 peers killed or silent. With 90 of 100 silent and all ten survivors reading, one of 120 reads failed, and seven more took over 7 s; most took 2 to 3 s.
+The overlay was suspected, but a multicast that probed more entries changed nothing. A trace showed that the surveys knew every survivor after 3 s. The late blocks had a live holder in the reader's cache, and no request:
+their batch first looked up its other buckets, whose roots were dead. The stall monitor passed over them, because they had a holder.
 
-Tried: a multicast that probes all entries of a slot as soon as one fails, and also uses the node's own backpointers. None of 180 reads failed, but 16 still took 7 to 10 s, so that is not the cause of the delay, and the change was dropped.
-A longer timeout would break the promise that reads without a holder fail in about 10 s.
+The monitor now also requests each block that has a responsive holder and no request in flight. In that experiment none of 200 reads failed, and the slowest took under 5 s. Before, 4 of 60 took 7.9 to 9.6 s.
+
+Cost: a stalled read may ask a holder twice.

@@ -102,6 +102,13 @@ func (p *fetchProgress) hasLiveRequest(now time.Duration) bool {
 	return len(p.requestStartTimes) > 0 && now-p.requestStartTimes[0] > liveRequestAge
 }
 
+// isIdle reports whether no request to a holder is in flight.
+func (p *fetchProgress) isIdle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.requestStartTimes) == 0
+}
+
 func (p *fetchProgress) allowRetry(source *peers.Peer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

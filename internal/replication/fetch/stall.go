@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
@@ -80,10 +81,18 @@ func (g *fetchGroup) reconstructBlocks(ctx context.Context) {
 // selectWithoutHolder returns those of fetches for which no holder that may have the block has answered within stallDelay.
 func (c *Client) selectWithoutHolder(fetches []*fetch, now time.Duration) []*fetch {
 	return sliceutil.Filter(fetches, func(f *fetch) bool {
-		return !slices.ContainsFunc(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), func(holder locator.Location) bool {
-			return c.Peers.HasAnsweredSince(holder.Peer, now-stallDelay) && !f.isDeniedBy(holder.Peer)
-		})
+		return !slices.ContainsFunc(c.listResponsiveHolders(c.Layout.GetBucket(f.Hash), now), func(holder *peers.Peer) bool { return !f.isDeniedBy(holder) })
 	})
+}
+
+// listResponsiveHolders returns the cached holders of b that have answered within stallDelay.
+func (c *Client) listResponsiveHolders(b bucket.Number, now time.Duration) (holders []*peers.Peer) {
+	for _, holder := range c.Locator.GetLocations(b) {
+		if c.Peers.HasAnsweredSince(holder.Peer, now-stallDelay) {
+			holders = append(holders, holder.Peer)
+		}
+	}
+	return holders
 }
 
 // monitorStall runs beside the requests of a group that is late. It asks the archive and the holders that the outage's
@@ -107,9 +116,11 @@ func (g *fetchGroup) monitorStall(ctx context.Context) {
 			if g.reconstructLock.TryAcquire(1) {
 				go g.reconstructBlocks(ctx)
 			}
+			// These may be waiting for the lookup of another bucket, whose roots are dead.
+			c.askHolders(ctx, sliceutil.Filter(fetches, (*fetch).isIdle), asked, func(b bucket.Number) []*peers.Peer { return c.listResponsiveHolders(b, now) })
 			if withoutHolder := c.selectWithoutHolder(fetches, now); len(withoutHolder) > 0 {
 				c.extendOutage(max(g.startTime, now-stallDelay))
-				c.askSurveyedHolders(ctx, withoutHolder, asked)
+				c.askHolders(ctx, withoutHolder, asked, c.outage.getHolders)
 				if !isSearching {
 					isSearching = true
 					go g.searchPastSilentPeers(ctx)
@@ -161,11 +172,11 @@ func (g *fetchGroup) searchPastSilentPeers(ctx context.Context) {
 	}
 }
 
-// askSurveyedHolders starts a request for each of fetches to one more holder that a survey has found, and adds it to asked.
-func (c *Client) askSurveyedHolders(ctx context.Context, fetches []*fetch, asked map[*fetch][]*peers.Peer) {
+// askHolders starts a request for each of fetches to one more of the holders that listHolders returns, and adds it to asked.
+func (c *Client) askHolders(ctx context.Context, fetches []*fetch, asked map[*fetch][]*peers.Peer, listHolders func(bucket.Number) []*peers.Peer) {
 	bySource := map[*peers.Peer][]*fetch{}
 	for _, f := range fetches {
-		holders := c.outage.getHolders(c.Layout.GetBucket(f.Hash))
+		holders := listHolders(c.Layout.GetBucket(f.Hash))
 		if index := slices.IndexFunc(holders, func(holder *peers.Peer) bool { return f.isUntried(holder) && !slices.Contains(asked[f], holder) }); index >= 0 {
 			asked[f], bySource[holders[index]] = append(asked[f], holders[index]), append(bySource[holders[index]], f)
 		}
