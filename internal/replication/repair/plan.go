@@ -65,6 +65,10 @@ func (p *roundPlan) planBucket(view *bucketView, history *bucketHistory) {
 
 	switch state := view.self.state; {
 	case state == bucket.Partial:
+		if hasDeficit && !expectsAbsentMembers && age >= p.RepairGracePeriod && age < 2*p.RepairGracePeriod {
+			// The members now recruit a peer, which only a lookup tells this one of.
+			history.nextLocateTime = min(history.nextLocateTime, p.now+maximumRoundInterval)
+		}
 		p.planPartial(view, history, age)
 		return
 	case p.hasDiskFailed:
