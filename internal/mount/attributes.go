@@ -88,6 +88,9 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 		if err == nil && r.inode.kind == currentFile && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			err = r.checkBindMount(state)
 		}
+		if err == nil && r.inode.kind == currentFile {
+			r.inode.file.DropPadding(state.Size)
+		}
 		if err == nil {
 			r.replyWithAttributes(state, out)
 		}

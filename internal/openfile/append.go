@@ -39,6 +39,8 @@ type appendBuffer struct {
 	// isStalled is set once a commit has failed and will be repeated. wasRead is set once a reader has seen data all the same.
 	isStalled bool
 	wasRead   atomic.Bool
+	// isCached reports that the kernel's pages have some of data.
+	isCached bool
 	// timeoutErr is the error of a close or sync that has timed out since the last commit. The release then lists the
 	// buffer without another wait, during which only memory would have it.
 	timeoutErr error
@@ -64,8 +66,11 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 		return nil
 	}
 	f, writer := h.file, h.beginWrite(caller)
+	if h.Caching == BypassPages {
+		defer f.beginGrowth()()
+	}
 	actualOffset, err := h.write(ctx, writer, data, offset, mode)
-	if err == nil && mode == WriteAppending && h.Caching != BypassPages {
+	if h.recordWriteMode(mode); err == nil && mode == WriteAppending && h.Caching != BypassPages {
 		f.finalizeCachedAppend(ctx)
 	}
 	if f.group.editMu.Unlock(); err == nil && isVoidJournalHeader(data, offset) {
@@ -81,14 +86,14 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	return err
 }
 
-// finalizeCachedAppend treats an append that the kernel has cached, because O_APPEND was set after the open, as read.
+// finalizeCachedAppend commits an append that the kernel has cached, because O_APPEND was set after the open, if it can be read there.
 // Dropping its pages in the background would race with the next write, and let a reader cache zeros in its place.
 func (f *File) finalizeCachedAppend(ctx context.Context) {
-	if f.outdateCacheUnlessRead() {
-		return
+	if !f.outdateCacheUnlessRead() && f.hasHandle((*Handle).readsPagesLocked) {
+		f.tryCommitAppends(ctx)
 	}
-	if f.tryCommitAppends(ctx); f.appends != nil {
-		f.appends.wasRead.Store(true)
+	if f.appends != nil {
+		f.appends.isCached = true
 	}
 }
 

@@ -103,6 +103,7 @@ type openState struct {
 	mappedOrigin mappedWritesOrigin
 	// shrinkCount counts the moves to a shorter view, and confirmedShrinkCount those that the kernel's size is known to follow.
 	shrinkCount, confirmedShrinkCount uint64
+	growth                            growth
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
 

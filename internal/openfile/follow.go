@@ -87,18 +87,30 @@ func (t *Table) followFiles(files []*File) {
 	}
 }
 
-// tryExtend moves an open File to node if that has the same content or extends it, and reports whether it did.
-func (f *File) tryExtend(ctx context.Context, node tree.Node) bool {
-	t := f.table
+// tryExtend moves an open File to node if that has the same content or extends it. The caller holds no mutex.
+func (f *File) tryExtend(ctx context.Context, node tree.Node) (isMoved bool) {
 	if !f.group.editMu.TryLock() {
 		return false
 	}
-	defer f.group.editMu.Unlock()
-	t.mu.Lock()
-	if f.openState == nil {
-		t.mu.Unlock()
+	if !f.IsOpen() {
+		f.group.editMu.Unlock()
 		return false
 	}
+	defer f.beginGrowth()()
+	previous, _ := f.getView()
+	isMoved = f.extendView(ctx, node)
+	state, _ := f.getView()
+	f.group.editMu.Unlock()
+	if state.Size > previous.Size {
+		f.invalidateReaderPages(previous.Size)
+	}
+	return isMoved
+}
+
+// extendView is tryExtend without the pages. The caller holds editMu.
+func (f *File) extendView(ctx context.Context, node tree.Node) bool {
+	t := f.table
+	t.mu.Lock()
 	isAdopted, state := f.adoptAttributesLocked(node), f.state
 	t.mu.Unlock()
 	switch {
@@ -122,6 +134,9 @@ func (f *File) tryExtend(ctx context.Context, node tree.Node) bool {
 		return false
 	}
 	f.expectExtensionReads(state.Node, node)
+	t.mu.Lock()
+	f.growth.wasExtended = true
+	t.mu.Unlock()
 	f.updateView(node, false)
 	f.announceMove(state)
 	return true

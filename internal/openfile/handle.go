@@ -74,6 +74,8 @@ type Handle struct {
 	// wasClosed reports a close, which may have been the last, with no write since.
 	wasClosed bool
 	usesLocks bool
+	// hasWritten reports any write, and isAppending that the last one was made with O_APPEND.
+	hasWritten, isAppending bool
 	// isMapped reports that the handle is known to have, or to have had, a shared mapping.
 	isMapped bool
 	// hasLostVersion reports that the pages of this reader have moved to another version.
@@ -153,6 +155,9 @@ func (h *Handle) PrepareRead(ctx context.Context) error {
 		return err
 	}
 	unlock := f.lockForReading(ctx)
+	if pending := f.appends; pending != nil && pending.isCached && h.Caching != BypassPages {
+		pending.wasRead.Store(true) // The read gets them without a request.
+	}
 	if unlock(); h.GetState().Size == previous.Size {
 		return nil
 	}

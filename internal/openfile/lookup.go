@@ -32,6 +32,7 @@ func (t *Table) Lookup(ctx context.Context, threadID uint32, node tree.Node) (*F
 		file.Forget(1)
 		return nil, State{}, err
 	}
+	file.DropPadding(state.Size)
 	return file, state, nil
 }
 

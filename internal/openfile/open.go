@@ -171,7 +171,12 @@ func (o *opening) addHandle(ctx context.Context, name Name) error {
 	}
 	o.recordOpen(name, state.Node)
 	if o.intent.Writes && (o.intent.Appends || (o.isLog && (!o.intent.Reads || t.Kernel.CanMapDirectHandles()))) {
+		t.mu.Lock()
 		o.Caching = BypassPages // An append's offset is known only once it is committed.
+		t.mu.Unlock()
+	}
+	if !o.intent.Writes && t.Kernel.CanMapDirectHandles() {
+		o.bypassPagesOfGrowingFile()
 	}
 	// This saves a small file's READ. No page can be locked or hold a local write.
 	if data, _ := state.Node.Root.Content.GetInline(); len(data) > 0 && cache != cacheCurrent && isOnlyHandle && !o.intent.Writes && o.Caching == KeepPages {

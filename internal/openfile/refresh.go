@@ -101,6 +101,7 @@ func (r *LockRequest) moveFile(ctx context.Context, current tree.Node, commitCou
 	isOwnChange := len(f.getHandles()) > 1 && t.isOwnHistory(ctx, r.handle.credentials, base{Base: namespace.GetBase(previous.Node)}, current)
 	f.activeMoveCount.Add(1)
 	defer f.activeMoveCount.Add(-1)
+	defer f.beginGrowth()()
 	if err = r.rebaseView(ctx, current); err == nil {
 		if f.announceMove(previous); mixesVersions {
 			f.failReaders(r.locker, func(other *Handle) bool { return r.losesVersionLocked(other, isOwnChange) })
@@ -121,6 +122,7 @@ func (f *File) replacePages(ctx context.Context, offset int64) error {
 	}
 	lastByte, err := f.read(ctx, make([]byte, 1), state.Size-1, 1)
 	if err == nil {
+		f.DropPadding(state.Size)
 		f.table.Kernel.StorePages(f.ID, state.Size-1, slices.Concat(lastByte...))
 	}
 	return err

@@ -10,8 +10,8 @@ GNU make sets `O_APPEND` on its standard output, so those appends pass through t
 next write into the last page and its request. A follower then fetched that page again without the new bytes, and read its zeros once the size had grown.
 The test rarely saw this. With shorter pauses between its writes, which it now has, it failed in 5 of 12 runs.
 
-Those pages are no longer dropped. While the file has a local reader, such an append is committed before its call returns, and a commit that moved it changes
+Those pages are no longer dropped. While the file has a local reader that uses the page cache, such an append is committed before its call returns, and a commit that moved it changes
 the attributes, which drops the pages. Without a reader, the next open drops them. Dropping them inside the call was rejected, because the kernel may hold their locks.
 
-Cost: beside a local reader, even an idle one, or through a read-write descriptor, each such append takes a commit. An independent tester (a model) measured 170 appends of 80 bytes a second instead of 7,000.
+Cost: beside such a reader, even an idle one, or through a read-write descriptor, each such append takes a commit. An independent tester (a model) measured 170 appends of 80 bytes a second instead of 7,000.
 It also made [a rarer case](follower-misreads-cached-appends.md) with a second workstation worse. The fix stays, because the zeros needed only one workstation.

@@ -5,18 +5,19 @@ import os
 import subprocess
 import sys
 
-from harness import Process, expect, expect_equal, read_file, save_file
+from harness import Process, expect, expect_equal, read_file, save_file, wait_until
 
-SET_APPEND = "descriptor = os.open(path, os.O_WRONLY | {}); fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)"
+SET_APPEND = "descriptor = os.open(path, {}); fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)"
 
 
-def check_reader_after_a_ring_pause(cluster, open_flags):
+def check_reader_after_a_ring_pause(cluster, open_flags, is_reader_first=True):
     """The reader makes no call while the ring is paused."""
     path = cluster.a / "build.txt"
     save_file(path, "first,")
     reader, appender = cluster.start_process(path), cluster.start_process(path)
-    reader.require("descriptor = os.open(path, os.O_RDONLY); content = os.read(descriptor, 99)")
-    appender.require(SET_APPEND.format(open_flags))
+    opens = [(reader, "descriptor = os.open(path, os.O_RDONLY); content = os.read(descriptor, 99)"), (appender, SET_APPEND.format(open_flags))]
+    for process, code in opens if is_reader_first else reversed(opens):
+        process.require(code)
     cluster.run_script("printf remote, >>$B/build.txt")
     nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
     with cluster.pause_nodes(*(node["name"] for node in nodes if not node["name"].startswith("peer"))):
@@ -27,17 +28,26 @@ def check_reader_after_a_ring_pause(cluster, open_flags):
 
 
 def test_idle_reader_gets_the_saved_order_after_a_cached_append_during_a_ring_pause(cluster):
-    check_reader_after_a_ring_pause(cluster, 0)
+    check_reader_after_a_ring_pause(cluster, os.O_WRONLY)
+
+
+def test_later_idle_reader_gets_the_saved_order_after_a_cached_append_during_a_ring_pause(cluster):
+    check_reader_after_a_ring_pause(cluster, os.O_WRONLY, is_reader_first=False)
+
+
+def test_idle_reader_gets_the_saved_order_after_a_read_write_cached_append_during_a_ring_pause(cluster):
+    check_reader_after_a_ring_pause(cluster, os.O_RDWR)
 
 
 def control_idle_reader_gets_the_saved_order_after_an_uncached_append_during_a_ring_pause(cluster):
-    check_reader_after_a_ring_pause(cluster, os.O_APPEND)
+    check_reader_after_a_ring_pause(cluster, os.O_WRONLY | os.O_APPEND)
 
 
 APPENDER_SOURCE = """
 import fcntl, os, sys, time
 descriptor = os.open(sys.argv[1], os.O_WRONLY | int(sys.argv[2]))
 fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+print("open", flush=True)
 for index in range(1000):
     os.write(descriptor, b"%s%098d\\n" % (sys.argv[3].encode(), index))
     if sys.argv[3] == "b":
@@ -46,11 +56,13 @@ for index in range(1000):
 """
 
 
-def check_follower_of_two_workstations(cluster, open_flags):
+def check_follower_of_two_workstations(cluster, open_flags, is_follower_first=True):
     save_file(cluster.a / "build.txt", "")
-    with open(cluster.a / "build.txt", "rb", buffering=0) as follower:
-        appenders = [subprocess.Popen([sys.executable, "-c", APPENDER_SOURCE, mount / "build.txt", str(flags), tag])
-                     for mount, flags, tag in ((cluster.a, open_flags, "a"), (cluster.b, os.O_APPEND, "b"))]
+    follower = open(cluster.a / "build.txt", "rb", buffering=0) if is_follower_first else None
+    appenders = [subprocess.Popen([sys.executable, "-c", APPENDER_SOURCE, mount / "build.txt", str(flags), tag], stdout=subprocess.PIPE)
+                 for mount, flags, tag in ((cluster.a, open_flags, "a"), (cluster.b, os.O_APPEND, "b"))]
+    appenders[0].stdout.readline()
+    with follower or open(cluster.a / "build.txt", "rb", buffering=0) as follower:
         followed = bytearray()
         while any(appender.poll() is None for appender in appenders):
             followed += follower.read(1 << 20)
@@ -64,8 +76,72 @@ def test_follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender(cluste
     check_follower_of_two_workstations(cluster, 0)
 
 
+def test_later_follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender(cluster):
+    check_follower_of_two_workstations(cluster, 0, is_follower_first=False)
+
+
 def control_follower_reads_the_saved_lines_of_an_uncached_and_a_remote_appender(cluster):
     check_follower_of_two_workstations(cluster, os.O_APPEND)
+
+
+def run_loops(processes, loops, stop_path, seconds):
+    """Repeats one statement in each process, for that long or until one fails."""
+    with concurrent.futures.ThreadPoolExecutor(len(loops)) as pool:
+        results = [pool.submit(process.call, f"while not os.path.exists('{stop_path}'): {code}") for process, code in zip(processes, loops)]
+        concurrent.futures.wait(results, seconds, concurrent.futures.FIRST_COMPLETED)
+        stop_path.touch()
+    expect_equal({result.result() for result in results}, {"ok"})
+
+
+def check_followers_read_no_zeros(cluster, name, writer_mount):
+    """Each lookup raises the size that the followers use. They open the file after it has grown beside an earlier reader."""
+    path, stop_path = cluster.b / name, cluster.directory / "stop"
+    save_file(path, "start")
+    writer, *readers = [cluster.start_process(mount / name) for mount in [writer_mount] + [cluster.b] * 4]
+    append_code = "os.write(descriptor, b'x' * 700)" + "; os.fsync(descriptor)" * (writer_mount == cluster.a)
+    writer.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    with open(path, "rb", buffering=0) as first_reader:
+        writer.require(append_code)
+        expect(wait_until(lambda: os.fstat(first_reader.fileno()).st_size > 5, 60), "the first reader did not follow")
+        for reader in readers:
+            reader.require("descriptor = os.open(path, os.O_RDONLY)")
+        loops = [append_code] + ["data = os.read(descriptor, 65536); assert 0 not in data, data.count(0)", "os.close(os.open(path, os.O_RDONLY))"] * 2
+        run_loops([writer, *readers], loops, stop_path, 8)
+
+
+def test_followers_of_a_remote_log_read_no_zeros(cluster):
+    check_followers_read_no_zeros(cluster, "job.log", cluster.a)
+
+
+def test_followers_of_a_remote_appender_read_no_zeros(cluster):
+    check_followers_read_no_zeros(cluster, "job.txt", cluster.a)
+
+
+def test_followers_of_a_local_appender_read_no_zeros(cluster):
+    check_followers_read_no_zeros(cluster, "job.txt", cluster.b)
+
+
+def test_followers_that_precede_a_local_appender_read_no_zeros(cluster):
+    """They use the page cache. One has to be preempted within its read, so all share one core."""
+    path, stop_path = cluster.a / "job.txt", cluster.directory / "stop"
+    save_file(path, "start")
+    writer, *readers = [cluster.start_process(path) for _ in range(7)]
+    for reader in readers:
+        reader.require("descriptor = os.open(path, os.O_RDONLY); os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])")
+    writer.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    loops = ["os.write(descriptor, b'x' * 700)"] + ["data = os.read(descriptor, 65536); assert 0 not in data, data.count(0)"] * len(readers)
+    run_loops([writer, *readers], loops, stop_path, 20)
+
+
+def test_follower_removes_a_file_whose_extension_another_process_has_read_first(cluster):
+    path = cluster.a / "results.csv"
+    save_file(path, "first,")
+    follower = cluster.start_process(path)
+    follower.require("descriptor = os.open(path, os.O_RDONLY); os.read(descriptor, 99)")
+    cluster.run_script("printf second >>$B/results.csv")
+    expect(wait_until(lambda: follower.call("assert os.fstat(descriptor).st_size > 6") == "ok", 60), "the descriptor did not follow")
+    expect_equal(read_file(path), "first,second")
+    expect_equal(follower.call("assert os.read(descriptor, 99) == b'second'; os.close(descriptor); os.unlink(path)"), "ok")
 
 
 def check_size_for_a_successor(cluster, write_code):
