@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -108,7 +109,8 @@ func runGet(ctx context.Context, env *environment, options getOptions) error {
 		}
 	}
 	if info, err := os.Stat(options.localPath); err == nil && info.IsDir() {
-		options.localPath = strings.TrimSuffix(options.localPath, "/") + "/" + filepath.Base(treePath) // filepath.Join would drop a symlink before ".."
+		typedPath, _ := ctx.Value(typedPathKey{}).(string)
+		options.localPath = strings.TrimSuffix(options.localPath, "/") + "/" + filepath.Base(cmp.Or(typedPath, treePath)) // filepath.Join would drop a symlink before ".."
 	}
 	err = file.WriteLocalFile(options.localPath, applyUmask(file.Info().Mode.Perm()), status.addBytes)
 	if status.stop(); err != nil {

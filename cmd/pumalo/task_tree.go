@@ -17,6 +17,9 @@ import (
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
+// typedPathKey is the context key of a PATH argument that selectTaskTree has replaced.
+type typedPathKey struct{}
+
 // selectTaskTree gives a reading command the --at of the task that it runs in, if its PATH leads into the task's
 // read-only tree. The command then reads what any other program finds at that path.
 func selectTaskTree(command *cobra.Command, arguments []string, timeout time.Duration) error {
@@ -25,19 +28,31 @@ func selectTaskTree(command *cobra.Command, arguments []string, timeout time.Dur
 	}
 	table, _ := mounttable.Load() // translatePaths reports a failure.
 	localPath := append(arguments, ".")[0]
-	followsSymlink := !slices.Contains([]string{"log", "ls", "stat"}, command.Name())
+	followsSymlink := func() bool {
+		switch command.Name() {
+		case "ls":
+			info, err := os.Stat(localPath)
+			return err != nil || info.IsDir()
+		case "stat":
+			isDereferenced, _ := command.Flags().GetBool("dereference")
+			return isDereferenced
+		}
+		return command.Name() != "log"
+	}
 	when, viewPath, err := findTaskWhen(command.Context(), table, localPath, followsSymlink, timeout)
 	if when == "" {
 		return err
 	} else if viewPath != "" && len(arguments) > 0 {
 		arguments[0] = keepTrailingSlash(localPath, viewPath)
+		command.SetContext(context.WithValue(command.Context(), typedPathKey{}, localPath))
 	}
 	return command.Flags().Set("at", when)
 }
 
 // findTaskWhen returns the WHEN of the task's read-only tree if localPath leads into it, and otherwise the empty string.
 // viewPath replaces a localPath that does so by a symlink in a --write directory, which that tree may lack.
-func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string, followsSymlink bool, timeout time.Duration) (when, viewPath string, err error) {
+func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string, followsSymlink func() bool, timeout time.Duration,
+) (when, viewPath string, err error) {
 	if workingDirectory, _ := unix.Getwd(); !filepath.IsAbs(localPath) {
 		localPath = workingDirectory + "/" + localPath
 	}
@@ -57,7 +72,7 @@ func findTaskWhen(ctx context.Context, table mounttable.Table, localPath string,
 		if mount.IsTaskView {
 			index, err = readViewIndex(localPath)
 		} else {
-			resolvedPath = resolveSymlinks(localPath, followsSymlink)
+			resolvedPath = resolveSymlinks(localPath, followsSymlink())
 			if target, _, _ := table.FindMount(resolvedPath); target.IsTaskView {
 				index, err = readViewIndex(resolvedPath)
 			}

@@ -91,6 +91,9 @@ func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[in
 			if origin.Fetched.Mode, origin.Fetched.LacksXattrs = base.LocalMode, base.LacksXattrs; origin.HasName {
 				origin.Fetched.Modes = nil
 			}
+			if !base.LacksXattrs { // Only a copy that get has made differs in these ways.
+				origin.Fetched.Modes, origin.Fetched.Groups = nil, nil
+			}
 			if !origin.IsReplaced {
 				origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
 			}

@@ -143,7 +143,7 @@ func (x *Extractor) findDeletedNames(ctx context.Context, d *localDirectory) (de
 		}
 		// After another error, a publish still looks the name up in the trees of the earlier exports.
 		fetchedNames, err := listFetchedNames()
-		if !errors.Is(err, errkind.Expired) {
+		if !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) { // A renamed directory had another path.
 			return fetchedNames[name]
 		}
 		info, err := os.Lstat(getDescriptorPath(d.descriptor) + "/" + name)

@@ -12,7 +12,7 @@ The editor's file was only ever in /junk, so the purge covers it, and destroys t
 
 A purge now records the kept successor of each covered file, before its tombstones. Asking the peers for their open files would have missed absent peers and spooled saves.
 A refusal of such a file is listed, and goes with the successor in later purges. The blocks that it shares with the purged version are erased, so the peer copies the written ranges into
-new content, with holes for the rest. That also keeps the purged bytes from returning. A save that was in the spool is listed whole.
+new content, with holes for the rest. That also keeps the purged bytes from returning. A save that was in the spool is listed whole, and a write through a mapping with its whole page: the kernel does not say which bytes changed, and dropping the page would lose the work.
 
 The search for a successor had a related gap: it rejected every older file from outside, and so a temporary file from another directory. Such a file now counts once it has moved out again. Counting a hard link too failed an existing test, because the purge's own removal of the link looks like a move.
 

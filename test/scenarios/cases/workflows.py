@@ -359,3 +359,69 @@ def test_publish_by_another_path_keeps_a_file_that_the_export_left_out(cluster):
 
 def control_publish_by_the_same_path_keeps_a_file_that_the_export_left_out(cluster):
     check_publish_of_left_out_file(cluster, "latest")
+
+
+def check_local_chmod_is_published(cluster, fetch):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, f'''
+        mkdir bids; echo first >bids/notes; echo first >bids/bid; pumalo export bids $L/edit
+        rm $L/edit/notes; umask 077; {fetch}
+        chmod 600 $L/edit/bid; echo secret >$L/edit/bid; pumalo publish $L/edit bids''')
+    expect_equal(oct((cluster.b / "show/bids/bid").stat().st_mode & 0o777), "0o600")
+
+
+def test_publish_saves_a_chmod_after_a_get_of_another_file(cluster):
+    check_local_chmod_is_published(cluster, "pumalo get bids/notes $L/edit")
+
+
+def control_publish_saves_a_chmod_without_a_get(cluster):
+    check_local_chmod_is_published(cluster, ":")
+
+
+def check_deletion_is_kept(cluster, directory):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "mkdir shot; echo first >shot/deleted; pumalo export shot $L/edit")
+    run_as_user(cluster, COLLEAGUE, f"rm shot/deleted; [ {directory} = shot ] || mv shot {directory}")
+    run_as_user(cluster, AUTHOR, f"for index in $(seq 10); do touch {directory}/$index; pumalo export {directory} $L/edit; done")
+    result = run_as_user(cluster, AUTHOR, f"pumalo publish $L/edit {directory}", check=False)
+    expect_equal((result.returncode, (cluster.b / "show" / directory / "deleted").exists()), (3, False))
+
+
+def test_publish_keeps_a_deletion_after_exports_of_a_renamed_directory(cluster):
+    check_deletion_is_kept(cluster, "renamed")
+
+
+def control_publish_keeps_a_deletion_after_exports(cluster):
+    check_deletion_is_kept(cluster, "shot")
+
+
+TASK_SETUP = "mkdir in out; echo approved >in/scene; ln -s ../in/scene out/latest; ln -s ../in out/inputs; $PUMALO snapshot create start; "
+
+
+def check_get_names_its_copy(cluster, prefix):
+    local_directory = cluster.directory / "local"
+    local_directory.mkdir()
+    (local_directory / "scene").write_text("unrelated")
+    cluster.run_script(f"{TASK_SETUP} {prefix} $PUMALO get out/latest {local_directory}")
+    expect_equal({path.name: path.read_text() for path in local_directory.iterdir()}, {"scene": "unrelated", "latest": "approved\n"})
+
+
+def test_get_in_a_task_names_its_copy_after_the_symlink(cluster):
+    check_get_names_its_copy(cluster, "$PUMALO run --write out --")
+
+
+def control_get_names_its_copy_after_the_symlink(cluster):
+    check_get_names_its_copy(cluster, "")
+
+
+def check_task_listing(cluster, path):
+    cluster.run_script(TASK_SETUP + "echo later >in/later")
+    expect_equal(cluster.run_script(f"$PUMALO run --at start --write out -- $PUMALO ls {path}").stdout, "scene\n")
+
+
+def test_ls_in_a_task_follows_a_symlink_into_its_tree(cluster):
+    check_task_listing(cluster, "out/inputs")
+
+
+def control_ls_in_a_task_follows_a_symlink_with_a_slash_into_its_tree(cluster):
+    check_task_listing(cluster, "out/inputs/")
