@@ -94,6 +94,9 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	} else if positions := inodes.recordWalkStep(entry); positions != nil {
 		r.fs.tree.PrefetchListedFiles(positions)
 	}
+	if child.Root.Kind == version.KindSymlink {
+		r.recordFollowedSymlink(name, child)
+	}
 	if err := r.replyWithCurrentEntry(name, child, out); err != nil || child.IsDirectory() {
 		return err
 	}

@@ -28,7 +28,7 @@ type base struct {
 	isAssumed bool
 	// isInherited reports that the path led to another directory when the process read it.
 	isInherited bool
-	// mayBeOwnDirectory reports that the process's user has since moved a directory through this mount.
+	// mayBeOwnDirectory reports that the process's user has since moved a directory or created a symlink through this mount.
 	mayBeOwnDirectory bool
 	// reloadCount is the number of opens that have tried to confirm the content.
 	reloadCount uint8
@@ -68,10 +68,8 @@ func hashKey(kind byte, identity id.Identity, text string) uint64 {
 	return digest.Sum64()
 }
 
-// getEntryKey survives the renaming of the directory, and getPathKey its replacement.
+// getEntryKey survives the renaming of the directory.
 func (n Name) getEntryKey() uint64 { return hashKey('e', n.Directory, n.Name) }
-
-func (n Name) getPathKey() uint64 { return hashKey('p', id.Identity{}, n.Path) }
 
 func getContentKey(identity id.Identity) uint64 { return hashKey('c', identity, "") }
 
@@ -86,6 +84,8 @@ type baseTable struct {
 	evictedKeys         []uint64
 	hasUnknownEvictions bool
 	hasOwnDirectoryMove bool
+	// symlinks are those that the process has followed, the last one last.
+	symlinks []followedSymlink
 }
 
 func (t *baseTable) find(key uint64) baseEntry {
@@ -101,7 +101,11 @@ func (t *baseTable) get(name Name) base {
 	key := name.getEntryKey()
 	named, isInherited := t.find(key), false
 	if named.Flags == 0 {
-		named, isInherited = t.find(name.getPathKey()), true
+		for _, pathKey := range t.listPathKeys(name) {
+			if named, isInherited = t.find(pathKey), true; named.Flags != 0 {
+				break
+			}
+		}
 	}
 	if named.Flags != 0 && named.Identity.IsZero() {
 		return base{Base: absentBase, isInherited: isInherited}
@@ -134,8 +138,7 @@ func (t *baseTable) set(name Name, known base, isScene bool) {
 			named.Flags |= entryProtected
 		}
 	}
-	t.store(name.getEntryKey(), named)
-	t.store(name.getPathKey(), named)
+	t.storeName(name, named)
 	if !known.Identity.IsZero() {
 		t.storeContent(known, named.Flags)
 	}
@@ -145,9 +148,15 @@ func (t *baseTable) set(name Name, known base, isScene bool) {
 // setUncertain leaves name without a base, and has the process's next overwrite of someone else's content listed.
 func (t *baseTable) setUncertain(name Name) {
 	named := baseEntry{Identity: uncertainIdentity, Flags: entryPresent}
-	t.store(name.getEntryKey(), named)
-	t.store(name.getPathKey(), named)
+	t.storeName(name, named)
 	t.owner.flush()
+}
+
+func (t *baseTable) storeName(name Name, named baseEntry) {
+	t.store(name.getEntryKey(), named)
+	for _, pathKey := range t.listPathKeys(name) {
+		t.store(pathKey, named)
+	}
 }
 
 // setContent changes the base of every name of known.Identity.

@@ -81,6 +81,9 @@ func (c entryChange) create(ctx context.Context, name Name, node namespace.NewNo
 }
 
 func (c entryChange) recordCreate(ctx context.Context, name Name, created tree.Node) error {
+	if created.Root.Kind == version.KindSymlink {
+		c.recordDirectoryMove()
+	}
 	target := c.useName(name)
 	c.recordPlacement(target, absentBase, created)
 	return c.listDisplaced(ctx, name, func() error { return nil })

@@ -1,5 +1,6 @@
 """Stale saves under a name other than the one that was read, and stale saves that cannot be listed at once."""
 import signal
+import subprocess
 
 from harness import expect, expect_equal, read_file, save_file, wait_until
 
@@ -46,6 +47,37 @@ def control_saves_of_a_renamed_file_succeed_without_a_colleagues_save(cluster):
         editor.require(save)
         editor.require(save)
     expect(not cluster.run_json("conflicts"), "a save without a conflict is listed")
+
+
+def start_editor_below_symlinks(cluster, directory, opened_path):
+    cluster.run_script(f"mkdir -p {directory}/v1; cd {directory}; printf first >v1/scene; "
+                       "ln -s v1 current; ln -s v1/scene latest; ln -s current approved")
+    editor = cluster.start_process(cluster.a / directory / opened_path)
+    editor.require("text = open(path).read(); target = path")
+    return editor
+
+
+def test_stale_save_through_a_retargeted_symlink_is_refused(cluster):
+    for index, (opened_path, save, retarget) in enumerate((
+            ("current/scene", SAVE_IN_PLACE, "ln -sfn v2 current"), ("current/scene", SAVE_BY_RENAME, "ln -sfn v2 current"),
+            ("latest", SAVE_IN_PLACE, "ln -sf v2/scene latest"), ("v1/scene", SAVE_IN_PLACE, "rm -r v1; ln -s v2 v1"),
+            ("approved/scene", SAVE_IN_PLACE, "ln -sfn v2 current"), ("approved/scene", SAVE_BY_RENAME, "ln -sfn v2 approved"))):
+        editor = start_editor_below_symlinks(cluster, str(index), opened_path)
+        subprocess.run(["bash", "-ec", f"mkdir v2; printf colleague >v2/scene; {retarget}"], cwd=cluster.b / str(index), check=True)
+        check_stale_save_is_refused(cluster, editor, f"{index}/{opened_path}", save)
+
+
+def test_save_through_a_symlink_that_its_user_retargeted_succeeds(cluster):
+    editor = start_editor_below_symlinks(cluster, "shot", "current/scene")
+    cluster.run_script("cd shot; cp -r v1 v2; ln -sfn v2 current")
+    expect_equal((editor.call(SAVE_IN_PLACE), read_file(cluster.b / "shot/v2/scene")), ("ok", "firstedit"))
+
+
+def test_listing_a_symlink_relates_none_of_its_targets(cluster):
+    editor = start_editor_below_symlinks(cluster, "shot", "v1/scene")
+    editor.require("os.chdir(os.path.dirname(path) + '/..'); os.lstat('current'); os.stat('current'); os.readlink('current'); open('v1/scene').read()")
+    subprocess.run(["bash", "-ec", "mkdir v2; printf colleague >v2/scene; ln -sfn v2 current"], cwd=cluster.b / "shot", check=True)
+    expect_equal(editor.call("os.lstat('current'); os.stat('current'); os.readlink('current'); os.unlink('v2/scene')"), "ok")
 
 
 def test_reader_rotates_a_log_that_a_colleague_appends_to(cluster):

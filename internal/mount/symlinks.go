@@ -1,0 +1,27 @@
+package mount
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that only examines a path, and a
+// target outside the mount.
+func (r *request) recordFollowedSymlink(name string, symlink tree.Node) {
+	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	if call.IsStat || !slices.ContainsFunc(call.Paths, func(used process.Path) bool { return used.FollowsSymlink || path.Base(used.Text) != name }) {
+		return
+	}
+	text, _ := symlink.Root.Content.GetInline()
+	symlinkPath := r.getName(name).Path
+	target, isBelowMountPoint := strings.CutPrefix(string(text), path.Clean(r.fs.Directory)+"/")
+	if isBelowMountPoint {
+		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlinkPath, path.Join("/", target))
+	} else if !path.IsAbs(target) {
+		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlinkPath, path.Join(path.Dir(symlinkPath), target))
+	}
+}

@@ -1,0 +1,14 @@
+# A stale save through a symlink that a colleague had retargeted replaced the new target, unrefused and unlisted
+
+- **Status:** fixed
+- **Rank:** 2
+- **Found by:** an independent tester (a model)
+- **Test:** `TestScenarios/stale_names/stale_save_through_a_retargeted_symlink_is_refused`
+
+An editor read `current/scene.blend`. A colleague saved `v2/scene.blend` and ran `ln -sfn v2 current`, and the editor's save replaced that version.
+
+The kernel resolves symlinks, so the peer had a base only for `v1/scene.blend`. The lookup of a symlink now records it for the calling process, and a base is also kept under each path through the last eight of those.
+A retargeted symlink then acts as a replaced directory does. Calls that only examine a path are left out, because a file manager would otherwise relate `v1` and `v2` by listing their parent.
+
+Symlinks outside the mount send no request, and `/proc` does not show the paths of io_uring, so a save by those routes is checked only against its target.
+Cost: each lookup of a symlink reads the caller's system call from `/proc`. A name takes one more entry for each symlink, so a process remembers fewer files before its saves are only listed.
