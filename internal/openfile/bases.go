@@ -59,12 +59,29 @@ func (t *Table) advanceNameBasesLocked(a author, name Name, rule namespace.SaveR
 	})
 }
 
-// adoptContentBase gives a name that reader has never used the base of its file, which reader may have read under another name.
-// It returns that base, or zero if it has changed nothing.
+func (n Name) getRenamedKey() uint64 { return hashKey('r', n.Directory, n.Name) }
+
+// recordRenamedFile notes for adoptContentBase that the caller has moved a file to name, if it has read that file.
+func (c entryChange) recordRenamedFile(name Name, identity id.Identity) {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	var entry baseEntry
+	if c.bases.getContent(identity).isKnown() {
+		entry = baseEntry{Identity: identity, Flags: entryPresent}
+	}
+	c.bases.store(name.getRenamedKey(), entry)
+	c.bases.owner.flush()
+}
+
+// adoptContentBase precedes a save of a name that may have no base. It gives the name that of its file, which reader may have
+// read under another name, or else that of the file which reader has moved there. It returns zero if it has changed nothing.
 func (t *Table) adoptContentBase(reader *process, name Name, identity id.Identity, rule namespace.SaveRule) base {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	read := reader.bases.getContent(identity)
+	if !read.isKnown() {
+		read = reader.bases.getContent(reader.bases.find(name.getRenamedKey()).Identity)
+	}
 	if !read.isKnown() || reader.bases.get(name).isKnown() {
 		return base{}
 	}

@@ -199,7 +199,8 @@ func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetNam
 	if err != nil {
 		return err
 	}
-	if c.getLastSavedName(sourceName.Directory) == sourceName.Name { // Other renames, such as a log's rotation, are no saves.
+	// Only the rename of a temporary file is a save. Programs replace their backups and rotated logs unread.
+	if c.getLastSavedName(sourceName.Directory) == sourceName.Name && !c.useName(sourceName).known.isKnown() {
 		t.adoptContentBase(c.process, targetName, targetIdentity, c.rules.Classify(targetName.Name))
 	}
 	source, target := c.useName(sourceName), c.useName(targetName)
@@ -263,9 +264,7 @@ func (c entryChange) rename(ctx context.Context, source, target *usedName, mode 
 			c.setDisplacedDirectory(source.Name, outcome.Node)
 		}
 		c.recordPlacement(target, t.getLookedUpBase(outcome.Target.Identity), outcome.Node)
-		if source.rule != namespace.RuleLog { // A rotated log still grows, and its rotator replaces it unread.
-			t.adoptContentBase(c.process, target.Name, outcome.Node.Identity, target.rule)
-		}
+		c.recordRenamedFile(target.Name, outcome.Node.Identity)
 		return nil
 	}
 }

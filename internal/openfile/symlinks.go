@@ -22,7 +22,8 @@ func (t *Table) RecordFollowedSymlink(caller Caller, path, target string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	others := slices.DeleteFunc(follower.bases.symlinks, func(other followedSymlink) bool { return other.path == path })
-	follower.bases.symlinks = append(others[max(len(others)+1-maxFollowedSymlinks, 0):], followedSymlink{path, target})
+	others = append(others, followedSymlink{path, target})
+	follower.bases.symlinks = others[max(len(others)-maxFollowedSymlinks, 0):]
 }
 
 // listPathKeys returns the keys of the path of name, and of the paths that lead to it through the followed symlinks. They

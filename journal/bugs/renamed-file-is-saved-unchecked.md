@@ -7,8 +7,10 @@
 
 An editor read a file and renamed it, or someone else did. A colleague saved it under the new name, and the editor's save then succeeded.
 
-The check used only the base of the name, and the process had never read the new one. A name without a base now takes that of its file: when the process renames the file, opens it for writing, or renames a file that it has just saved onto it.
-A first version applied that to every rename, which by reading would have refused a reader's second rotation of a log. Logs are left out, and `reader_rotates_a_log_that_a_colleague_appends_to` guards that.
+The check used only the base of the name, and the process had never read the new one. A save now gives a name without a base that of its file, or of the file that the process has moved there.
+A save is an open for writing, or the rename of a file that the process has just written and never read.
 
-If someone else both renames the file and replaces it by another, the process has read neither the name nor the file, and [saves as `cp` does](save-without-a-read-is-unchecked.md).
-Cost: a program that reads back its temporary file before the rename counts as a reader of the target, so its next save there can get `ESTALE`.
+**Failed attempt.** The new name got the base at the rename. An independent tester (a model) showed that Blender and Emacs then could not replace their backups after a colleague's save, because no program reads its backup.
+The cases of `TestScenarios/stale_names` that save in turns guard against that.
+
+If someone else both renames the file and replaces it by another, the process has read neither the name nor the file, and [saves as `cp` does](save-without-a-read-is-unchecked.md). Cost: one more table entry for each rename of a file that was read.

@@ -6,6 +6,31 @@ from harness import expect, expect_equal, read_file, save_file, wait_until
 
 SAVE_IN_PLACE = "file = open(target, 'w'); file.write(text + 'edit'); file.close()"
 SAVE_BY_RENAME = "file = open(target + '.tmp', 'w'); file.write(text + 'edit'); file.close(); os.rename(target + '.tmp', target)"
+# Blender's order of calls. Emacs, and scripts that keep a backup, also rename the file that they have read.
+SAVE_WITH_BACKUP = """
+with open(path) as file:
+    count = int(file.read())
+with open(path + '@', 'w') as file:
+    file.write(str(count + 1))
+if os.path.exists(path + '1'):
+    os.unlink(path + '1')
+os.rename(path, path + '1')
+os.rename(path + '@', path)
+"""
+SAVE_AFTER_MOVE_TO_BACKUP = """
+with open(path) as file:
+    count = int(file.read())
+os.rename(path, path + '.bak')
+with open(path, 'w') as file:
+    file.write(str(count + 1))
+"""
+SAVE_WITH_VERIFICATION = """
+with open(path + '.tmp', 'w') as file:
+    file.write('result')
+with open(path + '.tmp') as file:
+    file.read()
+os.rename(path + '.tmp', path)
+"""
 
 
 def start_editor(cluster, name):
@@ -110,3 +135,27 @@ def test_rename_refused_with_two_peers_is_listed(cluster):
     expect(wait_until(lambda: saver.call("os.unlink(path + '.tmp')") in ("ok", "ENOENT"), 60), "the temporary file cannot be removed")
     expect(wait_until(lambda: cluster.run_json("conflicts"), 60), "the refused save is not in `pumalo conflicts`")
     expect_equal(cluster.run_command("get", "--version", cluster.run_json("conflicts")[0]["version_id"]).stdout, "refused")
+
+
+def save_in_turns(cluster, name, mounts, save):
+    save_file(cluster.a / name, "0")
+    savers = [cluster.start_process(mount / name) for mount in mounts]
+    expect_equal([savers[turn % 2].call(save) for turn in range(8)], ["ok"] * 8)
+
+
+def test_reloaded_scene_is_saved_with_a_backup_after_a_colleagues_save(cluster):
+    save_in_turns(cluster, "shot.blend", (cluster.a, cluster.b), SAVE_WITH_BACKUP)
+    expect_equal(read_file(cluster.c / "shot.blend"), "8")
+
+
+def test_reloaded_file_is_saved_with_a_backup_after_a_colleagues_save(cluster):
+    save_in_turns(cluster, "state.json", (cluster.a, cluster.b), SAVE_WITH_BACKUP)
+    expect_equal(read_file(cluster.c / "state.json"), "8")
+
+
+def test_reloaded_file_is_moved_to_a_backup_and_created_again(cluster):
+    save_in_turns(cluster, "state.json", (cluster.a, cluster.b), SAVE_AFTER_MOVE_TO_BACKUP)
+
+
+def test_verified_temporary_file_replaces_a_target_that_was_never_read(cluster):
+    save_in_turns(cluster, "result", (cluster.a, cluster.b), SAVE_WITH_VERIFICATION)
