@@ -87,11 +87,31 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 // commit is conditional on that index being retained, which keeps garbage collection from taking the shared blocks.
 func (r *request) findSourceIndex(source openfile.State) (id.CommitIndex, error) {
 	if r.inode.kind == pastFile {
-		return r.fs.inodes.getContent(r.inode).sourceIndex, nil
+		index := r.fs.inodes.getContent(r.inode).sourceIndex
+		if index == 0 || r.expiresSoon(index) {
+			return 0, nil
+		}
+		return index, nil
 	}
 	pointers, index, err := r.fs.tree.Ring.Read(r, []id.Identity{r.inode.getIdentity()})
 	if err != nil || pointers[0].Version != source.Node.Pointer.Version {
 		return 0, err
 	}
 	return index, nil
+}
+
+// expiresSoon reports that index has left the retention period or is in its last eighth. A snapshot keeps an older one.
+func (r *request) expiresSoon(index id.CommitIndex) bool {
+	isExpired := func(index id.CommitIndex) bool {
+		_, err := r.fs.tree.Ring.ReadAt(r, index, []id.Identity{id.RootIdentity})
+		return errkind.Of(err) == errkind.Expired
+	}
+	retention, err := r.fs.Namespace.GetRetention(r)
+	if err != nil {
+		return true
+	}
+	if oldest, err := r.fs.tree.Ring.ResolveTime(r, r.fs.tree.Now().Add(retention/8-retention)); err != nil || index >= oldest {
+		return isExpired(index)
+	}
+	return isExpired(index) || !isExpired(index+1)
 }
