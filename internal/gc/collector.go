@@ -57,6 +57,8 @@ type Config struct {
 	ForgetPurged func(context.Context) error
 	// RemoveOrphans precedes each cycle that this peer coordinates, other than that of a purge. It may be nil.
 	RemoveOrphans func(context.Context) error
+	// CompleteUpgrade is called on the peer that schedules the cycles, at least once a minute between them. It may be nil.
+	CompleteUpgrade func(context.Context)
 	// HasNoData states that this peer has never stored or cached a block, so that it need not erase for earlier purges.
 	HasNoData bool
 

@@ -50,6 +50,9 @@ func (s *scheduler) runCycles() {
 		} else if s.lifetime.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
 		}
+		if s.config.CompleteUpgrade != nil {
+			s.config.CompleteUpgrade(s.lifetime)
+		}
 	}
 }
 

@@ -129,20 +129,15 @@ func TestMoveIntoAPrivateDirectoryCoversThousandsOfSavesByRename(t *testing.T) {
 	testenv.ExpectFailure(t, "past-of-an-often-replaced-file-stays-readable", time.Minute, func(context.Context) error { return err })
 }
 
-func checkVersionOfPrivateLink(t *testing.T, formatLevel int32) error {
-	return runOnPastFixture(t, formatLevel, func(f pastFixture) error {
+// TestVersionOfALinkFromFormatLevel2NeedsAReachableNameAfterTheUpgrade in package quota has the links of earlier levels.
+func TestVersionOfALinkNeedsAReachableName(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runOnPastFixture(t, 3, func(f pastFixture) error {
 		file := f.saveByRename(firstOwner, 0o644, 1)[0]
 		_, err := f.peer.Link(f.t.Context(), superuser, namespace.Entry{Directory: f.moveIntoPrivateDirectory(), Name: "link"}, file.Identity)
 		require.NoError(f.t, err)
 		return f.checkReadIsDenied(colleague, file)
-	})
-}
-
-func TestVersionOfALinkFromFormatLevel2NeedsAReachableName(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkVersionOfPrivateLink(t, 3))
-	err := checkVersionOfPrivateLink(t, 2)
-	testenv.ExpectFailure(t, "version-id-of-an-old-link-skips-directories", time.Minute, func(context.Context) error { return err })
+	}))
 }
 
 // historyCountingRing counts the calls of ReadHistory.

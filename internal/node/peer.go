@@ -86,7 +86,8 @@ func (p *peer) start(ctx context.Context) error {
 	quotas := quota.New(quota.Config{Namespace: p.namespace, Fetch: p.blocks.FetchUncached, Logger: p.logger})
 	p.collector = gc.New(gc.Config{Ring: p.ring, GetRetention: p.getRetention, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks,
 		Store: p.store, Archive: p.archive, MarkPath: filepath.Join(p.config.DataDirectory, "gc-mark"), Logger: p.logger, Metrics: p.metrics,
-		RemoveOrphans: p.namespace.RemoveOrphans, ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
+		RemoveOrphans: p.namespace.RemoveOrphans, CompleteUpgrade: quotas.RecordOldLinks,
+		ForgetPurged: p.namespace.Tree.ForgetPurged, HasNoData: errors.Is(storeErr, os.ErrNotExist)})
 	p.capacity = capacity.New(capacity.Config{Transport: p.endpoint, FindRoot: p.overlay.FindRoot, Measure: p.measureCapacity})
 	p.profiles = profile.New(profile.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
 	p.addCleanup(p.profiles.Close)

@@ -66,6 +66,10 @@ type Service struct {
 
 	recentUsages usageCache // for statfs
 
+	// These belong to RecordOldLinks.
+	hasRecordedLinks  bool
+	nextRecordingTime time.Time
+
 	queueSignal goroutine.Signal
 	// sendLock is held while a report is in flight.
 	sendLock chan struct{}
