@@ -7,6 +7,6 @@
 
 The conflict went to the author of the last version, which may have changed only attributes or a name.
 
-The peer now follows those versions back to the one that wrote the content.
+The peer now follows those versions back to the one that wrote the content. `du` [has the same mistake](du-charges-the-last-chmod.md).
 
 Cost: one block read for each such version, for at most 5 s.

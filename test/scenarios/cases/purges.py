@@ -302,6 +302,14 @@ def test_purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_t
     expect_equal(read_conflicts(cluster), [])
 
 
+def test_purge_of_a_backup_with_any_name_keeps_the_conflict_of_its_file(cluster):
+    """These are the calls of the previous case, with other names."""
+    expect_equal(start_stale_editor(cluster, "shot/f", "echo winner >shot/f; echo other >shot/incoming").call("os.close(descriptor)"), "ESTALE")
+    cluster.run_script("cd shot; mv f previous; mv incoming f", COLLEAGUE)
+    require_purge(cluster, "/shot/previous")
+    expect_equal(read_conflicts(cluster), ["refused work"])
+
+
 def control_purge_of_a_copied_backup_keeps_the_conflict_of_its_file(cluster):
     check_purge_of_backup_keeps_conflict(cluster, "cp")
 

@@ -277,6 +277,21 @@ def control_chmod_applies_to_an_overwritten_version_in_the_log(cluster):
     check_read_of_private_version(cluster, lambda: cluster.run_json("log", "/show/shot/scene")[1]["version_id"])
 
 
+def check_usage_by_user(cluster, root_script):
+    create_project(cluster)
+    run_as_user(cluster, AUTHOR, "head -c 100000 /dev/urandom >cache")
+    run_as_user(cluster, 0, root_script)
+    expect_equal([user["name"] for user in cluster.run_json("du", "/show", "--recount")["users"] if user["current_bytes"]], [str(AUTHOR)])
+
+
+def test_usage_stays_with_the_author_after_a_chmod(cluster):
+    check_usage_by_user(cluster, "chmod -R o-r .")
+
+
+def control_usage_is_with_the_author(cluster):
+    check_usage_by_user(cluster, "true")
+
+
 def check_get_in_task(cluster, path, setup=""):
     create_project(cluster)
     run_as_user(cluster, AUTHOR, "mkdir input output; echo first >input/scene; ln -s ../input output/input; pumalo snapshot create job; echo second >input/scene")
