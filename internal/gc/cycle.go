@@ -48,6 +48,7 @@ type cycle struct {
 	*Collector
 	options Options
 	hold    *retention.Hold
+	ringID  uint64 // of the ring that has hold
 
 	// Only blocks stamped before epochLimit are swept.
 	epochLimit    uint32
@@ -87,7 +88,7 @@ func (c *Collector) GetLastReport(ctx context.Context) (*gcpb.Report, error) {
 func (c *Collector) runCycle(ctx context.Context, hold *retention.Hold, options Options) (*gcpb.Report, error) {
 	startTime := time.Now()
 	report := &gcpb.Report{Coordinator: c.config.Overlay.Self().Name, StartUnixNano: hold.Start.Time.UnixNano()}
-	state := &cycle{Collector: c, options: options, hold: hold, report: report, subscriptions: map[uint64]*gcpb.Subscription{}}
+	state := &cycle{Collector: c, options: options, hold: hold, ringID: c.config.Ring.GetRingID(), report: report, subscriptions: map[uint64]*gcpb.Subscription{}}
 	if c.config.RemoveOrphans != nil && options.erasure == nil {
 		if err := c.config.RemoveOrphans(ctx); err != nil {
 			c.config.Logger.Warn("garbage collection keeps files that have no name", "error", err)
@@ -185,7 +186,8 @@ func (c *cycle) advanceEpoch(ctx context.Context) (id.Epoch, error) {
 func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
-	payload, err := (&gcpb.BeginRequest{Cycle: rand.Uint64(), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil, AppliesEpochHolds: true}).MarshalVT()
+	payload, err := (&gcpb.BeginRequest{Cycle: rand.Uint64(), EpochLimit: maxEpochLimit, IsErasing: c.options.erasure != nil, AppliesEpochHolds: true,
+		RingId: c.ringID}).MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -199,6 +201,9 @@ func (c *cycle) findPeers(ctx context.Context, maxEpochLimit uint32) error {
 		var response gcpb.BeginResponse
 		if hasReplied[reply.Contact.ID] || response.UnmarshalVT(reply.Payload) != nil {
 			continue
+		}
+		if response.UsesOtherRing {
+			return newOtherRingError(reply.Contact.Name)
 		}
 		hasReplied[reply.Contact.ID], c.uploadEpochs[reply.Contact.Name] = true, math.MaxUint32
 		c.peerAddresses = append(c.peerAddresses, reply.Contact.Address)

@@ -30,6 +30,8 @@ const testRetention = 40 * time.Second
 type fixture struct {
 	// hasFailingDisk fails the syncs of the block store of peer 5.
 	hasFailingDisk atomic.Bool
+	// hasOtherRing gives the ring of peer 5 another ID.
+	hasOtherRing atomic.Bool
 
 	*namespacetest.Cluster
 	t          *testing.T
@@ -48,6 +50,13 @@ type observedRing struct {
 	pointer.Ring
 	fixture   *fixture
 	peerIndex int
+}
+
+func (r observedRing) GetRingID() uint64 {
+	if r.peerIndex == 5 && r.fixture.hasOtherRing.Load() {
+		return r.Ring.GetRingID() + 1
+	}
+	return r.Ring.GetRingID()
 }
 
 func (r observedRing) ScanRetained(ctx context.Context, index id.CommitIndex, partition, partitionCount int, cursor []byte) (page pointer.Retained, err error) {

@@ -33,7 +33,11 @@ func getFingerprint(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:
 func (c *Collector) handleMark(ctx context.Context, _ *rpc.Caller, request *gcpb.MarkRequest) (*gcpb.MarkResponse, error) {
 	return c.markVersions(ctx, request, func(walker *retention.Walker) error {
 		walker.SkipsPinned = true // The coordinator has marked them.
-		return walker.WalkPartition(ctx, c.config.Ring, id.CommitIndex(request.CommitIndex), int(request.Partition), int(request.PartitionCount))
+		err := walker.WalkPartition(ctx, c.config.Ring, id.CommitIndex(request.CommitIndex), int(request.Partition), int(request.PartitionCount))
+		if err == nil && request.RingId != 0 && request.RingId != c.config.Ring.GetRingID() { // It has changed since the cycle began.
+			err = newOtherRingError(c.config.Overlay.Self().Name)
+		}
+		return err
 	})
 }
 

@@ -113,7 +113,7 @@ func (c *cycle) newMarkRequest() *gcpb.MarkRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return &gcpb.MarkRequest{Subscriptions: slices.Collect(maps.Values(c.subscriptions)), IgnoreMissingBlocks: c.options.IgnoreMissingBlocks,
-		Watched: c.options.erasure.getWatched()}
+		Watched: c.options.erasure.getWatched(), RingId: c.ringID}
 }
 
 func (c *cycle) addMarkResponse(response *gcpb.MarkResponse) {

@@ -55,6 +55,14 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 	if request.UnmarshalVT(payload) != nil {
 		return nil
 	}
+	if request.RingId != 0 {
+		if ringID := c.confirmRingID(ctx, request.RingId); ringID == 0 {
+			return nil // This peer counts as absent.
+		} else if ringID != request.RingId {
+			reply, _ := (&gcpb.BeginResponse{UsesOtherRing: true}).MarshalVT() // a boolean always encodes
+			return reply
+		}
+	}
 	var response gcpb.BeginResponse
 	if heldEpoch, hasHold, _ := c.config.Blocks.GetEpochHolds().GetLowestEpoch(); request.IsErasing || hasHold && uint32(heldEpoch)+maxUploadEpochLag < request.EpochLimit {
 		// In an erasure the epoch has just advanced, so every upload in progress would otherwise hold the limit below the purged

@@ -112,6 +112,10 @@ func (r *replica) listRecords(_ context.Context, query *ringpb.Query, answer *ri
 }
 
 func (r *replica) scanRetained(_ context.Context, query *ringpb.Query, answer *ringpb.Answer) (err error) {
+	// A peer of release 0.3.0 scans its own ring for a collection that a peer of another ring coordinates.
+	if restoredIndex := r.store.GetMembership().GetRestoredIndex(); query.MinimumIndex != 0 && query.MinimumIndex < restoredIndex {
+		return errkind.Invalid.Errorf("the scan is for commit index %d, but this ring was restored at %d", query.MinimumIndex, restoredIndex)
+	}
 	answer.Versions, answer.RestoredHistory, answer.NextCursor, err = r.store.ScanRetained(query.Partition, query.PartitionCount, query.Cursor)
 	if err == nil && len(query.Cursor) == 0 {
 		pinned := r.store.ListPinnedVersions(query.Partition, query.PartitionCount)

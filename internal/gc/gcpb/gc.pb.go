@@ -66,7 +66,8 @@ type BeginRequest struct {
 	EpochLimit uint32                 `protobuf:"varint,2,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"` // only blocks with an older stamp can be swept
 	IsErasing  bool                   `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`    // the peer first stamps its uploads with the next epoch, and subscribes for its fragments too
 	// False from a coordinator of release 0.2.0, which does not read the records of uploads without local copies.
-	AppliesEpochHolds bool `protobuf:"varint,4,opt,name=applies_epoch_holds,json=appliesEpochHolds,proto3" json:"applies_epoch_holds,omitempty"`
+	AppliesEpochHolds bool   `protobuf:"varint,4,opt,name=applies_epoch_holds,json=appliesEpochHolds,proto3" json:"applies_epoch_holds,omitempty"`
+	RingId            uint64 `protobuf:"fixed64,5,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"` // of the coordinator's ring; absent from release 0.3.0 and earlier
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -129,11 +130,19 @@ func (x *BeginRequest) GetAppliesEpochHolds() bool {
 	return false
 }
 
+func (x *BeginRequest) GetRingId() uint64 {
+	if x != nil {
+		return x.RingId
+	}
+	return 0
+}
+
 type BeginResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Subscription      *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`                      // absent if the peer has no block that is old enough
 	BlockCount        *int64                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3,oneof" json:"block_count,omitempty"` // always present, because a multicast drops an empty reply
 	OldestUploadEpoch *uint32                `protobuf:"varint,3,opt,name=oldest_upload_epoch,json=oldestUploadEpoch,proto3,oneof" json:"oldest_upload_epoch,omitempty"`
+	UsesOtherRing     bool                   `protobuf:"varint,4,opt,name=uses_other_ring,json=usesOtherRing,proto3" json:"uses_other_ring,omitempty"` // the other fields are then absent
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -187,6 +196,13 @@ func (x *BeginResponse) GetOldestUploadEpoch() uint32 {
 		return *x.OldestUploadEpoch
 	}
 	return 0
+}
+
+func (x *BeginResponse) GetUsesOtherRing() bool {
+	if x != nil {
+		return x.UsesOtherRing
+	}
+	return false
 }
 
 // Subscription asks for the marks of some buckets.
@@ -265,7 +281,8 @@ type MarkRequest struct {
 	PartitionCount      uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	Subscriptions       []*Subscription        `protobuf:"bytes,4,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	IgnoreMissingBlocks bool                   `protobuf:"varint,5,opt,name=ignore_missing_blocks,json=ignoreMissingBlocks,proto3" json:"ignore_missing_blocks,omitempty"`
-	Watched             []uint64               `protobuf:"fixed64,6,rep,packed,name=watched,proto3" json:"watched,omitempty"` // fingerprints of blocks and of inline contents
+	Watched             []uint64               `protobuf:"fixed64,6,rep,packed,name=watched,proto3" json:"watched,omitempty"`      // fingerprints of blocks and of inline contents
+	RingId              uint64                 `protobuf:"fixed64,7,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"` // of the ring that the marker must scan
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -340,6 +357,13 @@ func (x *MarkRequest) GetWatched() []uint64 {
 		return x.Watched
 	}
 	return nil
+}
+
+func (x *MarkRequest) GetRingId() uint64 {
+	if x != nil {
+		return x.RingId
+	}
+	return 0
 }
 
 type MarkResponse struct {
@@ -1007,19 +1031,21 @@ var File_internal_gc_gcpb_gc_proto protoreflect.FileDescriptor
 const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
 	"\x19internal/gc/gcpb/gc.proto\x12\tpumalo.gc\"\a\n" +
-	"\x05Empty\"\x94\x01\n" +
+	"\x05Empty\"\xad\x01\n" +
 	"\fBeginRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vepoch_limit\x18\x02 \x01(\rR\n" +
 	"epochLimit\x12\x1d\n" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12.\n" +
-	"\x13applies_epoch_holds\x18\x04 \x01(\bR\x11appliesEpochHolds\"\xcf\x01\n" +
+	"\x13applies_epoch_holds\x18\x04 \x01(\bR\x11appliesEpochHolds\x12\x17\n" +
+	"\aring_id\x18\x05 \x01(\x06R\x06ringId\"\xf7\x01\n" +
 	"\rBeginResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.pumalo.gc.SubscriptionR\fsubscription\x12$\n" +
 	"\vblock_count\x18\x02 \x01(\x03H\x00R\n" +
 	"blockCount\x88\x01\x01\x123\n" +
-	"\x13oldest_upload_epoch\x18\x03 \x01(\rH\x01R\x11oldestUploadEpoch\x88\x01\x01B\x0e\n" +
+	"\x13oldest_upload_epoch\x18\x03 \x01(\rH\x01R\x11oldestUploadEpoch\x88\x01\x01\x12&\n" +
+	"\x0fuses_other_ring\x18\x04 \x01(\bR\rusesOtherRingB\x0e\n" +
 	"\f_block_countB\x16\n" +
 	"\x14_oldest_upload_epoch\"}\n" +
 	"\fSubscription\x12\x18\n" +
@@ -1027,14 +1053,15 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x1f\n" +
 	"\vbucket_bits\x18\x04 \x01(\rR\n" +
-	"bucketBits\"\x84\x02\n" +
+	"bucketBits\"\x9d\x02\n" +
 	"\vMarkRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12=\n" +
 	"\rsubscriptions\x18\x04 \x03(\v2\x17.pumalo.gc.SubscriptionR\rsubscriptions\x122\n" +
 	"\x15ignore_missing_blocks\x18\x05 \x01(\bR\x13ignoreMissingBlocks\x12\x18\n" +
-	"\awatched\x18\x06 \x03(\x06R\awatched\"\xd2\x01\n" +
+	"\awatched\x18\x06 \x03(\x06R\awatched\x12\x17\n" +
+	"\aring_id\x18\a \x01(\x06R\x06ringId\"\xd2\x01\n" +
 	"\fMarkResponse\x12#\n" +
 	"\rversion_count\x18\x01 \x01(\x03R\fversionCount\x12.\n" +
 	"\x13ignored_block_count\x18\x02 \x01(\x03R\x11ignoredBlockCount\x12'\n" +

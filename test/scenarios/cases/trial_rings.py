@@ -1,0 +1,24 @@
+"""Garbage collection while the peers of one overlay use two rings."""
+from harness import expect_equal, wait_until
+from operations import count_intact_files, import_files, list_names, run_ring_command
+from ring_recovery import run_ring_from_backup, wait_for_saved_addresses
+
+PURGE_COUNT = 6  # Each cycle assigns its four partitions to random peers.
+
+
+def test_purge_keeps_current_files_beside_a_peer_on_a_trial_ring(cluster):
+    """Only peer5 uses a ring that was restored from a backup. The purges run on peer2, which uses the original ring."""
+    backup_path, production_peers = cluster.directory / "backup", ["peer1", "peer2", "peer3", "peer4"]
+    import_files(cluster, PURGE_COUNT, path="/unrelated")
+    run_ring_command(cluster, "backup", backup_path)
+    contents = import_files(cluster, 40)
+    wait_for_saved_addresses(cluster, "peers", *list_names(cluster, "peer"))
+    with run_ring_from_backup(cluster, backup_path, absent_peers=production_peers):
+        wait_for_saved_addresses(cluster, "ring_id", "peer5")
+        cluster.manage("start", *list_names(cluster, "ring"), *production_peers)
+        if not wait_until(lambda: cluster.run_command("put", backup_path, "/probe").returncode in (0, 3), 90):
+            raise RuntimeError("the original ring accepted no save for 90 s")
+        for index in range(PURGE_COUNT):
+            cluster.run_command("purge", f"/unrelated/file{index}", "--yes", "--accept-data-loss")  # A refusal is correct.
+        wait_until(lambda: count_intact_files(cluster, contents) == len(contents), 30)
+        expect_equal(count_intact_files(cluster, contents), len(contents))
