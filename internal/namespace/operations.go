@@ -107,6 +107,11 @@ func (n *Namespace) Unlink(ctx context.Context, credentials *Credentials, entry 
 	return n.execute(ctx, n.newPendingOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry))
 }
 
+// CheckUnlink returns the error that Unlink would return now, and changes nothing.
+func (n *Namespace) CheckUnlink(ctx context.Context, credentials *Credentials, entry Entry) error {
+	return n.checkOperation(ctx, credentials, n.newPendingOperation(namespacepb.Operation_KIND_UNLINK, credentials, entry))
+}
+
 // RemoveDirectory removes an empty directory.
 func (n *Namespace) RemoveDirectory(ctx context.Context, credentials *Credentials, entry Entry) (Outcome, error) {
 	return n.execute(ctx, n.newPendingOperation(namespacepb.Operation_KIND_REMOVE_DIRECTORY, credentials, entry))

@@ -149,6 +149,11 @@ func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemove
 		}
 		// Any process may put another tree there, so the version is listed now.
 		if isInRemovedTree && removed.unread != nil {
+			if err := t.Namespace.CheckUnlink(ctx, c.credentials, removed.getEntry()); errkind.Of(err) == errkind.Stale {
+				continue
+			} else if err != nil {
+				return err
+			}
 			if err := t.recordOverwrite(ctx, c.credentials, name, removed.unread); err != nil {
 				return err
 			}

@@ -12,7 +12,6 @@ var knownIssues = map[string]string{
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
-	"purges/tree_removal_that_a_checkout_refuses_lists_no_conflict":                     "refused-tree-removal-lists-a-conflict",
 	"ring_recovery/trial_of_a_backup_by_half_of_the_peers_stops_no_other":               "restore-is-unknown-to-most-peers",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":            "waiting-call-gets-econnaborted",
 	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                  "bind-mounted-file-is-outdated",
