@@ -66,10 +66,10 @@ def test_peer_that_missed_a_restore_reads_no_old_version(cluster):
     backup_path = cluster.directory / "backup"
     save_file(cluster.a / "scene", "take 1")
     run_ring_command(cluster, "backup", backup_path)
-    wait_for_saved_addresses(cluster, "peers", "peer3")
+    wait_for_saved_neighbors(cluster, "peer3")
     with run_ring_from_backup(cluster, backup_path, absent_peers=["peer3"]):
         save_file(cluster.a / "scene", "take 2")
-        wait_for_saved_addresses(cluster, "ring_id", "peer1", "peer2", "peer4", "peer5")
+        contact_ring(cluster, "peer1", "peer2", "peer4", "peer5")
         cluster.manage("start", *list_names(cluster, "ring"))
         start = cluster.run_command("cluster", "start", "--dir", cluster.directory, "peer3")
         content = cluster.run_command("get", "/scene", "-", "--timeout", "3s", peer="peer3").stdout
@@ -86,22 +86,26 @@ def test_trial_of_a_backup_by_half_of_the_peers_stops_no_other(cluster):
     backup_path, production_peers = cluster.directory / "backup", ["peer1", "peer2", "peer3"]
     run_ring_command(cluster, "backup", backup_path)
     save_file(cluster.a / "scene", "take 2")
-    wait_for_saved_addresses(cluster, "peers", *list_names(cluster, "peer"))
+    wait_for_saved_neighbors(cluster, *list_names(cluster, "peer"))
     with run_ring_from_backup(cluster, backup_path, absent_peers=production_peers):
-        wait_for_saved_addresses(cluster, "ring_id", "peer4", "peer5", "peer6")
+        contact_ring(cluster, "peer4", "peer5", "peer6")
         cluster.manage("start", *list_names(cluster, "ring"))
         for name in production_peers:
             cluster.manage("start", name)
         expect_equal(read_file(cluster.c / "scene"), "take 2")
 
 
-def wait_for_saved_addresses(cluster, key, *peers):
-    """Waits until each of peers has saved its ring ("ring_id") or three neighbors ("peers") in addresses.json."""
-    def is_saved(name):
+def contact_ring(cluster, *peers):
+    for name in peers:
+        cluster.run_json("snapshot", "list", peer=name)
+        expect("ring_id" in (cluster.directory / name / "credentials/addresses.json").read_text(), f"{name} has not met the restored ring")
+
+
+def wait_for_saved_neighbors(cluster, *peers):
+    def has_saved_three(name):
         path = cluster.directory / name / "credentials/addresses.json"
-        value = path.exists() and json.loads(path.read_text()).get(key)
-        return value and (key != "peers" or len(value) >= 3)
-    expect(wait_until(lambda: all(map(is_saved, peers)), 150), f"not all of {peers} have saved their {key}")
+        return path.exists() and len(json.loads(path.read_text())["peers"] or []) >= 3
+    expect(wait_until(lambda: all(map(has_saved_three, peers)), 150), f"not all of {peers} have saved three neighbors")
 
 
 def restore_ring(cluster, backup_path):
