@@ -50,7 +50,11 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 	default:
 		out.Attr = newAttributes(openfile.NewState(directory), inodeNumber)
 		r.inode.lastAttributes.Store(new(out.Attr))
+		fs.inodes.recordPermissions(r.inode, &out.Attr)
 		if err := r.checkRepeatedPermissions(&out.Attr); err != nil {
+			return err
+		}
+		if err := r.waitUntilSearchIsChecked(directory.Root); err != nil {
 			return err
 		}
 		hasCurrentParent, err := r.followMove(directory)
@@ -84,7 +88,13 @@ func newUnknownDirectoryAttributes(inodeNumber uint64) fuse.Attr {
 
 // leaseAttributes returns how long the kernel may keep the attributes of node as those of directory.
 func (fs *fileSystem) leaseAttributes(directory *inode, node tree.Node) time.Duration {
-	invalidate := func() { fs.kernel.InodeNotify(directory.nodeID, -1, 0) }
+	invalidate := func() {
+		// A second invalidation would only make the kernel discard the reply that brings the new attributes.
+		if timer := directory.attributeTimer.Load(); timer != nil {
+			timer.Stop()
+		}
+		fs.kernel.InodeNotify(directory.nodeID, -1, 0)
+	}
 	duration := fs.WatchPointer(node.Identity, node.Pointer.Version, directory.nodeID, invalidate)
 	if duration <= timeoutMargin {
 		return 0
@@ -92,10 +102,10 @@ func (fs *fileSystem) leaseAttributes(directory *inode, node tree.Node) time.Dur
 	// The timeout starts late if the daemon or the caller is delayed.
 	fs.inodes.mu.Lock()
 	defer fs.inodes.mu.Unlock()
-	if directory.attributeTimer == nil {
-		directory.attributeTimer = time.AfterFunc(duration, invalidate)
+	if timer := directory.attributeTimer.Load(); timer == nil {
+		directory.attributeTimer.Store(time.AfterFunc(duration, invalidate))
 	} else {
-		directory.attributeTimer.Reset(duration)
+		timer.Reset(duration)
 	}
 	return duration - timeoutMargin
 }

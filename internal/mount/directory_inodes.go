@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -26,8 +27,9 @@ type directoryState struct {
 	// deferredErrors has the error of each thread's LOOKUP of the directory, which its GETATTR returns.
 	deferredErrors map[uint32]error
 	// attributeTimer drops the kernel's attributes when their lease ends.
-	attributeTimer *time.Timer
-	listing        listingState
+	attributeTimer  atomic.Pointer[time.Timer]
+	sentPermissions sentPermissions
+	listing         listingState
 }
 
 // moveAttempt is a system call whose lookup has asked the kernel to move a directory to another parent.

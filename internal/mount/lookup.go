@@ -51,7 +51,7 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 	})
 }
 
-// lookupCurrent checks no permission, because the kernel has.
+// lookupCurrent leaves search permission to the kernel, except after a change of it.
 func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 	inodes, entry := &r.fs.inodes, dentry{r.inode, name}
 	changeCount := inodes.beginWalkStep(r.inode, r.caller.Pid)
@@ -68,6 +68,9 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		}
 		return child, err
 	})
+	if err == nil {
+		err = r.checkChangedSearchPermission(parent)
+	}
 	if err != nil {
 		return err
 	}
@@ -194,7 +197,9 @@ func (r *request) replyWithCurrentEntry(name string, node tree.Node, out *fuse.E
 	entry := dentry{r.inode, name}
 	if node.IsDirectory() {
 		out.NodeId, out.Attr = r.attachCurrentDirectory(entry, node.Identity), newAttributes(openfile.NewState(node), node.Identity.InodeNumber())
-		r.fs.inodes.get(out.NodeId).lastAttributes.Store(new(out.Attr))
+		directory := r.fs.inodes.get(out.NodeId)
+		directory.lastAttributes.Store(new(out.Attr))
+		r.fs.inodes.recordPermissions(directory, &out.Attr)
 	} else {
 		_, err = r.replyWithFileEntry(entry, node, out)
 	}

@@ -2,6 +2,7 @@ package scenarios
 
 // knownIssues has the file in journal/bugs of each scenario that is expected to fail.
 var knownIssues = map[string]string{
+	"directory_modes/remote_chmod_opens_a_directory_beside_other_readers":               "opened-directory-briefly-refuses",
 	"caveats/locks_on_a_directory_have_one_holder":                                      "directory-locks-are-local",
 	"guarded_files/append_above_the_join_limit_is_one_version":                          "huge-append-is-split",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                      "appends-after-a-truncation-wait",

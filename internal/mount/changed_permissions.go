@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/process"
+	"github.com/pumalo/pumalo/internal/ring/lease"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// The kernel discards a reply with a directory's attributes if it has applied another since the request, even an older one,
+// and then checks search permission on the old mode. That can recur only until it has applied one reply with the new mode.
+// Meanwhile the daemon checks too.
+
+// permissionCheckDuration is how long after a change of a directory's permissions the daemon checks them.
+const permissionCheckDuration = 10 * time.Second
+
+// sentPermissions are those of the last reply about a directory. inodeTable.mu guards them.
+type sentPermissions struct {
+	mode  uint32 // zero before the first reply
+	owner fuse.Owner
+	// changeTime is when a reply last differed from the previous one.
+	changeTime time.Time
+}
+
+func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sent := &directory.sentPermissions
+	if sent.mode != 0 && (sent.mode != attributes.Mode || sent.owner != attributes.Owner) {
+		sent.changeTime = time.Now()
+	}
+	sent.mode, sent.owner = attributes.Mode, attributes.Owner
+}
+
+func (t *inodeTable) getPermissionChange(directory *inode) (changeTime time.Time, hasCachedEntries bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return directory.sentPermissions.changeTime, len(directory.entryCache.entries) > 0
+}
+
+// waitUntilSearchIsChecked delays the GETATTR of a caller whom directory has just shut out, until the kernel's entries in it
+// have expired. If the kernel discards the reply, the caller's walk then sends a LOOKUP.
+func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
+	changeTime, hasCachedEntries := r.fs.inodes.getPermissionChange(r.inode)
+	if delay := time.Until(changeTime.Add(lease.MaxHold)); delay > 0 && hasCachedEntries && r.lacksSearchPermission(directory) && !goroutine.Sleep(r, delay) {
+		return r.Err()
+	}
+	return nil
+}
+
+// checkChangedSearchPermission follows a lookup in the request's directory. directory is zero if that has not read it.
+func (r *request) checkChangedSearchPermission(directory tree.Node) error {
+	if changeTime, _ := r.fs.inodes.getPermissionChange(r.inode); r.caller.Uid == 0 || time.Since(changeTime) > permissionCheckDuration {
+		return nil
+	}
+	if !directory.Exists() {
+		if err := r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error { directory = current; return nil }); err != nil {
+			return err
+		}
+	}
+	if directory.Exists() && r.lacksSearchPermission(directory.Root) {
+		return errkind.AccessDenied
+	}
+	return nil
+}
+
+// lacksSearchPermission reports true only if the kernel would refuse the caller too. The cached credentials have no capabilities,
+// and their groups may be outdated.
+func (r *request) lacksSearchPermission(directory *version.Root) bool {
+	if r.getCredentials().CheckAccess(directory, namespace.AccessExecute) == nil {
+		return false
+	}
+	status, err := process.ReadStatus(r.caller.Pid)
+	return err == nil && !process.MaySearchAnyDirectory(r.caller.Pid) &&
+		namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups).CheckAccess(directory, namespace.AccessExecute) != nil
+}

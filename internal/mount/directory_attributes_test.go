@@ -1,0 +1,27 @@
+package mount
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+func TestRevokedAttributesAreNotInvalidatedAgain(t *testing.T) {
+	var revoke func()
+	fs, directory := &fileSystem{kernel: fusechannel.New(fuse.NewDefaultRawFileSystem(), fuse.MountOptions{})}, &inode{}
+	fs.WatchPointer = func(_ id.Identity, _ id.Version, _ uint64, invalidate func()) time.Duration {
+		revoke = invalidate
+		return time.Hour
+	}
+	require.Positive(t, fs.leaseAttributes(directory, tree.Node{}))
+	revoke()
+	require.False(t, directory.attributeTimer.Load().Stop(), "the timer is still pending")
+	require.Positive(t, fs.leaseAttributes(directory, tree.Node{}))
+	require.True(t, directory.attributeTimer.Load().Stop(), "a new lease has no timer")
+}
