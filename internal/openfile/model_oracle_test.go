@@ -114,6 +114,8 @@ type descriptionRecord struct {
 	name     string
 	opener   *fakeProcess
 	openStep int
+	// releaseTime is zero until the release.
+	releaseTime time.Time
 	// unreadWrites were protected from the opener at the open.
 	unreadWrites                       []writeID
 	hasReadName, hasWritten, wasMapped bool
@@ -241,6 +243,7 @@ func (o *oracle) checkStep(s *step) {
 	o.updateLocks(s, d)
 	o.checkAppendDelays()
 	if s.kind == stepRelease || (s.kind == stepTruncateName && d != nil) {
+		d.releaseTime = time.Now()
 		delete(o.descriptions, d.description)
 	}
 }
@@ -883,6 +886,16 @@ func (o *oracle) checkAppendDelays() {
 	}
 }
 
+// isDescribedBy reports whether conflict, which has no content, can be that of the save of record: its author, path and size
+// fit, and the write was unsaved in an open description at its time.
+func (o *oracle) isDescribedBy(record *writeRecord, conflict namespace.Conflict) bool {
+	d := record.description
+	author, isOpen := d.kernel.namespace.GetAuthor(record.writer.credentials), d.releaseTime.IsZero() || !d.releaseTime.Before(conflict.Time)
+	return record.publicationStep == 0 && !record.time.After(conflict.Time) && isOpen && conflict.Path == "/work/"+d.name &&
+		author.Host == conflict.Author.Host && (author.User == conflict.Author.User || record.isMapped) &&
+		(record.mayBeAppend || int64(record.index*o.pageSize) < conflict.Size)
+}
+
 func (o *oracle) loadListedWrites() map[writeID]bool {
 	conflicts, err := o.observer.ListConflicts(o.t.Context(), superuser)
 	assert.NoError(o.t, err)
@@ -890,8 +903,7 @@ func (o *oracle) loadListedWrites() map[writeID]bool {
 	for _, conflict := range conflicts {
 		if conflict.Version.IsZero() && o.hasFaults { // The cluster had no space for the content.
 			for write, record := range o.writes {
-				if write != 0 && record.publicationStep == 0 && conflict.Path == "/work/"+record.description.name &&
-					!record.time.After(conflict.Time) && record.description.kernel.namespace.GetAuthor(superuser).Host == conflict.Author.Host {
+				if write != 0 && o.isDescribedBy(record, conflict) {
 					listed[writeID(write)] = true
 				}
 			}

@@ -84,8 +84,8 @@ func (c *changeSet) mustFollow(s save, saved tree.Node) bool {
 	h.file.table.mu.Lock()
 	defer h.file.table.mu.Unlock()
 	switch {
-	case c.base != next && !s.author.actsForLocked(h.opener, h.credentials.UID, s.handle.rule):
-		return false
+	case (c.base != next || h.file != s.handle.file) && !s.author.actsForLocked(h.opener, h.credentials.UID, s.handle.rule):
+		return false // Someone else's truncation of an empty file leaves the base current, and must not discard the set's writes.
 	case !c.isWhole():
 		return c.isStrict || !h.ownVersion.Exists() || (namespace.GetBase(h.ownVersion) == next && (h.file == s.handle.file || !s.isReplacing()))
 	case !s.isReplacing(), c.isEmptiedBy(s):

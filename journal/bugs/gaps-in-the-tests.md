@@ -7,7 +7,7 @@
 
 These remain:
 
-- Under faults, the save model's oracle lets one conflict without content list its workstation's earlier writes of that path. The model never runs the unlock of a process with several threads, and its first 100 seeds do not expose an idle opener that claims mapped writes. Seed 128 reported as lost the unsaved writes to an empty file that another local user then truncated, which a local disk discards too.
+- The save model never runs the unlock of a process with several threads, and its first 100 seeds do not expose an idle opener that claims mapped writes; scenarios cover both. Its oracle matches a conflict without content to writes by user, path, size and the time for which their descriptor was open, since it has no bytes to compare. Seeds 0 to 449 pass.
 - The largest in-sync model omits the standby's own witness. With it, the search had not ended after 30 CPU minutes and 15 GB. The restart model checks a membership change only by its quorums, not interleaved with elections.
 - `TestGradualEveningAndMorningCopyLittle` applies the bound of 0.2.0 to repair and to rebalancing separately, which allows twice the total, and the removal of surplus copies after a replacement may take 4 minutes instead of 2. No fault traffic covers the checked `Rename` of the Go client: it excuses the saves of its user on its peer, so it needs keys with one saving `Client` on each peer.
 - The upgrade tests need an earlier program, and the long runs a flag. Linux 6.1 is not in CI.

@@ -133,3 +133,12 @@ def test_truncating_open_empties_the_earlier_writes_of_a_save_that_closes_first(
     for process in writer, truncator:
         process.require("os.close(descriptor)")
     expect_equal(read_file(cluster.b / "report"), "")
+
+
+def test_write_to_an_empty_file_survives_the_truncation_by_another_user(cluster):
+    cluster.run_script("touch report; chmod 666 report")
+    writer = cluster.start_process(cluster.a / "report", 2001)
+    writer.require("descriptor = os.open(path, os.O_WRONLY); os.write(descriptor, b'written')")
+    cluster.run_script(": >report", 2002)
+    writer.require("os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "report"), "written")
