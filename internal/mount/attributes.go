@@ -86,7 +86,7 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 		}
 		state, err := readState()
 		if err == nil && r.inode.kind == currentFile && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
-			err = r.checkBindMount(state)
+			state, err = r.getBindMountState(state)
 		}
 		if err == nil && r.inode.kind == currentFile {
 			r.inode.file.DropPadding(state.Size)
@@ -101,19 +101,23 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 	})
 }
 
-// checkBindMount fails a stat that has reached an open file through a bind mount, if its state is outdated. The inode has one
-// size, which belongs to the descriptors.
-func (r *request) checkBindMount(state openfile.State) error {
+// getBindMountState returns the current state for a stat that has reached an open file through a bind mount, or else state.
+// The inode has one size, which belongs to the descriptors. The kernel passes a reply on to stat without caching it, if a
+// notification has come since the request.
+func (r *request) getBindMountState(state openfile.State) (openfile.State, error) {
 	file, threadID := r.inode.file, r.caller.Pid
 	if !file.IsOpen() || state.HasUnsavedContent || !process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).IsStat ||
 		!(workstation{r.fs}).UsesBindMount(threadID, r.fs.inodes.getPath(r.inode)) {
-		return nil
+		return state, nil
 	}
 	current, err := r.readCurrentNode()
-	if err == nil && current.Exists() && current.Root.ContentSequence > state.Node.Root.ContentSequence {
-		return errkind.Stale.Errorf("an older version of the file is open through the same bind mount")
+	if err != nil || !current.Exists() || current.Root.Sequence <= state.Node.Root.Sequence {
+		return state, err
 	}
-	return err
+	if status := r.fs.kernel.InodeNotify(r.inode.nodeID, -1, 0); !status.Ok() {
+		return state, errkind.Stale.Errorf("an older version of the file is open through the same bind mount")
+	}
+	return openfile.NewState(current), nil
 }
 
 func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {

@@ -15,13 +15,12 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/process"
 )
 
 const (
 	// Linux 5.14 added the inode number to /proc/PID/fdinfo.
 	minKernelMajor, minKernelMinor = 5, 14
-	// initialPIDNamespace is the kernel's fixed name for the PID namespace that contains every process.
-	initialPIDNamespace = "pid:[4026531836]"
 )
 
 // CheckAvailable returns the reason for which this process cannot serve a mount, or nil.
@@ -92,7 +91,7 @@ func checkProc(effective uint32) error {
 // checkCallersVisible refuses a mount at directory that would propagate to processes outside the peer's PID namespace.
 // They have no process ID there, so the channel refuses their calls. A container's private mount works.
 func checkCallersVisible(directory string) error {
-	if namespace, err := os.Readlink("/proc/self/ns/pid"); err != nil || namespace == initialPIDNamespace {
+	if namespace, err := os.Readlink("/proc/self/ns/pid"); err != nil || namespace == process.InitialPIDNamespace {
 		return err
 	}
 	parent, err := findContainingMount(filepath.Dir(directory))

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sys/unix"
 )
 
 // forkedWithoutExecFlag is the kernel's PF_FORKNOEXEC.
@@ -56,29 +54,4 @@ func listMappings(processID uint32, mustBeWritable bool) (inodeNumbers []uint64,
 		}
 	}
 	return inodeNumbers, err
-}
-
-// ExitWatch keeps the exit status of a process after its parent has collected it, from Linux 6.15 on.
-type ExitWatch struct{ descriptor int }
-
-// WatchExit returns an ExitWatch, which reports nothing if the process is gone already. The caller closes it.
-func WatchExit(processID uint32) ExitWatch {
-	descriptor, err := unix.PidfdOpen(int(processID), 0)
-	if err != nil {
-		descriptor = -1
-	}
-	return ExitWatch{descriptor}
-}
-
-// WasKilled reports whether the process has died of a signal and was collected.
-func (w ExitWatch) WasKilled() bool {
-	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	return unix.IoctlPidfdInfo(w.descriptor, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && unix.WaitStatus(info.Exit_code).Signaled()
-}
-
-// Close ends the watch.
-func (w ExitWatch) Close() {
-	if w.descriptor >= 0 {
-		_ = unix.Close(w.descriptor) // It has no data to lose.
-	}
 }

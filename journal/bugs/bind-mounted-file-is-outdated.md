@@ -1,14 +1,15 @@
-# A bind mount of one file can show an outdated size and time
+# A bind mount of one file can show a size and time that are a second old
 
 - **Status:** open
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/writes/bind_mounted_file_is_current_while_its_reader_has_it_open`
+- **Test:** `TestScenarios/writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it`
 
-While the caller had a descriptor of a bind-mounted file, `stat` and `cat` by that path gave the old version for any time. `stat` can also be 10 ms old after the file's own path was used.
+While the caller had a descriptor of a bind-mounted file, `stat` and `cat` by that path gave the old version for any time. The kernel looks up no name for a bind mount, and the inode has one size and one page cache for the path and its descriptors.
 
-The kernel looks up no name for a bind mount, and the inode has one size and one page cache for the path and its descriptors.
+A `stat` that reaches the peer now gets the current version (`TestScenarios/writes/bind_mounted_file_is_current_while_its_reader_has_it_open`). The peer sends a notification before its reply, so that the kernel passes that on without
+taking over the size, which would truncate the reader's pages. An `open` fails with `ESTALE`: `fstat`, `sendfile` and mappings of the new descriptor would use the old one's size and pages.
 
-Such an `open`, and a `stat` that reaches the peer, now fail with `ESTALE` instead of answering wrongly. The current version cannot be shown: its size would truncate the
-reader's pages. `stat` can still be answered from the kernel's cache, for 10 ms, or 1 s while the file is open. Zero timeouts would close that, at one more
-request for every `stat` and every cached `read` on the mount; that was not tried.
+`stat` can still be answered from the kernel's cache, for 10 ms after the file's own path was used, or 1 s while the file is open. Those attributes were cached by another call, which does not show that a bind mount exists.
+
+Zero timeouts for all files were built, and dropped because every program would pay. In three alternating runs, a `stat` took 296 to 389 µs instead of 27 to 34, and a cached 4 KiB read 21 to 26 µs instead of 4 to 5.

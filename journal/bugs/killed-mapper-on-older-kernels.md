@@ -1,4 +1,4 @@
-# Before Linux 6.15, a killed process's writes to a mapping can be published
+# Before Linux 6.15, a killed process's writes to a mapping can be published by a peer in a container, or before 6.6 by one that is not root
 
 - **Status:** open
 - **Rank:** 2
@@ -9,5 +9,8 @@ The process has closed its descriptor, the kernel has written back every dirty p
 
 That release is the only request of such an exit, and the kernel does not wait for it. `/proc` has then lost the exit status, and a pidfd keeps it only from Linux 6.15 on.
 
-Withholding the writes when the status is unknown was rejected: a normal exit looks the same, and would lose its work. The kernel's process connector reports every exit status, but needs root on these kernels and
-drops events under load; it was not built.
+On older kernels the peer now gets it from the process connector (internal/process/exit_watch.go). Each watch has a socket whose filter passes only that exit, so no event is dropped. `TestScenarios/mappings/killed_mapper_publishes_nothing_without_a_pidfd`
+shows that on Linux 7.3 with `pidfd_open` disabled; it was not run on an older kernel. Cost: while such a mapping exists, the kernel runs that filter for each fork, exec and exit.
+
+The connector serves only the host's PID, user and network namespaces, and before 6.6 only root. That leaves tracing the process, which would take it from debuggers and stop it at each signal.
+Withholding the writes when the status is unknown was rejected: a normal exit looks the same, and would lose its work.

@@ -184,8 +184,8 @@ if os.geteuid() == 0:
     assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"threelonger4\n5\n"
     script = "mount --bind $A/f target; sleep 0.05; stat -c %s target $A/f; printf 1 | dd of=$B/f status=none; stat -c %s target"
     assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"4\n4\n1\n"
-    script = "mount --bind $A/f target; exec 3<target; printf new | dd of=$B/f status=none; sleep 1.1; ! stat target; ! cat target; cat /dev/fd/3"
-    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"1"`,
+    script = "mount --bind $A/f target; exec 3<target; printf new | dd of=$B/f status=none; sleep 1.1; stat -c %s target; ! cat target; cat /dev/fd/3"
+    assert subprocess.check_output(["unshare", "-m", "sh", "-ec", script]) == b"3\n1"`,
 		"mapping beside a locking writer": `
 import fcntl
 save_file(B + "/f", b"1" * 8192)

@@ -15,5 +15,5 @@ var knownIssues = map[string]string{
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
 	"ring_recovery/trial_of_a_backup_by_half_of_the_peers_stops_no_other":               "restore-is-unknown-to-most-peers",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":            "waiting-call-gets-econnaborted",
-	"writes/bind_mounted_file_is_current_while_its_reader_has_it_open":                  "bind-mounted-file-is-outdated",
+	"writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it":            "bind-mounted-file-is-outdated",
 }

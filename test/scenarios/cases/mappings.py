@@ -169,10 +169,10 @@ def control_close_saves_the_mapped_writes_of_a_program_that_opened_the_file(clus
     check_close_of_a_spawned_mapper_saves(cluster, "os.open(sys.argv[2], os.O_RDWR)")
 
 
-def check_killed_mapper_after_write_back(cluster, has_exit_status):
-    """Without has_exit_status the peer gets no pidfd, which before Linux 6.15 tells it nothing. strace also delays the release."""
-    injection = [] if has_exit_status else ["-e", "inject=pidfd_open:error=ENOSYS"]
-    tracer = subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=pidfd_open", *injection, "-p", str(cluster.get_node("peer1")["pid"])],
+def check_mapper_after_write_back(cluster, failing_calls, is_killed=True):
+    """Without pidfd_open the peer is as before Linux 6.15, and without bind it has no process connector. strace also delays the release."""
+    injection = ["-e", f"inject={failing_calls}:error=ENOSYS"] if failing_calls else []
+    tracer = subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=pidfd_open,bind", *injection, "-p", str(cluster.get_node("peer1")["pid"])],
                               stderr=subprocess.PIPE, text=True)
     try:
         if "attached" not in (line := tracer.stderr.readline()):
@@ -183,20 +183,31 @@ def check_killed_mapper_after_write_back(cluster, has_exit_status):
             mapper.require("import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; descriptor = os.open(path, os.O_RDWR)")
             mapper.require("address = libc.mmap(0, 5, 3, 1, descriptor, 0); os.close(descriptor); ctypes.memset(address, 65, 2)")
             run_shell(f"cat {cluster.a}/f{index}")  # Its close makes the kernel write the page back.
-            kill_process(mapper)
+            if is_killed:
+                kill_process(mapper)
+            else:
+                mapper.popen.communicate()
             wait_until(lambda: read_file(cluster.b / f"f{index}") != "whole" or len(cluster.run_json("conflicts", "/")) > index, 20)
-            expect_equal(read_file(cluster.b / f"f{index}"), "whole")
+            expect_equal(read_file(cluster.b / f"f{index}"), "whole" if is_killed else "AAole")
     finally:
         tracer.terminate()
         tracer.communicate()
 
 
 def test_killed_mapper_publishes_nothing_without_an_exit_status(cluster):
-    check_killed_mapper_after_write_back(cluster, False)
+    check_mapper_after_write_back(cluster, "pidfd_open,bind")
+
+
+def test_killed_mapper_publishes_nothing_without_a_pidfd(cluster):
+    check_mapper_after_write_back(cluster, "pidfd_open")
+
+
+def test_exiting_mapper_publishes_its_writes_without_a_pidfd(cluster):
+    check_mapper_after_write_back(cluster, "pidfd_open", is_killed=False)
 
 
 def control_killed_mapper_publishes_nothing_with_an_exit_status(cluster):
-    check_killed_mapper_after_write_back(cluster, True)
+    check_mapper_after_write_back(cluster, "")
 
 
 OPEN_LMDB = """

@@ -589,6 +589,14 @@ def test_bind_mounted_file_is_current_while_its_reader_has_it_open(cluster):
     check_read_through_bind_mount(cluster, f"exec 3< {cluster.directory}/bound")
 
 
+def test_bind_mounted_file_is_current_right_after_its_reader_has_read_it(cluster):
+    write_bytes(cluster.a / "f", b"v1")
+    target = cluster.directory / "bound"
+    target.touch()
+    script = f"mount --bind $A/f {target}; exec 3< {target}; sleep 0.1; cat <&3; printf version2 | dd of=$B/f status=none; stat -c %s {target}"
+    expect_equal(cluster.run_script(f"unshare --mount bash -ec '{script}'").stdout, "v18\n")
+
+
 def control_bind_mounted_file_is_current_while_nobody_has_it_open(cluster):
     check_read_through_bind_mount(cluster, "true")
 
