@@ -26,7 +26,8 @@ const (
 	cleanupTimeout = time.Second
 )
 
-var errClosed = errkind.Unavailable.Errorf("the peer is stopping")
+// ErrClosed fails the requests of a Client that is closed.
+var ErrClosed = errkind.Unavailable.Errorf("the peer is stopping")
 
 // Config holds the dependencies of a Client.
 type Config struct {
@@ -218,7 +219,7 @@ func (c *Client) addRequest(identity id.Identity, request *request) (*lockedFile
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.lifetime.Err() != nil {
-		return nil, errClosed
+		return nil, ErrClosed
 	}
 	file := c.files[identity]
 	if request.Type != Unlock {

@@ -65,7 +65,7 @@ func (f *lockedFile) serveRequests() {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
 	for _, request := range f.requests {
-		request.finishLocked(nil, errClosed)
+		request.finishLocked(nil, ErrClosed)
 	}
 }
 
@@ -139,7 +139,7 @@ func (f *lockedFile) failNewRequests(requests []*request, err error) {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
 	if f.client.lifetime.Err() != nil {
-		err = errClosed
+		err = ErrClosed
 	}
 	for _, request := range requests {
 		if !request.isQueued() {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -81,6 +82,8 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 			return lock.Finish(r)
 		case waiting.Err() != nil && errkind.Of(waitErr) != errkind.LockLost:
 			return syscall.EINTR
+		case errors.Is(waitErr, filelock.ErrClosed):
+			return syscall.ENOTCONN
 		}
 		r.outagePolicy = pointer.WaitInRecentOutage
 		err := fs.tree.WaitThroughOutage(r, waitErr)

@@ -47,8 +47,8 @@ func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
 	w.fs.kernel.InodeNotifyStoreCache(fileID, offset, data)
 }
 
-// LowerSize stats the process's descriptors until the kernel has kept an answer.
-func (w workstation) LowerSize(processID uint32, inodeNumber uint64) (isLowered bool) {
+// LowerSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.
+func (w workstation) LowerSize(lockerThreadID uint32, inodeNumber uint64) (isLowered bool) {
 	const maxAttemptCount = 100
 	w.fs.startExitMonitor()
 	w.fs.kernel.EnsureReader()
@@ -57,7 +57,7 @@ func (w workstation) LowerSize(processID uint32, inodeNumber uint64) (isLowered 
 	threadID := uint32(unix.Gettid())
 	w.fs.sizeRefreshers.Store(threadID, nil)
 	defer w.fs.sizeRefreshers.Delete(threadID)
-	process.HoldsDescriptor(processID, inodeNumber, func(descriptor process.Descriptor) bool {
+	refresh := func(descriptor process.Descriptor) (hasFailed bool) {
 		if !descriptor.IsOnFileSystemOf(w.fs.Directory) {
 			return false
 		}
@@ -67,8 +67,13 @@ func (w workstation) LowerSize(processID uint32, inodeNumber uint64) (isLowered 
 				break
 			}
 		}
-		return !isLowered // A failure ends the search.
-	})
+		return !isLowered
+	}
+	if locked, isOfFile := process.ReadCallDescriptor(lockerThreadID, inodeNumber); isOfFile {
+		refresh(locked)
+	} else {
+		process.HoldsDescriptor(lockerThreadID, inodeNumber, refresh)
+	}
 	return isLowered
 }
 

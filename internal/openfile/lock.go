@@ -21,6 +21,8 @@ type LockRequest struct {
 	handle *Handle
 	locker *process
 	lock   filelock.Lock
+	// threadID makes the call.
+	threadID uint32
 	// isFirst reports that the owner held no lock on the file, and must hold none after an error.
 	isFirst bool
 	// mustDropPages reports that the reads which follow the lock have to reach the peer.
@@ -42,7 +44,7 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	t.mu.Unlock()
 	lock.CacheID = f.ID
 	held := h.findOwnLock(getOwner(lock))
-	request := &LockRequest{handle: h, locker: locker.process, lock: lock, isFirst: held == nil}
+	request := &LockRequest{handle: h, locker: locker.process, lock: lock, threadID: caller.ThreadID, isFirst: held == nil}
 	if held != nil && (lock.Type == filelock.Shared || lock.IsFlock) {
 		start, end := getRange(lock)
 		err := t.saveGuardedWrites(ctx, caller, held, byteRange{start, end})
@@ -143,14 +145,14 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 // Finish moves the File to the current version. The lock counts as a read of that version.
 func (r *LockRequest) Finish(ctx context.Context) error {
 	f := r.handle.file
-	f.table.discardAbandonedWrites(ctx, f.GetIdentity(), r.locker)
+	f.table.discardAbandonedWrites(ctx, f.GetIdentity(), r.threadID)
 	err := r.refresh(ctx)
 	if err == nil && f.activeMoveCount.Load() > 0 { // Another lock has moved the File, and the kernel may not know yet.
 		err = f.replacePages(ctx, 0)
 	} else if r.mustDropPages {
 		f.table.Kernel.InvalidatePages(f.ID, 0)
 	}
-	f.lowerKernelSize(r.locker)
+	f.lowerKernelSize(r.threadID)
 	if err == nil && r.isFirst && r.lock.Start == sqlitePendingByte && !r.lock.ExcludesOtherCaches {
 		// The journal mode of the current version may differ.
 		if r.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx); r.lock.ExcludesOtherCaches {

@@ -130,7 +130,7 @@ func (f *File) replacePages(ctx context.Context, offset int64) error {
 
 // lowerKernelSize follows a lock. No notification lowers the kernel's size after a move to a shorter view, and each makes it
 // discard the attributes that it is fetching, so that SEEK_END would use the old size. The caller holds no mutex.
-func (f *File) lowerKernelSize(locker *process) {
+func (f *File) lowerKernelSize(lockerThreadID uint32) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -140,7 +140,7 @@ func (f *File) lowerKernelSize(locker *process) {
 	}
 	shrinkCount := opened.shrinkCount
 	t.mu.Unlock()
-	isLowered := t.Kernel.LowerSize(locker.id, inodeNumber)
+	isLowered := t.Kernel.LowerSize(lockerThreadID, inodeNumber)
 	if t.mu.Lock(); isLowered {
 		opened.confirmedShrinkCount = max(opened.confirmedShrinkCount, shrinkCount)
 	}

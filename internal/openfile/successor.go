@@ -31,7 +31,7 @@ func (f *File) hasAbandonedGuards() bool {
 
 // discardAbandonedWrites follows a lock on identity. It removes what killed holders of that lock have left in the pages
 // of other files. The caller holds no mutex.
-func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity, locker *process) {
+func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity, lockerThreadID uint32) {
 	isPredecessor := func(guard *heldLock) bool { return guard.identity == identity && guard.isEnded }
 	predecessors := map[*File][]*heldLock{}
 	t.mu.Lock()
@@ -63,7 +63,7 @@ func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity
 			t.Kernel.StorePages(file.ID, size-1, lastByte)
 		}
 		t.Kernel.InvalidatePages(file.ID, 0) // A release that came first does not wait for this.
-		file.lowerKernelSize(locker)
+		file.lowerKernelSize(lockerThreadID)
 		t.mu.Lock()
 		if t.abandonedGuards[file] = slices.DeleteFunc(t.abandonedGuards[file], isHandled); len(t.abandonedGuards[file]) == 0 {
 			delete(t.abandonedGuards, file)

@@ -150,13 +150,28 @@ func (d Descriptor) RefreshSize() (isLowered bool, err error) {
 func HoldsDescriptor(processID uint32, inodeNumber uint64, matches func(Descriptor) bool) bool {
 	entries, _ := os.ReadDir(getPath(processID, "fdinfo"))
 	for _, entry := range entries {
-		text, _ := readFile(processID, "fdinfo/"+entry.Name())
-		if parseField(text, "ino", 10) == inodeNumber &&
-			matches(Descriptor{uint32(parseField(text, "flags", 8)), int64(parseField("\n"+text, "pos", 10)), getPath(processID, "fd/"+entry.Name())}) {
+		if descriptor, isOfFile := readDescriptor(processID, entry.Name(), inodeNumber); isOfFile && matches(descriptor) {
 			return true
 		}
 	}
 	return false
+}
+
+// ReadCallDescriptor returns the first argument of the thread's system call, if that is a descriptor for inodeNumber.
+func ReadCallDescriptor(threadID uint32, inodeNumber uint64) (descriptor Descriptor, isOfFile bool) {
+	_, arguments, err := parseSystemCall(ReadSystemCall(threadID))
+	if err != nil {
+		return descriptor, false
+	}
+	return readDescriptor(threadID, fmt.Sprint(int32(arguments[0])), inodeNumber)
+}
+
+func readDescriptor(processID uint32, name string, inodeNumber uint64) (descriptor Descriptor, isOfFile bool) {
+	text, _ := readFile(processID, "fdinfo/"+name)
+	if parseField(text, "ino", 10) != inodeNumber {
+		return descriptor, false
+	}
+	return Descriptor{uint32(parseField(text, "flags", 8)), int64(parseField("\n"+text, "pos", 10)), getPath(processID, "fd/"+name)}, true
 }
 
 // ListIDs returns the IDs of all processes.

@@ -9,4 +9,5 @@ One of six contending `flock` calls failed after 4 s without a majority, althoug
 
 A blocking lock first tries, which waits through an outage, and then joins the queue, where it waits without a limit. The step between them failed as soon as the outage was known.
 
-That step now waits for a majority like the first, and is repeated. There is no cost.
+That step now waits for a majority like the first, and is repeated. The first version also took an orderly stop for an outage, so that a waiter got `ECONNABORTED`
+(`TestScenarios/waiting_changes/lock_waiter_gets_enotconn_when_its_peer_stops`). There is no cost.

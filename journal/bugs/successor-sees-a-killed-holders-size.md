@@ -14,4 +14,5 @@ The overlapping ones dropped pages: in the background after the killed holder's 
 After a file has become shorter, the next lock now stats the locker's descriptor through `/proc` until the kernel has kept the answer (`lowerKernelSize` in internal/openfile/refresh.go). A lock that finds another one's move in progress also
 replaces the pages itself, instead of returning before they are gone. No call was wrong in 320 files and 2,400 locks.
 
-Cost: such a lock lists its process's descriptors, and makes one more request.
+Cost: such a lock makes one more request. The first version also listed its process's descriptors, which an independent tester (a model) found 14 times slower with 15,000 of them.
+That is now needed only after a killed holder, or where `/proc` hides the call.

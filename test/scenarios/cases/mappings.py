@@ -170,9 +170,9 @@ def control_close_saves_the_mapped_writes_of_a_program_that_opened_the_file(clus
 
 
 def check_mapper_after_write_back(cluster, failing_calls, is_killed=True):
-    """Without pidfd_open the peer is as before Linux 6.15, and without bind it has no process connector. strace also delays the release."""
+    """Without pidfd_open the peer is as before Linux 6.15, and without sendto it has no process connector. strace also delays the release."""
     injection = ["-e", f"inject={failing_calls}:error=ENOSYS"] if failing_calls else []
-    tracer = subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=pidfd_open,bind", *injection, "-p", str(cluster.get_node("peer1")["pid"])],
+    tracer = subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=pidfd_open,sendto", *injection, "-p", str(cluster.get_node("peer1")["pid"])],
                               stderr=subprocess.PIPE, text=True)
     try:
         if "attached" not in (line := tracer.stderr.readline()):
@@ -195,7 +195,7 @@ def check_mapper_after_write_back(cluster, failing_calls, is_killed=True):
 
 
 def test_killed_mapper_publishes_nothing_without_an_exit_status(cluster):
-    check_mapper_after_write_back(cluster, "pidfd_open,bind")
+    check_mapper_after_write_back(cluster, "pidfd_open,sendto")
 
 
 def test_killed_mapper_publishes_nothing_without_a_pidfd(cluster):

@@ -186,3 +186,14 @@ def test_slow_rename_succeeds_beside_removal_of_its_source_directory(cluster):
         for name, wait_for_rename, wait_for_removal in zip(names, renames, removals):
             expect_equal((name, wait_for_rename(), read_file(cluster.b / name / "frame")), (name, "ok", "frame\n"))
             expect_equal((name, wait_for_removal() == "ok"), (name, not (cluster.b / name / "source").exists()))
+
+
+def test_lock_waiter_gets_enotconn_when_its_peer_stops(cluster):
+    holder, waiter = cluster.start_process(cluster.a / "lock"), cluster.start_process(cluster.b / "lock")
+    holder.require("fcntl.flock(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)")
+    waiter.require("descriptor = os.open(path, os.O_RDWR)")
+    wait_for_result = start_call(waiter, "fcntl.flock(descriptor, fcntl.LOCK_EX)")
+    time.sleep(2)
+    with cluster.pause_nodes("ring1", "ring2", "ring3"):  # The peer then waits for the ring before it exits.
+        cluster.signal_nodes(signal.SIGTERM, "peer2")
+    expect_equal(wait_for_result(), "ENOTCONN")
