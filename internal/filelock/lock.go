@@ -27,6 +27,8 @@ type Lock struct {
 	CacheID uint64
 	// ExcludesOtherCaches makes the request conflict with every lock of another page cache, whatever its range and type.
 	ExcludesOtherCaches bool
+	// YieldsToWaiters makes TryLock fail wherever WaitForLock would wait, for a caller that then does.
+	YieldsToWaiters bool
 }
 
 func (l Lock) encode(session string) *filelockpb.Lock {

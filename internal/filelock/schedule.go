@@ -116,7 +116,7 @@ func (s *schedule) isBehindWaiter(next waiter) bool {
 			first = cmp.Or(first, earlier.Waiter)
 		}
 	}
-	return first != nil && next.request.canWait && !next.request.mayOvertake(first)
+	return first != nil && (next.request.canWait || next.request.YieldsToWaiters) && !next.request.mayOvertake(first)
 }
 
 // mayOvertake ends the deadlocks that the queue's order alone causes: a holder of a shared lock may be waiting for r,

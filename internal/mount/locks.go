@@ -45,18 +45,18 @@ func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fu
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	lock, status := fs.tryLock(interrupt, input)
+	lock, status := fs.tryLock(interrupt, input, false)
 	for interval := firstRetryInterval; status == fuse.EAGAIN && !lock.IsOfSQLite() && interval < releaseDelay; interval *= 2 {
 		fs.kernel.EnsureReader()
 		time.Sleep(interval)
-		lock, status = fs.tryLock(interrupt, input)
+		lock, status = fs.tryLock(interrupt, input, false)
 	}
 	return status
 }
 
 // SetLkw implements fuse.RawFileSystem. Any signal ends the wait, after which the kernel may restart the call.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	lock, status := fs.tryLock(interrupt, input)
+	lock, status := fs.tryLock(interrupt, input, true)
 	for mustWait := status == fuse.EAGAIN; mustWait; {
 		status, mustWait = fs.waitForLock(interrupt, input, lock)
 	}
@@ -93,13 +93,13 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 	return status, mustRepeat
 }
 
-func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn) (lock *openfile.LockRequest, status fuse.Status) {
+func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, isBlocking bool) (lock *openfile.LockRequest, status fuse.Status) {
 	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) (err error) {
 		if r.inode.kind != currentFile {
 			return nil
 		}
 		handle, requested := fs.files.get(input.Fh), decodeLock(input)
-		if requested.Type == filelock.Unlock {
+		if requested.YieldsToWaiters = isBlocking; requested.Type == filelock.Unlock {
 			r.outagePolicy = pointer.WaitInAnyOutage
 			return r.countSave(input.Fh, func() error { return handle.Unlock(r, r.getCaller(), requested) })
 		}

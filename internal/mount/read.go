@@ -81,7 +81,9 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		}
 		var slices [][]byte
 		if r.inode.kind == currentFile {
-			slices, err = fs.files.get(input.Fh).Read(r, buffer, offset, length)
+			handle := fs.files.get(input.Fh)
+			handle.RecordReader(r.caller.Pid)
+			slices, err = handle.Read(r, buffer, offset, length)
 		} else {
 			slices, err = fs.tree.Versions.ReadSlices(r, content, offset, length)
 			err = tree.ClassifyBlockError(err)

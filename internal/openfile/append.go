@@ -69,7 +69,11 @@ func (h *Handle) Write(ctx context.Context, caller Caller, data []byte, offset i
 	if h.Caching == BypassPages {
 		defer f.beginGrowth()()
 	}
+	previous, _ := f.getView()
 	actualOffset, err := h.write(ctx, writer, data, offset, mode)
+	if h.Caching != BypassPages {
+		f.recordCachedWrite(caller.ThreadID, offset, mode == WriteAppending || offset+int64(len(data)) > previous.Size)
+	}
 	if h.recordWriteMode(mode); err == nil && mode == WriteAppending && h.Caching != BypassPages {
 		f.finalizeCachedAppend(ctx)
 	}

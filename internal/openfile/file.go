@@ -103,6 +103,7 @@ type openState struct {
 	mappedOrigin mappedWritesOrigin
 	// shrinkCount counts the moves to a shorter view, and confirmedShrinkCount those that the kernel's size is known to follow.
 	shrinkCount, confirmedShrinkCount uint64
+	overtaken                         overtakenWrites
 	growth                            growth
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
@@ -168,7 +169,8 @@ func (f *File) getStateNear(ctx context.Context, known tree.Node) (state State, 
 	if isOpen = f.openState != nil; isOpen {
 		state = f.state
 		state.MayBeMapped = f.hasHandleLocked((*Handle).isReadWrite)
-		state.ChecksEachRead = (f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
+		state.ChecksEachRead = f.overtaken.isPending() ||
+			(f.view == viewClean && state.HasUnsavedContent) || f.hasHandleLocked(func(handle *Handle) bool { return handle.hasLostVersion })
 	}
 	f.table.mu.Unlock()
 	if isOpen {

@@ -150,6 +150,7 @@ func (h *Handle) GetState() State {
 // if others have appended too.
 func (h *Handle) PrepareRead(ctx context.Context) error {
 	f := h.file
+	f.dropOvertakenPages()
 	previous, view := f.getView()
 	if err := h.CheckVersion(); err != nil || !h.intent.Reads || view != viewClean || !previous.HasUnsavedContent {
 		return err

@@ -145,6 +145,7 @@ func (r *LockRequest) acquire(ctx context.Context, take func(context.Context, id
 // Finish moves the File to the current version. The lock counts as a read of that version.
 func (r *LockRequest) Finish(ctx context.Context) error {
 	f := r.handle.file
+	r.waitForRetainedRewrites()
 	f.table.discardAbandonedWrites(ctx, f.GetIdentity(), r.threadID)
 	err := r.refresh(ctx)
 	if err == nil && f.activeMoveCount.Load() > 0 { // Another lock has moved the File, and the kernel may not know yet.

@@ -9,12 +9,13 @@ import (
 )
 
 // The end of a lock cannot publish the writes of its holder's other threads, which may be unfinished. So it returns, but other
-// workstations get the lock only once those are saved. This workstation's processes see them in the shared pages.
+// workstations get the lock only once those are saved. This workstation's processes see them in the shared pages,
+// but wait for a rewrite of a whole file, because the next one would get other pages.
 
 // lockRetentionTimeout is how long after the end of a lock such a save may begin.
 const lockRetentionTimeout = 2 * time.Second
 
-// lockRetention is the period, at most one for each change set, for which the set keeps ended locks. It needs editMu.
+// lockRetention is the period, at most one for each writer of a change set, for which the set keeps ended locks. It needs editMu.
 type lockRetention struct {
 	// initialGuards are the locks that were held at the first write. A file that was begun earlier is no work of theirs.
 	initialGuards []*heldLock
@@ -24,10 +25,20 @@ type lockRetention struct {
 	cancel context.CancelFunc
 }
 
-// recordWrite ends a running period, because the set was not finished at the end of the lock.
-func (r *lockRetention) recordWrite(guards []*heldLock) {
-	if r.end(); !r.hasWrite {
-		r.initialGuards, r.hasWrite = guards, true
+// retainedRewrite is a period for which the local lockers of some bytes wait too, except the processes that have written.
+type retainedRewrite struct {
+	period    context.Context
+	group     *fileGroup
+	isFlock   bool
+	released  byteRange
+	writerIDs []uint32
+}
+
+// recordWrite ends a running period, because the set was not finished at the end of the lock. A new writer, such as the
+// next local holder, begins again.
+func (r *lockRetention) recordWrite(guards []*heldLock, isNewWriter bool) {
+	if r.end(); !r.hasWrite || isNewWriter {
+		*r = lockRetention{initialGuards: guards, hasWrite: true}
 	}
 }
 
@@ -44,6 +55,7 @@ func (t *Table) retainLock(held *heldLock, released byteRange, files []*File, pr
 		return
 	}
 	periods := map[context.Context]*fileGroup{}
+	var rewrites []*retainedRewrite
 	_ = visitGuardedFiles(files, func(f *File) error {
 		for _, changes := range f.changeSets {
 			retention := &changes.retention
@@ -54,8 +66,11 @@ func (t *Table) retainLock(held *heldLock, released byteRange, files []*File, pr
 			if retention.period == nil {
 				retention.period, retention.cancel = context.WithTimeout(t.lifetime, lockRetentionTimeout)
 			}
-			if retention.period.Err() == nil {
-				periods[retention.period] = f.group
+			if retention.period.Err() != nil {
+				continue
+			}
+			if periods[retention.period] = f.group; changes.isWhole() {
+				rewrites = append(rewrites, &retainedRewrite{retention.period, f.group, held.owner.isFlock, released, processIDs})
 			}
 		}
 		return nil
@@ -66,12 +81,40 @@ func (t *Table) retainLock(held *heldLock, released byteRange, files []*File, pr
 	release := t.Namespace.Locks.RetainLocks(held.identity, filelock.Lock{
 		Owner: held.owner.id, IsFlock: held.owner.isFlock, Start: uint64(released.start), End: uint64(released.end - 1),
 	})
+	t.mu.Lock()
+	t.retainedRewrites[held.identity] = append(t.retainedRewrites[held.identity], rewrites...)
+	t.mu.Unlock()
 	go func() {
-		defer release()
 		for period, group := range periods {
-			<-period.Done()
-			group.editMu.Lock()
-			group.editMu.Unlock() //nolint:staticcheck // This waits for a save that has begun.
+			group.waitForRetention(period)
+		}
+		release()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		remaining := slices.DeleteFunc(t.retainedRewrites[held.identity], func(other *retainedRewrite) bool { return slices.Contains(rewrites, other) })
+		if t.retainedRewrites[held.identity] = remaining; len(remaining) == 0 {
+			delete(t.retainedRewrites, held.identity)
 		}
 	}()
+}
+
+// waitForRetention waits for the end of period, and for a save that has begun by then.
+func (g *fileGroup) waitForRetention(period context.Context) {
+	<-period.Done()
+	g.editMu.Lock()
+	g.editMu.Unlock() //nolint:staticcheck // The critical section is empty on purpose.
+}
+
+// waitForRetainedRewrites follows the grant of a lock. The caller holds no mutex.
+func (r *LockRequest) waitForRetainedRewrites() {
+	f := r.handle.file
+	f.table.mu.Lock()
+	rewrites := slices.Clone(f.table.retainedRewrites[f.GetIdentity()])
+	f.table.mu.Unlock()
+	start, end := getRange(r.lock)
+	for _, rewrite := range rewrites {
+		if rewrite.isFlock == r.lock.IsFlock && start < rewrite.released.end && rewrite.released.start < end && !slices.Contains(rewrite.writerIDs, r.locker.id) {
+			rewrite.group.waitForRetention(rewrite.period)
+		}
+	}
 }

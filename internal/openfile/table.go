@@ -146,6 +146,8 @@ type Table struct {
 	inheritedLocks []*heldLock
 	// abandonedGuards has, for each open File, the locks under which a killed process has left writes in its pages.
 	abandonedGuards map[*File][]*heldLock
+	// retainedRewrites are listed by the identity of the locked file.
+	retainedRewrites map[id.Identity][]*retainedRewrite
 	// appendBytes is the size of all append buffers.
 	appendBytes int
 }
@@ -155,6 +157,7 @@ func New(config Config) (*Table, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	t := &Table{Config: config, tree: config.Namespace.Tree, groups: map[id.Identity]*fileGroup{}, retries: map[uint32]*openRetry{}}
 	t.deferredCreates, t.abandonedGuards = map[id.Identity]map[string]*deferredCreate{}, map[*File][]*heldLock{}
+	t.retainedRewrites = map[id.Identity][]*retainedRewrite{}
 	t.unlisted.added = goroutine.NewSignal()
 	if err := t.loadSpool(); err != nil {
 		return nil, fmt.Errorf("load the unsaved files in %q: %w", t.SpoolDirectory, err)

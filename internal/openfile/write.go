@@ -187,11 +187,11 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	changes.moveEndOffsets(ctx, sets, change, previousSize)
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
+	if change.writer != nil || change.isMapped {
+		changes.retention.recordWrite(guards, change.writer != nil && !slices.Contains(changes.writerIDs, change.writer.id))
+	}
 	if change.writer != nil {
 		changes.recordWriter(change.writer)
-	}
-	if change.writer != nil || change.isMapped {
-		changes.retention.recordWrite(guards)
 	}
 	if change.writer != nil && change.writer.id != 0 && change.writer.id == h.writerThreadID {
 		for _, lock := range guards {

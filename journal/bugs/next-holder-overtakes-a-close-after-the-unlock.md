@@ -13,7 +13,10 @@ The unlock still returns at once, but the peer now retains its exclusive ranges 
 again, or 2 s pass without the start of a save. Nothing is published by this. The retained lock has an owner of its own, which never waits, so it causes no `EDEADLK`. Local requests ignore it, because they share the pages, but not a remote waiter that came first.
 All 200 increments succeeded in each of four runs.
 
-Cost: a file that an unrelated thread begins under the lock delays other workstations once, by up to 2 s, and their non-blocking calls get `EAGAIN` meanwhile. Two Go programs on two mounts took turns for 5 s, each holding the lock for 2 ms.
+An independent tester (a model) showed two gaps on one workstation. A second rewrite with `O_TRUNC` gets other pages, so three increments gave 2, with no error. Other local processes' locks now wait for such a rewrite too
+(`local_holders_lose_no_rewrite_that_is_closed_after_the_unlock`). And the write of a second `lockf` holder ended the first one's retention; it now begins its own. A process does not wait for itself, because its close may follow its next lock.
+
+Cost: a file that an unrelated thread begins under the lock delays other workstations once, and other local processes if it replaces the file, by up to 2 s, and their non-blocking calls get `EAGAIN` meanwhile. Two Go programs on two mounts took turns for 5 s, each holding the lock for 2 ms.
 These are single runs on a busy machine, where runs of one build differed by 30%:
 
 | Another goroutine | Locks of each before | After | Longest wait after |

@@ -2,6 +2,7 @@
 import concurrent.futures
 import json
 import os
+import struct
 import subprocess
 import sys
 
@@ -180,3 +181,27 @@ def test_simultaneous_shared_locks_give_the_size_of_a_shorter_version(cluster):
         code = f"fcntl.flock(descriptor, fcntl.LOCK_SH); size = os.lseek(descriptor, 0, os.SEEK_END); fcntl.flock(descriptor, fcntl.LOCK_UN); assert size == {size}, size"
         with concurrent.futures.ThreadPoolExecutor(len(readers)) as pool:
             expect_equal(set(pool.map(Process.call, readers, [code] * len(readers))), {"ok"})
+
+
+RECORD_SOURCE = """
+import mmap, os, sys, time
+path, offset = sys.argv[1], int(sys.argv[2])
+writer, reader, page = os.open(path, os.O_RDWR), os.open(path, os.O_RDONLY), mmap.mmap(-1, 4096)
+deadline, increment_count = time.monotonic() + 12, 0
+while time.monotonic() < deadline:
+    os.preadv(reader, [page], 0)
+    value = int.from_bytes(page[offset:offset + 8], "little")
+    os.pwrite(writer, (value + 1).to_bytes(8, "little"), offset)
+    increment_count += 1
+os.close(writer)
+print(increment_count)
+"""
+
+
+def test_process_reads_its_own_write_beside_other_writers_of_the_page(cluster):
+    """Seven processes of one workstation each increment a counter of their own."""
+    (cluster.a / "records").write_bytes(bytes(64))
+    workers = [subprocess.Popen(["/usr/bin/python3", "-c", RECORD_SOURCE, cluster.a / "records", str(8 * index)],
+                                stdout=subprocess.PIPE, text=True) for index in range(7)]
+    increment_counts = [int(worker.communicate(timeout=120)[0]) for worker in workers]
+    expect_equal(list(struct.unpack_from("<7Q", (cluster.b / "records").read_bytes())), increment_counts)

@@ -2,7 +2,7 @@
 import subprocess
 import time
 
-from harness import expect, expect_equal, read_file, save_file
+from harness import expect, expect_equal, read_file, save_file, wait_until
 
 LOCK = "lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT); fcntl.{}(lock, fcntl.LOCK_EX)"
 START_POOL = "import concurrent.futures, threading, time; pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result()"
@@ -274,3 +274,72 @@ def test_holder_of_an_expired_lock_gets_eio_after_the_next_holders_save(cluster)
         save_file(cluster.b / "data", "rival")
     expect_equal([holder.call("os.open(path, os.O_WRONLY | os.O_TRUNC)"), holder.call("os.truncate(path, 1)")], ["EIO", "EIO"])
     expect_equal(holder.call("os.close(lock); os.open(path, os.O_WRONLY | os.O_TRUNC)"), "ESTALE")
+
+
+INCREMENT = """
+fcntl.{function}(lock, fcntl.LOCK_EX)
+with open(path) as source: value = int(source.read())
+output = open(path, {mode!r}, 0)
+pool.submit(output.write, b'%d' % (value + 1)).result()
+if {syncs}: os.fsync(output)
+fcntl.{function}(lock, fcntl.LOCK_UN)
+closer = threading.Timer({close_delay}, output.close); closer.start()
+"""
+
+
+def start_incrementers(cluster, *directories):
+    save_file(cluster.a / "counter", "0")
+    processes = [cluster.start_process(directory / "counter") for directory in directories]
+    for process in processes:
+        process.require(f"{START_POOL}; lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT)")
+    return processes
+
+
+def check_local_rewrites(cluster, syncs):
+    """Each holder closes its output shortly after its unlock, as a deferred Close in Go does."""
+    first, second, third = start_incrementers(cluster, cluster.a, cluster.a, cluster.a)
+    start_time = time.monotonic()
+    first.require(INCREMENT.format(function="flock", mode="wb", syncs=syncs, close_delay=0.1))
+    second.require(INCREMENT.format(function="flock", mode="wb", syncs=syncs, close_delay=0.4))
+    first.require("closer.join()")
+    third.require(INCREMENT.format(function="flock", mode="wb", syncs=syncs, close_delay=0.4))
+    for process in second, third:
+        process.require("closer.join()")
+    elapsed_seconds, content = time.monotonic() - start_time, read_file(cluster.b / "counter")
+    expect(content == "3" or (not syncs and elapsed_seconds >= RETENTION_SECONDS), f"3 increments gave {content!r} in {elapsed_seconds:.2f} s")
+
+
+def test_local_holders_lose_no_rewrite_that_is_closed_after_the_unlock(cluster):
+    check_local_rewrites(cluster, False)
+
+
+def control_local_holders_lose_no_synced_rewrite(cluster):
+    check_local_rewrites(cluster, True)
+
+
+def check_remote_holder_after_two_local_ones(cluster, function):
+    first, second, remote = start_incrementers(cluster, cluster.a, cluster.a, cluster.b)
+    start_time = time.monotonic()
+    for process in first, second:
+        process.require(INCREMENT.format(function=function, mode="r+b", syncs=False, close_delay=0.8))
+    remote.require(f"fcntl.{function}(lock, fcntl.LOCK_EX)")
+    elapsed_seconds, content = time.monotonic() - start_time, read_file(cluster.b / "counter")
+    expect(content == "2" or elapsed_seconds >= RETENTION_SECONDS, f"the next holder read {content!r} after {elapsed_seconds:.2f} s")
+
+
+def test_remote_holder_reads_the_writes_of_two_local_lockf_holders(cluster):
+    check_remote_holder_after_two_local_ones(cluster, "lockf")
+
+
+def control_remote_holder_reads_the_writes_of_two_local_flock_holders(cluster):
+    check_remote_holder_after_two_local_ones(cluster, "flock")
+
+
+def test_blocking_reader_waits_behind_a_queued_writer(cluster):
+    save_file(cluster.a / "lock", "")
+    process = cluster.start_process(cluster.a / "lock")
+    process.require("held = open(path); fcntl.flock(held, fcntl.LOCK_SH)")
+    writer = subprocess.Popen(["flock", "-x", cluster.b / "lock", "true"])
+    is_blocked = wait_until(lambda: cluster.run_script("flock -s -w 1 lock true", check=False).returncode == 1, 30)
+    process.require("held.close()")
+    expect_equal((is_blocked, writer.wait()), (True, 0))
