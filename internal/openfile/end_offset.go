@@ -97,6 +97,17 @@ func (c *changeSet) moveEndOffsets(ctx context.Context, sets []*changeSet, chang
 	}
 }
 
+// resetEndOffset follows the save of truncation, which has emptied the file. Only later unsaved changes extend it.
+func (c *changeSet) resetEndOffset(ctx context.Context, truncation *changeSet) {
+	endOffset := c.size
+	for _, other := range c.handle.file.listGroupChanges() {
+		if other != truncation && c.handle.seesChanges(other) {
+			endOffset = max(endOffset, other.size)
+		}
+	}
+	c.moveEndOffset(ctx, endOffset)
+}
+
 // moveEndOffset fails the set if it cannot be updated.
 func (c *changeSet) moveEndOffset(ctx context.Context, endOffset int64) {
 	if endOffset == c.getEndOffset() {

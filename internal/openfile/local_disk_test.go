@@ -332,6 +332,20 @@ func TestLocalWritersMatchALocalDisk(t *testing.T) {
 	})
 }
 
+func TestAppendFollowsAnUnsavedWriteAfterARivalTruncation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startLocalWorkstation(t).checkCalls(normalizeCalls([]localCall{
+			{processIndex: 0, intent: Intent{Writes: true, Appends: true, Truncates: true}},
+			{processIndex: 1, intent: Intent{Writes: true}},
+			{processIndex: 2, intent: Intent{Writes: true, Truncates: true}},
+			{processIndex: 1, kind: callWrite, write: 10},
+			{processIndex: 2, kind: callSync},
+			{processIndex: 0, kind: callWrite, write: 11},
+			{processIndex: 1, kind: callClose},
+		}))
+	})
+}
+
 func TestLocalLoggersMatchALocalDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -111,13 +111,14 @@ func (f *File) followSavedChanges(ctx context.Context, s save, source version.Co
 		if err := other.followChanges(ctx, s.changes, source, saved); err != nil {
 			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{}) // Its handles report it.
 		} else if other.isEmptiedBy(s) {
-			if other.moveEndOffset(ctx, other.size); other.handle.file != f {
-				emptiedSets = append(emptiedSets, other)
-			}
+			emptiedSets = append(emptiedSets, other)
 		}
 	}
-	// The view has the changes of the File's other sets too, so it is rebuilt once they have all followed.
+	// Their sizes and views depend on the other sets too, which have all followed now.
 	for _, other := range emptiedSets {
+		if other.resetEndOffset(ctx, s.changes); other.handle.file == f || other.handle.changes != other {
+			continue
+		}
 		if err := other.handle.file.rebuildView(ctx); err != nil {
 			_ = other.handle.file.failChanges(ctx, other, tree.ClassifyBlockError(err), tree.Node{})
 		}
