@@ -90,7 +90,7 @@ func (c *Client) openTarget(ctx context.Context, target *localapipb.Target) (*Fi
 	request := &localapipb.OpenRequest{Target: target, MaxInlineSize: maxInlineSize, ReportsAbsence: isCurrentRead}
 	pin, err := c.openHandle(ctx, localapipb.OpenMethod, request, &response)
 	if err == nil && response.Info == nil {
-		err = errkind.NotFound.Errorf("%s", response.AbsenceMessage)
+		err = peerError{errkind.NotFound.Errorf("%s", response.AbsenceMessage)}
 	}
 	if isCurrentRead && (err == nil || errors.Is(err, ErrNotFound)) {
 		c.lastReads.Set(getPathKey(string(target.Path)), &localapipb.LastRead{
