@@ -65,10 +65,6 @@ type operationResult struct {
 	err error
 	// isSettled is set if the ring confirmed the result, whether success or refusal.
 	isSettled bool
-	// change is nil unless this peer committed the operation.
-	change *tree.Change
-	// lateBatcher is the address of a batcher that committed the operation, and may still be making late copies.
-	lateBatcher string
 }
 
 // submit commits an operation on this peer, after the recalls that it needs.
@@ -230,9 +226,6 @@ func (n *Namespace) commitOperations(ctx context.Context, b *directoryBatch, bat
 				continue
 			}
 		}
-		if err == nil {
-			n.trackLateCopies(b.directory, change)
-		}
 		for _, pending := range batch {
 			if err != nil {
 				pending.finish(operationResult{err: err})
@@ -334,7 +327,7 @@ func (p *pendingOperation) finish(result operationResult) {
 // finishCommitted replaces the drafts in the result by the committed nodes.
 func (p *pendingOperation) finishCommitted(change *tree.Change) {
 	result := p.result
-	result.isSettled, result.change = !p.needsRecall(), change
+	result.isSettled = !p.needsRecall()
 	if committed := change.GetResult(result.Node.Identity); committed.Exists() {
 		result.Node = committed
 	}

@@ -37,9 +37,6 @@ func (n *Namespace) Update(ctx context.Context, credentials *Credentials, build 
 			return build(change)
 		})
 		if isRecalled, err := n.recallIfDelegated(ctx, err); !isRecalled {
-			if err == nil {
-				waitForLateCopies(ctx, change.drafts)
-			}
 			return change, commit, err
 		}
 	}

@@ -108,9 +108,6 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 			}
 		}
 		n.sampleContention(directory)
-		if result.change == nil {
-			result.lateBatcher = silentAddress
-		}
 		if !result.isSettled && silentAddress != "" {
 			// execute would wait too, but with a new request ID.
 			if result.err = n.Tree.WaitThroughOutage(ctx, result.err); result.err == nil {
@@ -143,9 +140,6 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 		n.batches.markContended(id.Identity(operation.Directory))
 	}
 	result := n.decodeReply(&reply)
-	if reply.HasLateCopies {
-		result.lateBatcher = address
-	}
 	n.observeForwardedCommit(operation, result.Outcome)
 	if result.err == nil && result.Node.Exists() && result.Node.Pointer.Index != 0 {
 		// The save that follows a create then needs neither a pointer read nor a fetch.
@@ -213,7 +207,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	} else if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
-	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), HasLateCopies: result.change == nil || result.change.HasLateCopies()}
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {

@@ -55,7 +55,6 @@ type Namespace struct {
 	background sync.WaitGroup
 
 	batches         batchTable
-	lateBatches     sync.Map // the directory of each committed *tree.Change that has late copies
 	recalls         recallTable
 	openVersions    openVersionTable
 	rules           ruleCache
@@ -88,7 +87,6 @@ func New(config Config) *Namespace {
 	rpc.Handle(config.Transport, applyFencedOperationMethod, n.handleForwardedOperation)
 	rpc.Handle(config.Transport, summarizeVersionsMethod, n.handleSummaryRequest)
 	rpc.Handle(config.Transport, getContentionMethod, n.handleContentionRequest)
-	rpc.Handle(config.Transport, waitForLateCopiesMethod, n.handleLateCopiesRequest)
 	rpc.Handle(config.Transport, recallMethod, n.handleRecall)
 	return n
 }

@@ -187,8 +187,5 @@ func (n *Namespace) executeOnce(ctx context.Context, pending *pendingOperation) 
 	} else {
 		n.sampleContention(directory)
 	}
-	if result.err == nil {
-		n.waitForOperationCopies(ctx, pending, result)
-	}
 	return result.Outcome, result.err
 }

@@ -40,11 +40,6 @@ type Upload interface {
 	// be stored, this and every later call fail with errkind.NoSpace or errkind.Unavailable. The end of ctx fails only
 	// this call.
 	Wait(ctx context.Context) error
-	// HasLateCopies reports whether a durable block still waits for its first copy on an always-on peer. A commit does
-	// not need that copy.
-	HasLateCopies() bool
-	// WaitForLateCopies returns once those copies are synced or abandoned, or ctx has ended. It also works after Close.
-	WaitForLateCopies(ctx context.Context)
 	// GetEpoch returns the stamp that every block has at least, once Wait has succeeded.
 	GetEpoch() id.Epoch
 	// Reconfirm stamps three copies of every block with epoch, and stores again the blocks that have fewer.

@@ -217,18 +217,6 @@ func (c *Change) RequireUpload(upload storage.Upload) {
 	}
 }
 
-// HasLateCopies reports whether any upload of the change has late copies; see storage.Upload.
-func (c *Change) HasLateCopies() bool {
-	return slices.ContainsFunc(c.uploads, storage.Upload.HasLateCopies)
-}
-
-// WaitForLateCopies waits for those of each upload. It may be called concurrently once the change has committed.
-func (c *Change) WaitForLateCopies(ctx context.Context) {
-	for _, upload := range c.uploads {
-		upload.WaitForLateCopies(ctx)
-	}
-}
-
 // RequireSource makes the commit conditional on index, if not zero, being retained.
 func (c *Change) RequireSource(index id.CommitIndex) {
 	if index != 0 && (c.Transaction.SourceIndex == 0 || index < c.Transaction.SourceIndex) {

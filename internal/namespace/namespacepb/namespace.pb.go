@@ -359,8 +359,7 @@ type OperationReply struct {
 	ErrorText     string                 `protobuf:"bytes,2,opt,name=error_text,json=errorText,proto3" json:"error_text,omitempty"`
 	Node          *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	Target        *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	IsContended   bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`         // the batcher recently served more than one peer for this directory
-	HasLateCopies bool                   `protobuf:"varint,6,opt,name=has_late_copies,json=hasLateCopies,proto3" json:"has_late_copies,omitempty"` // the origin sends a LateCopiesRequest before it acknowledges the operation
+	IsContended   bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"` // the batcher recently served more than one peer for this directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,95 +429,6 @@ func (x *OperationReply) GetIsContended() bool {
 	return false
 }
 
-func (x *OperationReply) GetHasLateCopies() bool {
-	if x != nil {
-		return x.HasLateCopies
-	}
-	return false
-}
-
-// LateCopiesRequest waits until the blocks of the batches that the receiver has committed in a directory have a copy on an
-// always-on peer, or that copy is abandoned.
-type LateCopiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LateCopiesRequest) Reset() {
-	*x = LateCopiesRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LateCopiesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LateCopiesRequest) ProtoMessage() {}
-
-func (x *LateCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LateCopiesRequest.ProtoReflect.Descriptor instead.
-func (*LateCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LateCopiesRequest) GetDirectory() []byte {
-	if x != nil {
-		return x.Directory
-	}
-	return nil
-}
-
-type LateCopiesReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LateCopiesReply) Reset() {
-	*x = LateCopiesReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LateCopiesReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LateCopiesReply) ProtoMessage() {}
-
-func (x *LateCopiesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LateCopiesReply.ProtoReflect.Descriptor instead.
-func (*LateCopiesReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
-}
-
 // SummaryRequest asks a directory's batcher about the newest versions that it knows, which need not be committed.
 type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -530,7 +440,7 @@ type SummaryRequest struct {
 
 func (x *SummaryRequest) Reset() {
 	*x = SummaryRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +452,7 @@ func (x *SummaryRequest) String() string {
 func (*SummaryRequest) ProtoMessage() {}
 
 func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +465,7 @@ func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
 func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SummaryRequest) GetDirectory() []byte {
@@ -581,7 +491,7 @@ type SummaryReply struct {
 
 func (x *SummaryReply) Reset() {
 	*x = SummaryReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +503,7 @@ func (x *SummaryReply) String() string {
 func (*SummaryReply) ProtoMessage() {}
 
 func (x *SummaryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +516,7 @@ func (x *SummaryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryReply.ProtoReflect.Descriptor instead.
 func (*SummaryReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SummaryReply) GetVersions() []*VersionSummary {
@@ -627,7 +537,7 @@ type VersionSummary struct {
 
 func (x *VersionSummary) Reset() {
 	*x = VersionSummary{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +549,7 @@ func (x *VersionSummary) String() string {
 func (*VersionSummary) ProtoMessage() {}
 
 func (x *VersionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +562,7 @@ func (x *VersionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
 func (*VersionSummary) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionSummary) GetVersion() []byte {
@@ -686,7 +596,7 @@ type ContentionRequest struct {
 
 func (x *ContentionRequest) Reset() {
 	*x = ContentionRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +608,7 @@ func (x *ContentionRequest) String() string {
 func (*ContentionRequest) ProtoMessage() {}
 
 func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +621,7 @@ func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
 func (*ContentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContentionRequest) GetDirectory() []byte {
@@ -730,7 +640,7 @@ type ContentionReply struct {
 
 func (x *ContentionReply) Reset() {
 	*x = ContentionReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +652,7 @@ func (x *ContentionReply) String() string {
 func (*ContentionReply) ProtoMessage() {}
 
 func (x *ContentionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +665,7 @@ func (x *ContentionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
 func (*ContentionReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentionReply) GetIsContended() bool {
@@ -776,7 +686,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +698,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +711,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecallRequest) GetDirectory() []byte {
@@ -826,7 +736,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +748,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +761,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 type Node struct {
@@ -866,7 +776,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[12]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +788,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[12]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +801,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -966,7 +876,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\rKIND_EXCHANGE\x10\a\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
-	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xf5\x01\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xcd\x01\n" +
 	"\x0eOperationReply\x12\x1d\n" +
 	"\n" +
 	"error_kind\x18\x01 \x01(\rR\terrorKind\x12\x1d\n" +
@@ -974,11 +884,7 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"error_text\x18\x02 \x01(\tR\terrorText\x12*\n" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
-	"\fis_contended\x18\x05 \x01(\bR\visContended\x12&\n" +
-	"\x0fhas_late_copies\x18\x06 \x01(\bR\rhasLateCopies\"1\n" +
-	"\x11LateCopiesRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x11\n" +
-	"\x0fLateCopiesReply\"B\n" +
+	"\fis_contended\x18\x05 \x01(\bR\visContended\"B\n" +
 	"\x0eSummaryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"L\n" +
@@ -1015,30 +921,28 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
 	(*Base)(nil),              // 2: pumalo.namespace.Base
 	(*OperationReply)(nil),    // 3: pumalo.namespace.OperationReply
-	(*LateCopiesRequest)(nil), // 4: pumalo.namespace.LateCopiesRequest
-	(*LateCopiesReply)(nil),   // 5: pumalo.namespace.LateCopiesReply
-	(*SummaryRequest)(nil),    // 6: pumalo.namespace.SummaryRequest
-	(*SummaryReply)(nil),      // 7: pumalo.namespace.SummaryReply
-	(*VersionSummary)(nil),    // 8: pumalo.namespace.VersionSummary
-	(*ContentionRequest)(nil), // 9: pumalo.namespace.ContentionRequest
-	(*ContentionReply)(nil),   // 10: pumalo.namespace.ContentionReply
-	(*RecallRequest)(nil),     // 11: pumalo.namespace.RecallRequest
-	(*RecallReply)(nil),       // 12: pumalo.namespace.RecallReply
-	(*Node)(nil),              // 13: pumalo.namespace.Node
+	(*SummaryRequest)(nil),    // 4: pumalo.namespace.SummaryRequest
+	(*SummaryReply)(nil),      // 5: pumalo.namespace.SummaryReply
+	(*VersionSummary)(nil),    // 6: pumalo.namespace.VersionSummary
+	(*ContentionRequest)(nil), // 7: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),   // 8: pumalo.namespace.ContentionReply
+	(*RecallRequest)(nil),     // 9: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),       // 10: pumalo.namespace.RecallReply
+	(*Node)(nil),              // 11: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
 	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
 	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
 	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	13, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	13, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	8,  // 5: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
+	11, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	11, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	6,  // 5: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1057,7 +961,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,14 +33,10 @@ type Peer struct {
 	ReadBackoff, WriteBackoff Backoff
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
-	// AlwaysOnRetryTime is the uptime until which no commit waits for a copy on this peer, which is full or slow.
+	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.
 	AlwaysOnRetryTime atomic.Int64
-	// LateCopyRetryTime is the uptime until which no acknowledgement waits for one either, because it is full or stalled.
-	LateCopyRetryTime atomic.Int64
 	// LostExpiryTime is the uptime until which reads omit this peer while it is down, because it is marked as lost or revoked.
 	LostExpiryTime atomic.Int64
-	// LastStoreTime is the uptime at which this peer last synced blocks of an upload.
-	LastStoreTime atomic.Int64
 
 	isDown                    atomic.Bool
 	nextProbeTime, answerTime atomic.Int64 // uptimes

@@ -14,7 +14,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
-	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 	resolveTimeout = 5 * time.Second
 
-	// alwaysOnRetryDelay is how long no commit waits for an always-on peer that was full or timed out.
+	// alwaysOnRetryDelay is how long no save waits for an always-on peer that was full or timed out.
 	alwaysOnRetryDelay = 30 * time.Second
 
 	// directoryMaxAge is how old the list of always-on peers may be for a block whose bucket has moved.
@@ -49,7 +49,7 @@ const (
 // unansweredHedgeDelays is how long, by lane, a block waits for its first copy before it is sent to substitutes.
 var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
 
-// alwaysOnTimeouts is how long, by lane, the commit of a block with three copies waits for its always-on ones.
+// alwaysOnTimeouts is how long, by lane, a block with three copies waits for its always-on ones.
 var alwaysOnTimeouts = [laneCount]time.Duration{smallLane: time.Second, largeLane: 3 * time.Second}
 
 type copyStatus byte
@@ -95,7 +95,6 @@ type outgoingBlock struct {
 	requiredAlwaysOnCount int
 	alwaysOnDeadline      time.Duration // zero until three copies are synced
 	isAwaitingDirectory   bool
-	lateCopy              *lateCopy // may be set while isFinished
 }
 
 func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
@@ -155,13 +154,10 @@ func (b *outgoingBlock) startRoundLocked(resolveErr error) {
 }
 
 // getBlock returns the block and the bit of its receipt from target, unless it needs no further copy.
-func (b *outgoingBlock) getBlock(target *peers.Peer, token purgefence.Token) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
+func (b *outgoingBlock) getBlock(target *peers.Peer) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.lateCopy != nil && b.lateCopy.token < token {
-		b.endLateCopyLocked()
-	}
-	if b.isFinished && (b.lateCopy == nil || !target.IsAlwaysOn.Load()) {
+	if b.isFinished {
 		return block, 0, false
 	}
 	return b.block, b.attempts[b.findAttemptLocked(target)].copyBit, true
@@ -172,21 +168,18 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, isSubstitute bool, err 
 	uploader := b.upload.uploader
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.isFinished && b.lateCopy == nil {
+	if b.isFinished {
 		return
 	}
 	attempt := &b.attempts[b.findAttemptLocked(target)]
-	switch {
-	case err != nil:
+	if err != nil {
 		if attempt.status = copyFailed; !errors.Is(b.lastError, errkind.NoSpace) {
 			b.lastError = err
 		}
 		if errors.Is(err, errkind.NoSpace) {
-			uploader.skipAlwaysOnPeer(target)
+			target.AlwaysOnRetryTime.Store(int64(uploader.Peers.GetUptime() + alwaysOnRetryDelay))
 		}
-	case b.isFinished:
-		attempt.status = copySynced
-	default:
+	} else {
 		if attempt.status == copyInFlight {
 			target.WriteBackoff.RecordSuccess()
 		}
@@ -253,10 +246,6 @@ func (b *outgoingBlock) hedgeLateCopies() {
 
 // advanceLocked finishes the block, or sends it to further peers until three copies are synced or on time.
 func (b *outgoingBlock) advanceLocked() {
-	if b.lateCopy != nil {
-		b.advanceLateCopyLocked()
-		return
-	}
 	uploader := b.upload.uploader
 	synced := b.appendTargetsLocked(make([]*peers.Peer, 0, maxTargetCount), copySynced)
 	syncedCount := uploader.Peers.CountCopies(synced)
@@ -278,7 +267,7 @@ func (b *outgoingBlock) advanceLocked() {
 // waitForAlwaysOnCopyLocked finishes a block that has three copies, unless an always-on one may still arrive in time.
 func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
 	now := b.upload.uploader.Peers.GetUptime()
-	pending := b.listPendingAlwaysOnLocked()
+	pending := sliceutil.Filter(b.attempts, func(attempt copyAttempt) bool { return attempt.isPending() && attempt.isAlwaysOn() })
 	if b.alwaysOnDeadline == 0 {
 		b.alwaysOnDeadline = now + alwaysOnTimeouts[b.lane]
 	}
@@ -289,9 +278,7 @@ func (b *outgoingBlock) waitForAlwaysOnCopyLocked() {
 	for _, attempt := range pending {
 		attempt.target.AlwaysOnRetryTime.Store(int64(now + alwaysOnRetryDelay))
 	}
-	if !b.startLateCopyLocked() {
-		b.upload.uploader.missedAlwaysOnCopies.Inc()
-	}
+	b.upload.uploader.missedAlwaysOnCopies.Inc()
 	b.finishLocked(nil)
 }
 
@@ -321,9 +308,7 @@ func (b *outgoingBlock) endRoundLocked(syncedCount int) {
 func (b *outgoingBlock) finishLocked(err error) {
 	b.hedgeTimer.Stop()
 	b.upload.finishBlock(b.block, err)
-	if b.isFinished = true; b.lateCopy == nil {
-		b.block.Data = nil
-	}
+	b.isFinished, b.block.Data = true, nil
 	close(b.done)
 }
 

@@ -137,7 +137,7 @@ func (uploader *Uploader) runSender(key laneKey) {
 		receipts := map[receipt.Ticket]receipt.Copies{}
 		token := uploader.Replicas.GetUploadToken()
 		for _, queued := range batch {
-			block, copyBit, isNeeded := queued.getBlock(target, token)
+			block, copyBit, isNeeded := queued.getBlock(target)
 			if isNeeded {
 				blocks = append(blocks, block)
 			}
@@ -151,8 +151,6 @@ func (uploader *Uploader) runSender(key laneKey) {
 		isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, token, receipts)
 		if err != nil {
 			target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
-		} else {
-			target.LastStoreTime.Store(int64(uploader.Peers.GetUptime()))
 		}
 		if errors.Is(err, rpc.ErrTransport) {
 			batch = append(batch, uploader.lanes.takeAll(key)...)

@@ -22,13 +22,14 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	uploader := b.upload.uploader
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
-			counted = append(counted, target)
-			b.sendToTargetLocked(target)
+			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isForMember: uploader.isCachedMember(b.bucket, target)}
+			counted, b.attempts = append(counted, target), append(b.attempts, attempt)
+			uploader.enqueueBlock(target, b)
 		}
 		return target != nil
 	}
 	for uploader.Peers.CountAlwaysOnCopies(counted) < b.requiredAlwaysOnCount {
-		if !trySend(b.chooseAlwaysOnTargetLocked(counted, func(target *peers.Peer) int64 { return target.AlwaysOnRetryTime.Load() })) {
+		if !trySend(b.chooseAlwaysOnTargetLocked(counted)) {
 			break
 		}
 	}
@@ -37,12 +38,6 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 			return
 		}
 	}
-}
-
-func (b *outgoingBlock) sendToTargetLocked(target *peers.Peer) {
-	uploader := b.upload.uploader
-	b.attempts = append(b.attempts, copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isForMember: uploader.isCachedMember(b.bucket, target)})
-	uploader.enqueueBlock(target, b)
 }
 
 // isUsableLocked reports whether a copy on target would be new, and independent of counted.
@@ -66,15 +61,15 @@ func (b *outgoingBlock) chooseTargetLocked(counted []*peers.Peer) *peers.Peer {
 	return nil
 }
 
-// chooseAlwaysOnTargetLocked returns an untried always-on peer that is not down and whose retry time has passed, or nil.
-func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer, getRetryTime func(*peers.Peer) int64) *peers.Peer {
+// chooseAlwaysOnTargetLocked returns an untried always-on peer that is not down, full or stalled, or nil.
+func (b *outgoingBlock) chooseAlwaysOnTargetLocked(counted []*peers.Peer) *peers.Peer {
 	uploader := b.upload.uploader
 	if len(sliceutil.Filter(b.attempts, copyAttempt.isAlwaysOn)) >= maxAlwaysOnAttemptCount {
 		return nil
 	}
 	now := uploader.Peers.GetUptime()
 	isUp := func(target *peers.Peer) bool {
-		return target.IsAlwaysOn.Load() && int64(now) >= getRetryTime(target) && b.isUsableLocked(target, counted) && !uploader.Peers.IsDown(target)
+		return target.IsAlwaysOn.Load() && int64(now) >= target.AlwaysOnRetryTime.Load() && b.isUsableLocked(target, counted) && !uploader.Peers.IsDown(target)
 	}
 	isPrompt := func(target *peers.Peer) bool { return isUp(target) && !target.WriteBackoff.IsActive(now) }
 	for _, isEligible := range []func(*peers.Peer) bool{isPrompt, isUp} {

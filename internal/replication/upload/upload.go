@@ -42,7 +42,6 @@ type Upload struct {
 	corkedBlocks []*outgoingBlock
 	firstFailure error
 	pendingCount int // of the values of blocks that are not nil
-	lateCopies   map[*lateCopy]struct{}
 }
 
 // UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
@@ -67,9 +66,6 @@ func (u *Upload) GetEpoch() id.Epoch {
 func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 	if len(data) > blockstore.MaxBlockSize {
 		return id.Hash{}, errkind.TooLarge.Errorf("block has %d bytes, and the limit is %d", len(data), blockstore.MaxBlockSize)
-	}
-	if getLane(data) == largeLane {
-		u.throttleLargeBlock(ctx)
 	}
 	hash := id.HashBlock(data)
 	if !u.localCopies.addBlock(u.uploader, hash, data) && u.uploader.TemporaryDirectory != "" {

@@ -51,7 +51,6 @@ type Uploader struct {
 
 	uploadBudget    *semaphore.Weighted // bytes of blocks that are not yet durable
 	uploadingBytes  atomic.Int64        // the part of uploadBudget that is in use
-	lateCopyBytes   [laneCount]atomic.Int64
 	localCopyBudget *semaphore.Weighted // bytes of localCopies in memory
 	openUploads     sync.Map            // set of the *Upload that have a block
 	storeLatencies  [laneCount]peers.LatencyEstimator
