@@ -1,7 +1,7 @@
 """Garbage collection while the peers of one overlay use two rings."""
 from harness import expect_equal, wait_until
 from operations import count_intact_files, import_files, list_names, run_ring_command
-from ring_recovery import run_ring_from_backup, wait_for_saved_addresses
+from ring_recovery import contact_ring, run_ring_from_backup, wait_for_saved_neighbors
 
 PURGE_COUNT = 6  # Each cycle assigns its four partitions to random peers.
 
@@ -12,9 +12,9 @@ def test_purge_keeps_current_files_beside_a_peer_on_a_trial_ring(cluster):
     import_files(cluster, PURGE_COUNT, path="/unrelated")
     run_ring_command(cluster, "backup", backup_path)
     contents = import_files(cluster, 40)
-    wait_for_saved_addresses(cluster, "peers", *list_names(cluster, "peer"))
+    wait_for_saved_neighbors(cluster, *list_names(cluster, "peer"))
     with run_ring_from_backup(cluster, backup_path, absent_peers=production_peers):
-        wait_for_saved_addresses(cluster, "ring_id", "peer5")
+        contact_ring(cluster, "peer5")
         cluster.manage("start", *list_names(cluster, "ring"), *production_peers)
         if not wait_until(lambda: cluster.run_command("put", backup_path, "/probe").returncode in (0, 3), 90):
             raise RuntimeError("the original ring accepted no save for 90 s")
