@@ -117,14 +117,16 @@ func (d *localDirectory) beginFetch(isEmpty bool) error {
 
 // finishFetch follows the last file of a complete directory.
 func (x *Extractor) finishFetch(ctx context.Context, d *localDirectory) error {
-	if d.olderNames == nil || d.earlierRecord == nil {
+	if d.earlierRecord == nil {
 		return nil
 	}
 	deletedNames := x.findDeletedNames(ctx, d)
 	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
 		record.FinishFetch(d.event.Base, d.keptNames)
 		record.SetDeletedNames(deletedNames)
-		record.HasOnlyFetchedNames = len(d.exportedNames)+len(deletedNames) == len(d.olderNames)
+		if record.OnlyFetchedUnixNano = 0; len(d.exportedNames)+len(deletedNames) == len(d.olderNames) {
+			record.OnlyFetchedUnixNano = time.Now().UnixNano()
+		}
 	})
 }
 
@@ -146,8 +148,10 @@ func (x *Extractor) findDeletedNames(ctx context.Context, d *localDirectory) (de
 		if !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) { // A renamed directory had another path.
 			return fetchedNames[name]
 		}
-		info, err := os.Lstat(getDescriptorPath(d.descriptor) + "/" + name)
-		return record.HasOnlyFetchedNames && err == nil && !info.IsDir() && info.ModTime().Before(time.Unix(0, record.ExportUnixNano))
+		// A file that was moved or copied in keeps its modification time, but not its change time.
+		var status unix.Stat_t
+		return unix.Fstatat(d.descriptor, name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT != unix.S_IFDIR &&
+			status.Ctim.Nano() <= record.OnlyFetchedUnixNano
 	}
 	for name := range d.olderNames {
 		if !d.exportedNames[name] && wasFetched(name) {

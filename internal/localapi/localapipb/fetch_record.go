@@ -105,7 +105,6 @@ func (b *FetchBase) lowerTo(other *FetchBase) {
 // hasFiles states that the local directory has files already, which without a base are of unknown origin.
 func (r *FetchRecord) BeginFetch(base *FetchBase, hasFiles bool) {
 	whole := r.FindBase(base)
-	r.HasOnlyFetchedNames = !hasFiles
 	if whole != nil && whole.CommitIndex != 0 && !slices.Contains(r.EarlierExports, whole.CommitIndex) {
 		r.EarlierExports = keepLast(append(r.EarlierExports, whole.CommitIndex), maxEarlierExports)
 	}

@@ -950,7 +950,7 @@ type FetchRecord struct {
 	FirstExactCommit      uint64                 `protobuf:"varint,7,opt,name=first_exact_commit,json=firstExactCommit,proto3" json:"first_exact_commit,omitempty"`                // own commits from this one on gave versions only to this directory's files
 	InexactCommits        []uint64               `protobuf:"varint,8,rep,packed,name=inexact_commits,json=inexactCommits,proto3" json:"inexact_commits,omitempty"`                 // except for these, which replaced a name of a hard link
 	DeletedNames          []uint64               `protobuf:"fixed64,9,rep,packed,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`                      // the sorted hashes of the local names that were fetched, and that the last export lacked
-	HasOnlyFetchedNames   bool                   `protobuf:"varint,10,opt,name=has_only_fetched_names,json=hasOnlyFetchedNames,proto3" json:"has_only_fetched_names,omitempty"`    // the last export left no other name that it lacked
+	OnlyFetchedUnixNano   int64                  `protobuf:"varint,10,opt,name=only_fetched_unix_nano,json=onlyFetchedUnixNano,proto3" json:"only_fetched_unix_nano,omitempty"`    // the local time at the end of the last export, if it left no other name that it lacked
 	FetchedModes          []*FetchedAttribute    `protobuf:"bytes,11,rep,name=fetched_modes,json=fetchedModes,proto3" json:"fetched_modes,omitempty"`                              // for the files whose base has been merged
 	FetchedGroups         []*FetchedAttribute    `protobuf:"bytes,12,rep,name=fetched_groups,json=fetchedGroups,proto3" json:"fetched_groups,omitempty"`
 	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"` // other than root
@@ -1051,11 +1051,11 @@ func (x *FetchRecord) GetDeletedNames() []uint64 {
 	return nil
 }
 
-func (x *FetchRecord) GetHasOnlyFetchedNames() bool {
+func (x *FetchRecord) GetOnlyFetchedUnixNano() int64 {
 	if x != nil {
-		return x.HasOnlyFetchedNames
+		return x.OnlyFetchedUnixNano
 	}
-	return false
+	return 0
 }
 
 func (x *FetchRecord) GetFetchedModes() []*FetchedAttribute {
@@ -2084,8 +2084,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x12first_exact_commit\x18\a \x01(\x04R\x10firstExactCommit\x12'\n" +
 	"\x0finexact_commits\x18\b \x03(\x04R\x0einexactCommits\x12#\n" +
 	"\rdeleted_names\x18\t \x03(\x06R\fdeletedNames\x123\n" +
-	"\x16has_only_fetched_names\x18\n" +
-	" \x01(\bR\x13hasOnlyFetchedNames\x12F\n" +
+	"\x16only_fetched_unix_nano\x18\n" +
+	" \x01(\x03R\x13onlyFetchedUnixNano\x12F\n" +
 	"\rfetched_modes\x18\v \x03(\v2!.pumalo.localapi.FetchedAttributeR\ffetchedModes\x12H\n" +
 	"\x0efetched_groups\x18\f \x03(\v2!.pumalo.localapi.FetchedAttributeR\rfetchedGroups\x123\n" +
 	"\x05users\x18\r \x03(\v2\x1d.pumalo.localapi.FetchingUserR\x05users\"o\n" +

@@ -905,13 +905,8 @@ func (m *FetchRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.HasOnlyFetchedNames {
-		i--
-		if m.HasOnlyFetchedNames {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.OnlyFetchedUnixNano != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlyFetchedUnixNano))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2226,8 +2221,8 @@ func (m *FetchRecord) SizeVT() (n int) {
 	if len(m.DeletedNames) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DeletedNames)*8)) + len(m.DeletedNames)*8
 	}
-	if m.HasOnlyFetchedNames {
-		n += 2
+	if m.OnlyFetchedUnixNano != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlyFetchedUnixNano))
 	}
 	if len(m.FetchedModes) > 0 {
 		for _, e := range m.FetchedModes {
@@ -5108,9 +5103,9 @@ func (m *FetchRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyFetchedNames", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFetchedUnixNano", wireType)
 			}
-			var v int
+			m.OnlyFetchedUnixNano = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5120,12 +5115,11 @@ func (m *FetchRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OnlyFetchedUnixNano |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasOnlyFetchedNames = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FetchedModes", wireType)
@@ -9807,9 +9801,9 @@ func (m *FetchRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyFetchedNames", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFetchedUnixNano", wireType)
 			}
-			var v int
+			m.OnlyFetchedUnixNano = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9819,12 +9813,11 @@ func (m *FetchRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OnlyFetchedUnixNano |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasOnlyFetchedNames = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FetchedModes", wireType)

@@ -142,7 +142,8 @@ def test_publish_adds_a_local_file_after_many_exports(cluster):
     expect_equal(read_file(cluster.b / "show/shot/notes"), "new\n")
 
 
-def test_publish_keeps_a_deletion_after_the_first_export_has_expired(cluster):
+def export_and_wait_for_expiry(cluster):
+    """A colleague deletes shot/old after the export."""
     cluster.manage("down")
     cluster.manage("up", "--peers", 5, "--ring", 3, "--mounts", 3, "--retention", "4s")
     create_project(cluster)
@@ -150,8 +151,19 @@ def test_publish_keeps_a_deletion_after_the_first_export_has_expired(cluster):
     when = get_current_when(cluster)
     run_as_user(cluster, COLLEAGUE, "rm shot/old")
     expect(wait_until(lambda: cluster.run_command("stat", "/show", "--at", when).returncode == 5, 60), f"{when} has not expired")
+
+
+def test_publish_keeps_a_deletion_after_the_first_export_has_expired(cluster):
+    export_and_wait_for_expiry(cluster)
     result = run_as_user(cluster, AUTHOR, "pumalo export shot $L/edit --overwrite; pumalo publish $L/edit shot", check=False)
     expect_equal((result.returncode, (cluster.b / "show/shot/old").exists()), (3, False))
+
+
+def test_publish_adds_an_older_local_file_after_an_expired_export(cluster):
+    export_and_wait_for_expiry(cluster)
+    run_as_user(cluster, AUTHOR, "rm $L/edit/old; echo new >$L/edit/notes; touch -d yesterday $L/edit/notes; pumalo export shot $L/edit")
+    run_as_user(cluster, AUTHOR, "pumalo publish $L/edit shot")
+    expect_equal(read_file(cluster.b / "show/shot/notes"), "new\n")
 
 
 def check_modes_after_gets(cluster, file_count):
