@@ -2,9 +2,12 @@ package fragment_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -12,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/archive/fragment"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 func encodeAll(block []byte, width, dataCount int) []fragment.Fragment {
@@ -125,4 +129,13 @@ func BenchmarkDecode(b *testing.B) {
 			b.Fatal("the block was not decoded")
 		}
 	}
+}
+
+func TestCodeSurvivesThirtyOfOneHundredPeers(t *testing.T) {
+	testenv.ExpectFailure(t, "archive-survival-is-a-probability", time.Minute, func(context.Context) error {
+		if code := fragment.ChooseCode(100); code.Width-code.DataCount < 30 {
+			return fmt.Errorf("%d of %d fragments survive the failure of only %d holders", code.DataCount, code.Width, code.Width-code.DataCount)
+		}
+		return nil
+	})
 }
