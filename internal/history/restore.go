@@ -11,6 +11,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -20,6 +21,8 @@ const (
 	restoreBatchSize = 25_000
 	// maxRestoreEntries also counts the directories that only lead to changes.
 	maxRestoreEntries = 90_000
+
+	sourcesPerConfirmation = 1024
 )
 
 // RestoreOptions selects what Restore does.
@@ -140,6 +143,13 @@ type restoration struct {
 	linkPaths         map[id.Identity]string
 	hasUnchangedLinks bool
 	changeCount       int // of the batch
+	// unconfirmed has the batch's files whose blocks a replaced ring may have collected.
+	unconfirmed []sourceFile
+}
+
+type sourceFile struct {
+	path    string
+	version id.Version
 }
 
 func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
@@ -161,6 +171,11 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	}
 	if isChange {
 		r.changeCount++
+	}
+	if source != nil && source.Kind == version.KindFile && r.Source < r.tree.Ring.GetRestoredIndex() {
+		if _, isInline := source.Content.GetInline(); !isInline {
+			r.unconfirmed = append(r.unconfirmed, sourceFile{path.Join(r.Path, pair.Path), pair.To.Pointer.Version})
+		}
 	}
 	entry := bulk.Entry{Depth: pair.Depth, Name: pair.Name, Template: source}
 	if pair.From.Exists() {
@@ -211,10 +226,35 @@ func (r *restoration) leaveDirectory(pair *Pair) error {
 	return nil
 }
 
+// confirmSources refuses a version whose root block only a cache has. A restored ring lists the versions that were
+// collected after its backup, and a copy of one would be unreadable.
+func (r *restoration) confirmSources(ctx context.Context) error {
+	for files := range slices.Chunk(r.unconfirmed, sourcesPerConfirmation) {
+		err := r.runStep(ctx, func(ctx context.Context) error {
+			holders, err := r.tree.Blocks.FindHolders(ctx, sliceutil.Map(files, func(file sourceFile) id.Hash { return id.Hash(file.version) }))
+			for index := 0; index < len(holders) && err == nil; index++ {
+				if len(holders[index]) == 0 {
+					err = errkind.Unavailable.Errorf("%q: no reachable peer stores its version at @%d, which may have been collected after the ring's backup",
+						files[index].path, r.Source)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.unconfirmed = nil
+	return nil
+}
+
 // commitBatch commits the entries so far, and starts the next batch with the open directories.
 func (r *restoration) commitBatch(ctx context.Context) error {
 	if len(r.batch.Entries) == 0 {
 		return nil
+	}
+	if err := r.confirmSources(ctx); err != nil {
+		return err
 	}
 	var result bulk.Result
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {

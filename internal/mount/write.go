@@ -88,7 +88,8 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 func (r *request) findSourceIndex(source openfile.State) (id.CommitIndex, error) {
 	if r.inode.kind == pastFile {
 		index := r.fs.inodes.getContent(r.inode).sourceIndex
-		if index == 0 || r.expiresSoon(index) {
+		// A restored ring also retains the versions that were collected after its backup.
+		if index == 0 || index < r.fs.tree.Ring.GetRestoredIndex() || r.expiresSoon(index) {
 			return 0, nil
 		}
 		return index, nil
