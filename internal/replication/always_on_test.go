@@ -231,12 +231,7 @@ func TestOneWorkstationThatLeavesIsReplacedDespiteAlwaysOnCopies(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		hashes := uploadBlocks(t, c.Peers[0], 1000, 1000)
 		switchOff(c, c.Peers[19:])
-		waitUntil(t, 2*time.Minute, "the workstation is replaced", func() bool {
-			fewest, _ := getCopyCountRange(c, hashes)
-			status := getStatus(t, c)
-			return fewest >= 3 && status.UnderReplicatedBucketCount+status.UnreachableBucketCount == 0
-		})
-		waitUntilSettled(t, c, 2*time.Minute, hashes) // A few buckets may have a fourth holder for another 50 s.
+		waitUntilSettled(t, c, 2*time.Minute, hashes)
 	})
 }
 

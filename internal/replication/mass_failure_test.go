@@ -2,14 +2,17 @@ package replication_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -49,5 +52,26 @@ func TestBlockWithAKnownHolderDoesNotWaitForTheLookupOfAnother(t *testing.T) {
 		startTime := time.Now()
 		requireReadable(t, reader, hashes)
 		require.Less(t, time.Since(startTime), 4*time.Second)
+	})
+}
+
+func TestEveryBlockWithAHolderIsReadableRightAfterMostPeersFail(t *testing.T) {
+	runCluster(t, options{PeerCount: 100}, func(t *testing.T, c *cluster) {
+		hashes, survivors := uploadBlocks(t, c.Peers[99], 300, 100), c.Peers[:10]
+		time.Sleep(time.Minute)
+		for _, peer := range c.Peers[len(survivors):] {
+			setIsolated(c, peer, true)
+		}
+		hashes = slices.DeleteFunc(hashes, func(hash id.Hash) bool {
+			return !slices.ContainsFunc(survivors, func(peer *testPeer) bool { return peer.Store.Contains(hash) })
+		})
+		var readers errgroup.Group
+		for _, reader := range survivors {
+			readers.Go(func() error {
+				_, err := reader.Service.GetMany(t.Context(), hashes)
+				return err
+			})
+		}
+		require.NoError(t, readers.Wait())
 	})
 }
