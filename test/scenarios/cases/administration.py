@@ -10,8 +10,9 @@ import time
 import tomllib
 from pathlib import Path
 
+from blocks import wait_for_placement
 from harness import expect, expect_equal, is_running, read_file, run_shell, save_file, set_cluster_size, wait_until
-from operations import allocate_address, count_intact_files, get_ring_status, import_files, is_ring_healthy, list_names, list_problems, restore_ring, run_ring_command, stop_nodes
+from operations import allocate_address, count_intact_files, get_ring_status, import_files, is_ring_healthy, list_names, list_problems, restart_without_caches, restore_ring, run_ring_command, stop_nodes
 
 REVOCATION_TIMEOUT_SECONDS = 60
 # A running peer checks in with a ring member every 20 s.
@@ -232,27 +233,37 @@ def control_recovery_on_a_survivor(cluster):
     check_recovery_choice(cluster, True)
 
 
+def collect_until_expired(cluster, commit_index):
+    """Returns after a cycle that began when commit_index had expired. The earlier cycles advance the epoch."""
+    def has_expired():
+        time.sleep(2)
+        cluster.run_command("gc")
+        return cluster.run_command("ls", "/", "--at", f"@{commit_index}").returncode == 5
+
+    if not wait_until(has_expired, 90):
+        raise RuntimeError(f"commit index {commit_index} did not expire within 90 s")
+    cluster.run_json("gc")
+
+
 def restore_newest_backup(cluster, is_collected_after_backup):
     """Restores the only backup, whose history has replaced versions of /scene."""
     backup_path = cluster.directory / "backup"
     for index in range(3):
         save_file(cluster.a / "scene", f"take {index}")
+    commit_index = cluster.run_json("stat", "/scene")["commit_index"]
     save_file(cluster.a / "leaked", "secret")
     run_ring_command(cluster, "retention", "30s")
     time.sleep(10)
     run_ring_command(cluster, "backup", backup_path)
-
-    def has_deleted_blocks():
-        time.sleep(2)
-        return cluster.run_json("gc")["deleted_bytes"] > 0
-
-    if is_collected_after_backup and not wait_until(has_deleted_blocks, 90):
-        raise RuntimeError("no cycle deleted a block within 90 s")
+    if is_collected_after_backup:
+        collect_until_expired(cluster, commit_index)
     restore_ring(cluster, backup_path).check_returncode()
 
 
 def check_restored_cluster(cluster, is_collected_after_backup):
     restore_newest_backup(cluster, is_collected_after_backup)
+    restart_without_caches(cluster)  # collected_history.py has the case of a cached root block.
+    wait_for_placement(cluster)
     fsck = cluster.run_command("fsck")
     purge = cluster.run_command("purge", "/leaked", "--yes", "--accept-data-loss")
     expect((fsck.returncode, purge.returncode) == (0, 0),
