@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,7 +39,8 @@ func makePrivateDirectory(directory string) error {
 	if err := makePublicDirectory(filepath.Dir(directory)); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	// MkdirAll only refuses a path that is no directory.
+	if err := cmp.Or(atomicfile.CreateDirectory(vfs.Default, directory), os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
 	// A symbolic link in a shared directory such as /dev/shm could have been placed by another user.

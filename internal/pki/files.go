@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pumalo/pumalo/internal/atomicfile"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -25,7 +27,7 @@ var (
 )
 
 func (f pemFile) write(directory string, data []byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	return atomicfile.Write(filepath.Join(directory, f.name), pem.EncodeToMemory(&pem.Block{Type: f.blockType, Bytes: data}), 0o600)
