@@ -31,6 +31,10 @@ func (r *Report) FindProblems() []Problem {
 		problems.add(Warning, "Check the clocks of this machine and of the ring members. Once it has expired, run `pumalo join` again.",
 			"The certificate of %s has not been renewed, and is valid until %s.", r.Node, r.CertificateExpiry.Format(time.DateOnly))
 	}
+	if r.OwnAddressError != "" {
+		problems.add(Warning, "Set `address` in its configuration to one that leads to it, and restart it.",
+			"%s does not answer at its own address, so other peers may not reach its copies: %s.", r.Node, r.OwnAddressError)
+	}
 	if r.HasLastGCFailed {
 		problems.add(Warning, "`pumalo gc --last` shows the cause, and `pumalo gc` tries again.",
 			"The last garbage collection cycle failed, so expired versions still use space.")

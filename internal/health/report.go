@@ -12,7 +12,8 @@ type Report struct {
 	Ring              Ring      `json:"ring"`
 	Storage
 
-	HasLastGCFailed bool `json:"last_gc_failed"`
+	HasLastGCFailed bool   `json:"last_gc_failed"`
+	OwnAddressError string `json:"own_address_error,omitempty"` // why the reporting peer does not reach itself
 }
 
 // Ring is the consensus ring as its reachable members describe it.

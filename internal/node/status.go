@@ -36,6 +36,13 @@ func (p *peer) GetStatus(ctx context.Context) (*health.Report, error) {
 			report.HasLastGCFailed = lastCycle.GetError() != ""
 		}
 	})
+	queries.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+		defer cancel()
+		if _, err := p.probeOwnAddress(ctx); err != nil {
+			report.OwnAddressError = err.Error()
+		}
+	})
 	var archiveStatus archive.Status
 	var archiveErr error
 	queries.Go(func() {
