@@ -11,4 +11,4 @@ These remain:
 - The largest in-sync model omits the standby's own witness. With it, the search had not ended after 30 CPU minutes and 15 GB. The restart model checks a membership change only by its quorums, not interleaved with elections.
 - `TestGradualEveningAndMorningCopyLittle` applies the bound of 0.2.0 to repair and to rebalancing separately, which allows twice the total, and the removal of surplus copies after a replacement may take 4 minutes instead of 2. No fault traffic covers the checked `Rename` of the Go client: it excuses the saves of its user on its peer, so it needs keys with one saving `Client` on each peer.
 - The upgrade tests need an earlier program, and the long runs a flag. Linux 6.1 is not in CI.
-- The last long fault run had only 12 faults, on an overloaded machine, and the simulation has run only 564 seeds on recent code. [Two of those failed](../simulation.md#two-failing-seeds), and the simulator has not been changed for them.
+- The last long fault run had only 12 faults, on an overloaded machine.

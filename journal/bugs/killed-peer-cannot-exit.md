@@ -10,5 +10,9 @@ A thread that drops pages waits uninterruptibly for their READ, and keeps the FU
 A root peer has a child process abort the connection. That does not help an ordinary user's peer, or one whose whole control group is killed; `umount -f` ends it.
 Any process that sends the notification holds the connection, so a helper would hang instead.
 
-An ordinary user could write to the connection's `abort` file in `/sys/fs/fuse/connections`. That was not built, because `/dev/fuse` was closed to such users on the test machine. A separate FUSE descriptor for the
-notification does not help: the blocked thread keeps the whole descriptor table, and the kernel ends unread requests only with the last one.
+**Dropped attempts.** A child that kept the descriptor and answered the open requests ended the hang without `umount -f`, but not when it was killed too.
+A thread with a descriptor table of its own and a cloned FUSE descriptor sent the notification, so that the death of the other threads ended every request that they had read. The test then passed 5 of 5 times.
+That was not kept: each drop of pages, also an append's, would start a thread, copy the descriptor table and open `/dev/fuse`, beneath a Go runtime that assumes one table. By the kernel's design, a READ that was still unread at the
+kill would hang as before; a run to confirm that gave no result.
+
+An ordinary user could write to the connection's `abort` file in `/sys/fs/fuse/connections`. That was not built, because `/dev/fuse` was closed to such users on the test machine.

@@ -1,7 +1,7 @@
 # A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease
 
 - **Status:** no fix exists
-- **Rank:** 3
+- **Rank:** 2
 - **Found by:** an independent tester (a model)
 - **Test:** `TestPeerWhoseClockHasStoppedReadsTheCurrentVersion` in internal/ring (expected failure)
 
@@ -16,3 +16,6 @@ state could reveal the pause, and the hypervisor has stopped all of that.
 | No leases under any hypervisor | It would make loads about six times as slow on every virtual workstation and cloud render node, paused or not |
 
 `disable_read_leases` removes the risk on a machine that can be paused in this way.
+
+The 800 ms leases of a standby rest on the same assumption, and that setting does not cover them. While the ring has no leader, a member whose clock stops can answer after its lease has ended, and a witness that is restored
+with its memory has forgotten the members that it excluded. No test shows these two.

@@ -14,7 +14,7 @@ var knownIssues = map[string]string{
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
-	"ring_recovery/trial_of_a_backup_by_half_of_the_peers_stops_no_other":               "restore-is-unknown-to-most-peers",
+	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":           "restore-is-unknown-to-most-peers",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":            "waiting-call-gets-econnaborted",
 	"writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it":            "bind-mounted-file-is-outdated",
 }

@@ -82,6 +82,19 @@ def test_peer_that_missed_a_restore_reads_no_old_version(cluster):
 
 
 @set_cluster_size(6, 3)
+def test_half_of_the_peers_that_missed_a_restore_see_later_commits(cluster):
+    backup_path, absent_peers = cluster.directory / "backup", ["peer3", "peer5", "peer6"]
+    run_ring_command(cluster, "backup", backup_path)
+    wait_for_saved_neighbors(cluster, *list_names(cluster, "peer"))
+    with run_ring_from_backup(cluster, backup_path, absent_peers):
+        cluster.run_json("snapshot", "create", "later", peer="peer1")  # It needs no block, whose holders may be absent.
+        cluster.manage("start", *list_names(cluster, "ring"))
+        cluster.run_command("cluster", "start", "--dir", cluster.directory, *absent_peers)
+        result = cluster.run_command("snapshot", "list", peer="peer3")
+        expect(result.returncode != 0 or "later" in result.stdout, f"peer3 lacks an acknowledged snapshot: {result.stdout}")
+
+
+@set_cluster_size(6, 3)
 def test_trial_of_a_backup_by_half_of_the_peers_stops_no_other(cluster):
     backup_path, production_peers = cluster.directory / "backup", ["peer1", "peer2", "peer3"]
     run_ring_command(cluster, "backup", backup_path)
