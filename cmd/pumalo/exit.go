@@ -36,7 +36,7 @@ const exitCodeHelp = `Exit codes:
   4    unavailable; nothing was changed
   5    not found
   6    timeout or lost connection with unknown outcome
-  130  interrupted by a signal`
+  130  interrupted by a signal; a change may have been made`
 
 // outcomes maps an error kind to its exit code and default next step. Every other kind is exitFailure.
 var outcomes = map[errkind.Kind]struct {

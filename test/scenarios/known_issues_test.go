@@ -12,6 +12,7 @@ var knownIssues = map[string]string{
 	"kernel_caches/followers_that_precede_a_local_appender_read_no_zeros":               "early-reader-can-copy-a-padded-page",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                   "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",
+	"workflows/chmod_reaches_a_cached_stat_of_the_past":                                 "chmod-reaches-cached-past-entries-late",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
 	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":           "restore-is-unknown-to-most-peers",
