@@ -12,6 +12,6 @@ would have dropped the page again, but the kernel discards an answer that overla
 
 If another thread has read since the last write, the peer now drops the pages itself before the next `read` (internal/openfile/overtaken_writes.go).
 
-It does not do so for a second after a write has extended the file. Such a drop could fall within the next extension, and [a follower would read zeros](follower-of-a-cached-append-reads-zeros.md). In a file that keeps growing, the race therefore remains possible.
+It does not do so for a second after a write has extended the file. Such a drop could fall within the next extension, and [a follower would read zeros](follower-of-a-cached-append-reads-zeros.md). In a file that keeps growing, the race therefore remains possible. It also remains [beside a mapping](mapping-undoes-a-write-to-its-page.md).
 
 Cost: one notification, and one more request for the attributes, for each such write.

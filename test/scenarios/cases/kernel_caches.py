@@ -2,7 +2,6 @@
 import concurrent.futures
 import json
 import os
-import struct
 import subprocess
 import sys
 
@@ -198,10 +197,66 @@ print(increment_count)
 """
 
 
-def test_process_reads_its_own_write_beside_other_writers_of_the_page(cluster):
-    """Seven processes of one workstation each increment a counter of their own."""
-    (cluster.a / "records").write_bytes(bytes(64))
-    workers = [subprocess.Popen(["/usr/bin/python3", "-c", RECORD_SOURCE, cluster.a / "records", str(8 * index)],
-                                stdout=subprocess.PIPE, text=True) for index in range(7)]
+SLOT_MAPPER_SOURCE = """
+import mmap, os, sys, time
+mapping, offset = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), int(sys.argv[2])
+deadline, increment_count = time.monotonic() + 12, 0
+while time.monotonic() < deadline:
+    mapping[offset:offset + 8] = (int.from_bytes(mapping[offset:offset + 8], "little") + 1).to_bytes(8, "little")
+    increment_count += 1
+    time.sleep(0.0005)
+mapping.flush()
+print(increment_count)
+"""
+
+
+def check_increments_of_one_page(cluster, sources):
+    """Each process increments a counter of its own."""
+    path = cluster.a / "counters"
+    path.write_bytes(bytes(4096))
+    workers = [subprocess.Popen([sys.executable, "-c", source, path, str(8 * index)], stdout=subprocess.PIPE) for index, source in enumerate(sources)]
     increment_counts = [int(worker.communicate(timeout=120)[0]) for worker in workers]
-    expect_equal(list(struct.unpack_from("<7Q", (cluster.b / "records").read_bytes())), increment_counts)
+    content = (cluster.b / "counters").read_bytes()
+    expect_equal([int.from_bytes(content[8 * index:8 * index + 8], "little") for index in range(len(sources))], increment_counts)
+
+
+def test_process_reads_its_own_write_beside_other_writers_of_the_page(cluster):
+    check_increments_of_one_page(cluster, (RECORD_SOURCE,) * 7)
+
+
+def test_writes_survive_beside_a_mapper_of_their_page(cluster):
+    check_increments_of_one_page(cluster, (RECORD_SOURCE, RECORD_SOURCE, SLOT_MAPPER_SOURCE))
+
+
+WRITER_SOURCE = """
+import os, sys, time
+descriptor, deadline = os.open(sys.argv[1], os.O_WRONLY), time.monotonic() + 8
+while time.monotonic() < deadline:
+    os.write(descriptor, b"x" * 700)
+    os.lseek(descriptor, 0, int(sys.argv[2]))
+    time.sleep(0.003)
+"""
+MAPPER_SOURCE = """
+import mmap, os, sys, time
+descriptor, deadline = os.open(sys.argv[1], os.O_RDONLY), time.monotonic() + 8
+while time.monotonic() < deadline:
+    with mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
+        mapping[-1]
+    time.sleep(0.001)
+"""
+
+
+def check_mappers_beside_a_writer(cluster, whence):
+    """The file never shrinks, so each mapping lies within it."""
+    path = cluster.a / "results"
+    save_file(path, "x" * 700)
+    processes = [subprocess.Popen([sys.executable, "-c", source, path, str(whence)]) for source in (WRITER_SOURCE, MAPPER_SOURCE, MAPPER_SOURCE)]
+    expect_equal([process.wait() for process in processes], [0] * len(processes))
+
+
+def test_mapper_gets_no_sigbus_beside_an_extending_writer(cluster):
+    check_mappers_beside_a_writer(cluster, os.SEEK_CUR)
+
+
+def control_mapper_gets_no_sigbus_beside_an_overwriting_writer(cluster):
+    check_mappers_beside_a_writer(cluster, os.SEEK_SET)

@@ -1,0 +1,13 @@
+# A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock
+
+- **Status:** open
+- **Rank:** 2
+- **Found by:** an independent tester (a model)
+- **Test:** `TestScenarios/lock_limits/mapping_of_a_writable_descriptor_mixes_no_versions_after_a_lock`
+
+One process maps a file read-write and takes no lock. A colleague saves it, and a second local process locks its own descriptor and reads. The mapping then shows the new version, or gets `SIGBUS` for a page that nobody has read.
+
+The lock moves the pages that [both share](lock-and-reader-share-pages.md), and it waits only for read-only descriptors that have never locked. A `read` [fails instead](lock-mixes-versions-for-a-reader.md), but a mapping and `sendfile` make no request.
+
+Making the lock wait for every mapper that has never locked was built, and passed the test by holding up that lock. It was not kept: workers that map a file before their first lock, as with `numpy.memmap`, would make each other's locks fail after 10 s.
+It covers neither `sendfile` nor a process that has locked before.

@@ -1,0 +1,80 @@
+"""What a lock does not guard, and what it publishes or mixes for other processes."""
+from harness import expect_equal, read_file, save_file
+
+LOCK = "lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT); fcntl.lockf(lock, fcntl.{})"
+
+
+def check_mapping_beside_a_lock(cluster, takes_lock):
+    path = cluster.a / "data"
+    save_file(path, "1" * 8192)
+    reader, locker = cluster.start_process(path), cluster.start_process(path)
+    reader.require("import mmap; mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); first = mapping[0]")
+    locker.require("descriptor = os.open(path, os.O_RDWR)")
+    save_file(cluster.b / "data", "2" * 8192)
+    if takes_lock:
+        locker.call("fcntl.flock(descriptor, fcntl.LOCK_EX); os.read(descriptor, 8192)")
+    expect_equal(reader.call("assert mapping[-1] == first, 'two versions'"), "ok")
+
+
+def test_mapping_of_a_writable_descriptor_mixes_no_versions_after_a_lock(cluster):
+    check_mapping_beside_a_lock(cluster, True)
+
+
+def control_mapping_of_a_writable_descriptor_keeps_its_version(cluster):
+    check_mapping_beside_a_lock(cluster, False)
+
+
+def check_change_after_an_expiry(cluster, lock_type, name, code):
+    save_file(cluster.a / name, "base")
+    holder = cluster.start_process(cluster.a / name)
+    holder.require(f"import subprocess; {LOCK.format(lock_type)}")
+    with cluster.pause_nodes("peer1"):
+        cluster.start_process(cluster.b / name).require(LOCK.format("LOCK_EX"))
+    holder.call(code)
+    expect_equal(read_file(cluster.c / name), "base")
+
+
+def test_expired_shared_record_lock_fences_a_child(cluster):
+    check_change_after_an_expiry(cluster, "LOCK_SH", "data", "subprocess.run(['dd', f'of={path}'], input=b'late', stderr=subprocess.DEVNULL)")
+
+
+def test_expired_lock_fences_an_append_to_a_log(cluster):
+    check_change_after_an_expiry(cluster, "LOCK_EX", "job.log", "with open(path, 'a') as log: log.write('late')")
+
+
+def check_sync_beside_an_unfinished_write(cluster, shares_lock):
+    path = cluster.a / "data"
+    save_file(path, "oldold")
+    writer, syncer = cluster.start_process(path), cluster.start_process(path)
+    for process in (writer, syncer)[:1 + shares_lock]:
+        process.require(LOCK.format("LOCK_SH"))
+    writer.require("os.write(os.open(path, os.O_RDWR), b'new')")
+    syncer.require("os.fsync(os.open(path, os.O_RDWR))")
+    expect_equal(read_file(cluster.b / "data"), "oldold")
+
+
+def test_sync_publishes_no_write_of_another_holder_of_a_record_lock(cluster):
+    check_sync_beside_an_unfinished_write(cluster, True)
+
+
+def control_sync_publishes_no_write_of_another_process(cluster):
+    check_sync_beside_an_unfinished_write(cluster, False)
+
+
+def check_commit_before_a_kill(cluster, journal_mode):
+    process = cluster.start_process(cluster.a / "database")
+    process.require("sqlite3.connect(path).executescript('CREATE TABLE shots (name)').connection.close()")
+    process.require(f"connection = sqlite3.connect(path); connection.executescript('PRAGMA journal_mode={journal_mode}; "
+                    "PRAGMA synchronous=OFF; PRAGMA locking_mode=EXCLUSIVE; INSERT INTO shots VALUES (1)')")
+    process.popen.kill()
+    process.popen.wait()
+    result = cluster.start_process(cluster.b / "database").call("assert sqlite3.connect(path, 60).execute('SELECT * FROM shots').fetchall(), 'no row'")
+    expect_equal(result, "ok")
+
+
+def test_sqlite_commit_without_a_journal_file_survives_a_kill(cluster):
+    check_commit_before_a_kill(cluster, "MEMORY")
+
+
+def control_sqlite_commit_with_a_journal_file_survives_a_kill(cluster):
+    check_commit_before_a_kill(cluster, "TRUNCATE")
