@@ -11,7 +11,6 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -230,8 +229,12 @@ func (r *restoration) leaveDirectory(pair *Pair) error {
 // collected after its backup, and a copy of one would be unreadable.
 func (r *restoration) confirmSources(ctx context.Context) error {
 	for files := range slices.Chunk(r.unconfirmed, sourcesPerConfirmation) {
+		hashes := make([]id.Hash, len(files))
+		for index, file := range files {
+			hashes[index] = id.Hash(file.version)
+		}
 		err := r.runStep(ctx, func(ctx context.Context) error {
-			holders, err := r.tree.Blocks.FindHolders(ctx, sliceutil.Map(files, func(file sourceFile) id.Hash { return id.Hash(file.version) }))
+			holders, err := r.tree.Blocks.FindHolders(ctx, hashes)
 			for index := 0; index < len(holders) && err == nil; index++ {
 				if len(holders[index]) == 0 {
 					err = errkind.Unavailable.Errorf("%q: no reachable peer stores its version at @%d, which may have been collected after the ring's backup",
