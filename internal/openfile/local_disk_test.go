@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
+	"github.com/pumalo/pumalo/internal/testenv"
 )
 
 // The differential test runs random calls of one user's processes on a fake kernel, and compares the saved file with
@@ -343,6 +345,28 @@ func TestAppendFollowsAnUnsavedWriteAfterARivalTruncation(t *testing.T) {
 			{processIndex: 0, kind: callWrite, write: 11},
 			{processIndex: 1, kind: callClose},
 		}))
+	})
+}
+
+func TestThirdWriterBesideOverlappingRewrites(t *testing.T) {
+	var difference string
+	synctest.Test(t, func(t *testing.T) {
+		difference = startLocalWorkstation(t).describeDifference([]localCall{
+			{processIndex: 2, intent: Intent{Writes: true, Appends: true}},
+			{processIndex: 2, kind: callTruncate, pageIndex: 2},
+			{processIndex: 1, intent: Intent{Reads: true, Writes: true, Truncates: true}},
+			{processIndex: 1, kind: callWrite, write: 10},
+			{processIndex: 0, intent: Intent{Writes: true, Appends: true, Truncates: true}},
+			{processIndex: 2, kind: callWrite, write: 11},
+			{processIndex: 0, kind: callWrite, write: 12},
+			{processIndex: 2, kind: callClose}, {processIndex: 0, kind: callClose}, {processIndex: 1, kind: callClose},
+		})
+	})
+	testenv.ExpectFailure(t, "third-writer-beside-overlapping-saves", time.Minute, func(context.Context) error {
+		if difference != "" {
+			return errors.New(difference)
+		}
+		return nil
 	})
 }
 

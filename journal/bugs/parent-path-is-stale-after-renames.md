@@ -14,5 +14,4 @@ again while no local rename between directories runs.
 Cost: where the kernel has refused a move, a path with `..` searches the cached entries below that directory. The path is judged by its text, so a symlink
 that ascends is not noticed. A path that leaves the directory still gets `ESTALE` until the process enters it by its new path.
 
-One gap is older than this fix and remains. If the thread that works in the directory makes that local rename itself, `..` leads to the old parent. The probable
-cause is that `finishLookup` takes the thread's next GETATTR of the replaced inode as proof of the move.
+An older gap, after a rename by the thread that works in the directory, [has been fixed too](parent-is-old-after-own-rename.md).

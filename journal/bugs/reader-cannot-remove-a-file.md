@@ -12,4 +12,4 @@ A descriptor moves on to a version that extends its own, but reading the new byt
 `shutil.rmtree` stopped halfway at a progress file that a worker had saved once more. An `unlink` of a bare name through a directory's descriptor, which is how such functions remove a tree and
 no editor saves, is now refused only for a scene file. The unread version is listed as overwritten at once. A first fix listed it only when the process used that name again, which missed a tree that was renamed into its place.
 
-Cost: a save by that kind of `unlink` is listed and not refused, and so is a mere removal. A function that removes a tree by paths is still refused, and so is a follower that got the new bytes from pages that another process had read.
+Cost: a save by that kind of `unlink` is listed and not refused, and so is a mere removal. A function that removes a tree by paths is still refused, and so, [before Linux 6.6](follower-reads-zeros-beside-another-reader.md), is a follower that got the new bytes from pages that another process had read.

@@ -16,6 +16,6 @@ in place within 5 s of that refusal is listed, also if the program has merged.
 
 Refusing every write after an unread open was rejected: workers that only write their tiles through `r+` would fail for ever. So did, in the first
 version of this fix, a status writer that only ever opens its file read-write; its rewrite is now listed. What is still only listed is in
-[read-is-taken-for-a-reload](read-is-taken-for-a-reload.md).
+[read-is-taken-for-a-reload](read-is-taken-for-a-reload.md) and [uncertain-stale-save-is-not-refused](uncertain-stale-save-is-not-refused.md).
 
 **Cost.** A process that has read a file must read it again before it can remove a colleague's newer version. [`shutil.rmtree` is exempt](reader-cannot-remove-a-file.md). A new process, such as `rm`, always can.

@@ -18,7 +18,7 @@ overlapping truncating saves, of which one is published whole, as promised. The 
 | A write over bytes that another set had withdrawn got no sequence number, and that set zeroed it | It gets one |
 | A synced truncating descriptor continued a rival's whole save, on the same inode or with equal empty content | It continues its own version |
 
-Resetting the size of an empty rewrite at a rival's unsaved truncation was tried; a third process's append then overwrote another, so it was dropped.
+A first version reset an emptied appender's size to its own changes, and so overwrote a third process's unsaved write (`TestAppendFollowsAnUnsavedWriteAfterARivalTruncation`). [4 of 5,000 sequences still differ](third-writer-beside-overlapping-saves.md).
 On a real mount, 1,199 sequences gave the same files as on the test's fake kernel, and its reference agreed with ext4 on all of them.
 
 **Cost.** A change set beside one on another inode has its own editor, so its writes are applied twice. A truncating descriptor that writes nothing now empties a save whose writes all preceded its open, as on a local disk.

@@ -38,6 +38,18 @@ save_file(B + "/f", b"new")
 fcntl.flock(descriptor, fcntl.LOCK_EX)
 assert os.read(descriptor, 3) == b"new"
 reader.run("assert os.read(d, 3) == b'old'")`,
+		"link-through-descriptor-misses-a-name": `
+import ctypes, threading
+def link_elsewhere(name):
+    with contextlib.suppress(FileNotFoundError): os.link(B + name, B + name + ".link")
+for index in range(100):
+    name = f"/f{index}"
+    write_file(A + name, b"old"); write_file(A + "/new", b"new")
+    d, linker = os.open(A + name, os.O_RDONLY), threading.Thread(target=link_elsewhere, args=[name])
+    linker.start(); time.sleep(index % 10 * 0.0003); os.rename(A + "/new", A + name); linker.join()
+    AT_FDCWD, AT_EMPTY_PATH = -100, 0x1000
+    result = ctypes.CDLL(None).linkat(d, b"", AT_FDCWD, (A + name + ".kept").encode(), AT_EMPTY_PATH)
+    assert result == 0 or os.fstat(d).st_nlink == 0, "linkat failed for a file that has a name"`,
 		"getcwd-lags-behind-a-move": `
 os.mkdir(A + "/old"); os.chdir(A + "/old"); os.rename(B + "/old", B + "/new")
 assert os.getcwd() == A + "/new", os.getcwd()`,

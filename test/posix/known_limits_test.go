@@ -48,6 +48,34 @@ assert_content(B + "/f", b"colleague")`},
 content = read_file(A + "/f")
 subprocess.run(["rm", B + "/f"], check=True)
 assert_errno(errno.ESTALE, write_file, A + "/f", content)`},
+		"old content after a removal by a child": {"uncertain-stale-save-is-not-refused", `
+content = read_file(A + "/f")
+save_file(B + "/f", b"colleague")
+subprocess.run(["rm", A + "/f"], check=True)
+assert_errno(errno.ESTALE, write_file, A + "/f", content)`},
+		"old content under a lock": {"uncertain-stale-save-is-not-refused", `
+content = read_file(A + "/f")
+save_file(B + "/f", b"colleague")
+d = os.open(A + "/f", os.O_RDWR)
+fcntl.flock(d, fcntl.LOCK_EX)
+with contextlib.suppress(OSError): os.ftruncate(d, 0); os.write(d, content); os.close(d)
+assert_content(B + "/f", b"colleague")`},
+		"output before that of a killed helper": {"output-before-a-killed-helper-is-not-saved", `
+subprocess.run(["bash", "-c", "{ echo header; bash -c 'echo helper; kill $$'; true; } >$A/f"], check=True)
+assert_content(B + "/f", b"header\nhelper\n")`},
+		"save in place beside an unsaved truncation": {"save-beside-a-truncation-lands-on-old-content", `
+rewriter = Process().run("d = os.open(A + '/f', os.O_WRONLY | os.O_TRUNC); os.write(d, b'.new')")
+Process().run("d = os.open(A + '/f', os.O_WRONLY); os.write(d, b'H'); os.close(d)")
+content = read_file(B + "/f")
+assert content in (b"whole", b"Hnew"), content`},
+		"time that the writer has seen": {"observed-time-precedes-the-commit", `
+writer = Process().run("d = os.open(A + '/f', os.O_WRONLY | os.O_TRUNC); os.write(d, b'new'); os.fstat(d)")
+write_file(B + "/target", read_file(B + "/f"))
+writer.run("os.close(d)")
+assert os.stat(B + "/f").st_mtime_ns > os.stat(B + "/target").st_mtime_ns, "the target is newer than its changed source"`},
+		"two writers of one cache entry": {"shared-go-cache-gets-estale", `
+writers = [Process().run(f"d = os.open('{mount}/entry', os.O_WRONLY | os.O_CREAT); os.write(d, b'%d' % time.time_ns())") for mount in (A, B)]
+for writer in writers: writer.run("os.close(d)")`},
 		"two programs of one user": {"one-user-acts-as-on-a-local-disk", `
 content = read_file(A + "/f")
 save_file(A + "/f", b"other program")
