@@ -400,6 +400,7 @@ func (f *File) finishAppends(ctx context.Context, saved, previous tree.Node) {
 	}
 	f.removeAppends(f.appends.sentLength)
 	if f.updateView(saved, !follows); !isConsecutive && follows {
+		f.recordExtension()
 		f.announceMove(state)
 	}
 }

@@ -134,9 +134,7 @@ func (f *File) extendView(ctx context.Context, node tree.Node) bool {
 		return false
 	}
 	f.expectExtensionReads(state.Node, node)
-	t.mu.Lock()
-	f.growth.wasExtended = true
-	t.mu.Unlock()
+	f.recordExtension()
 	f.updateView(node, false)
 	f.announceMove(state)
 	return true

@@ -1,6 +1,10 @@
 package openfile
 
-import "github.com/pumalo/pumalo/internal/namespace"
+import (
+	"context"
+
+	"github.com/pumalo/pumalo/internal/namespace"
+)
 
 // The kernel pads the last cached page with zeros. It takes over a larger size before it drops that page, and another reader
 // can copy the zeros in between. So no size is reported until that page is gone. Even then a reader may still hold it,
@@ -64,4 +68,30 @@ func (f *File) DropPadding(size int64) {
 	if g.activeCount > 0 && size > g.paddingOffset {
 		f.table.Kernel.InvalidatePages(f.ID, g.paddingOffset)
 	}
+}
+
+func (f *File) recordExtension() {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	f.growth.wasExtended = true
+}
+
+// limitToSavedSize returns the length of a read. That of a follower ends before appends whose commit is slow, if another
+// workstation appends too. The File would otherwise have to keep their local order, and could follow no more.
+func (h *Handle) limitToSavedSize(ctx context.Context, offset int64, length int) int {
+	f := h.file
+	f.table.mu.Lock()
+	isLimited, state := !h.intent.Writes && h.hasReachedEnd.Load() && f.growth.wasExtended && f.view == viewClean, f.state
+	f.table.mu.Unlock()
+	if !isLimited {
+		return length
+	}
+	if state.HasUnsavedContent && offset+int64(length) > state.Node.Root.Content.Size {
+		f.lockForReading(ctx)()
+	}
+	state, view := f.getView()
+	if view != viewClean {
+		return length
+	}
+	return int(min(int64(length), max(state.Node.Root.Content.Size-offset, 0)))
 }

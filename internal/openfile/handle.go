@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -66,6 +67,8 @@ type Handle struct {
 	openPath  string
 	// initialBase is the opener's base for the name, from before the open read the current version.
 	initialBase base
+	// hasReachedEnd reports a read up to the end that has bypassed the page cache.
+	hasReachedEnd atomic.Bool
 
 	// These are guarded by Table.mu.
 	// released is made on demand, and closed once isReleased is set.
@@ -181,7 +184,11 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 	if err := h.CheckVersion(); err != nil {
 		return nil, err
 	}
-	parts, err := h.file.read(ctx, buffer, offset, length)
+	var parts [][]byte
+	var err error
+	if limited := h.limitToSavedSize(ctx, offset, length); limited > 0 {
+		parts, err = h.file.read(ctx, buffer, offset, limited)
+	}
 	if err == nil {
 		byteCount := 0 // The file may be extended before this is recorded.
 		for _, part := range parts {
@@ -190,6 +197,7 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 		h.recordRead(offset, int64(byteCount))
 	}
 	if h.Caching == BypassPages && offset+int64(length) > h.GetState().Size {
+		h.hasReachedEnd.Store(true)
 		h.file.Poll(true) // The kernel asks for no attributes before such a read.
 	}
 	return parts, err

@@ -12,4 +12,7 @@ The kernel pads the last cached page with zeros. When one process's request brin
 The peer now drops that page before it reports the size (internal/openfile/growth.go). A reader can [still hold the page](early-reader-can-copy-a-padded-page.md) then, so from Linux 6.6 on, a read-only open also bypasses the page cache if the name has
 the log rule, the file has a local appender, or it has grown while it was open. That also lets a follower remove a file whose extension another process has read first: the peer had not seen the follower's own read, and refused with `ESTALE`.
 
+An independent tester (a model) showed that such a follower then read local appends sooner in a pause of the ring, after which its file kept their order and followed no more. A follower of a file that another workstation has appended to now
+stops before them (`TestScenarios/kernel_caches/follower_beside_two_appenders_goes_on_after_a_ring_pause`). A new reader in that pause still gets them, with that result.
+
 Cost: each `read` through such a descriptor is a request to the peer, which still caches the blocks.

@@ -260,3 +260,26 @@ def test_mapper_gets_no_sigbus_beside_an_extending_writer(cluster):
 
 def control_mapper_gets_no_sigbus_beside_an_overwriting_writer(cluster):
     check_mappers_beside_a_writer(cluster, os.SEEK_SET)
+
+
+def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
+    path = cluster.a / "job.log"
+    save_file(path, "first,")
+    follower, appender = cluster.start_process(path), cluster.start_process(path)
+    follower.require("descriptor = os.open(path, os.O_RDONLY); content = b''")
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+
+    def expect_followed(expected):
+        code = f"content += os.read(descriptor, 99); assert content == {expected!r}, content"
+        wait_until(lambda: follower.call(code) == "ok", 30)
+        expect_equal(follower.call(code), "ok")
+
+    cluster.run_script("printf remote1, >>$B/job.log")
+    expect_followed(b"first,remote1,")
+    cluster.run_script("printf remote2, >>$B/job.log")
+    with cluster.pause_nodes("ring1", "ring2", "ring3"):
+        appender.require("os.write(descriptor, b'local,')")
+        follower.require("content += os.read(descriptor, 99)")
+    appender.require("os.close(descriptor)")
+    cluster.run_script("printf remote3 >>$B/job.log")
+    expect_followed(b"first,remote1,remote2,local,remote3")
