@@ -45,6 +45,9 @@ That left `fsck` calling a block on absent substitutes `missing_block`, and advi
 because a peer may have returned meanwhile. A healthy cluster pays nothing. Asking `FindLost` was not built: it fails a whole batch for one
 block, and a copy in the writer's cache would hide that the substitutes are absent.
 
+A read does not wait out its timeout if every located holder answers and a complete member denies the block. By reading, that is why reads in a partition can fail as unavailable within a second.
+It stays: a change that follows an outdated hint reads collected blocks, and would otherwise wait 8 s whenever a workstation is off.
+
 ## The entries of a lost directory
 
 Nothing names them any more, and their own roots may be lost as well, so the recorded parents cannot find them. The removal writes the

@@ -7,6 +7,8 @@
 
 The purge test omitted the disk cache on a nearly full host, where that cache stores nothing. Its cluster now has a file system of its own, and the cache is always checked.
 
+`TestOneWorkstationThatLeavesIsReplacedDespiteAlwaysOnCopies` has its 2 minutes again. A substitute learned of its bucket's recruit only by lookups that had backed off, and kept a fourth copy meanwhile. It now looks every 5 s while repair is due, and 140 runs settled within 90 s.
+
 The other two old bounds were wrong, and stay replaced:
 
 - `TestFullPeersStopCopying` waits 20 minutes instead of 5, because rebalancing pauses for up to 12.5 minutes. It bounds all copied bytes, and requires that copying stops.
