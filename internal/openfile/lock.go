@@ -41,6 +41,9 @@ func (h *Handle) BeginLock(ctx context.Context, caller Caller, lock filelock.Loc
 	}
 	t.mu.Lock()
 	h.usesLocks = true
+	for holder := locker.process; holder != nil; holder = holder.parent { // The waiters may be waiting for a nested lock's caller.
+		lock.YieldsToWaiters = lock.YieldsToWaiters && !holder.holdsLockOnAnyLocked([]id.Identity{f.GetIdentity()})
+	}
 	t.mu.Unlock()
 	lock.CacheID = f.ID
 	held := h.findOwnLock(getOwner(lock))

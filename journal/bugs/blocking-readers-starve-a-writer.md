@@ -11,4 +11,6 @@ A blocking call begins with an attempt that cannot wait, and such a request pass
 
 That attempt now yields to waiters as a queued request does. It uses the records that the peer has read last, which it reads again after each of its unlocks.
 
-Cost: a nested shared lock behind a waiting writer takes the 10 s that the manual states.
+An independent tester (a model) showed that nested calls of `flock -s` then stalled for 10 to 15 s. A process that holds a lock on the file, or whose ancestor does, now passes the waiters as before.
+
+Cost: the threads of one process can still starve a writer with overlapping shared locks.

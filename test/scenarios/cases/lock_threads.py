@@ -341,5 +341,6 @@ def test_blocking_reader_waits_behind_a_queued_writer(cluster):
     process.require("held = open(path); fcntl.flock(held, fcntl.LOCK_SH)")
     writer = subprocess.Popen(["flock", "-x", cluster.b / "lock", "true"])
     is_blocked = wait_until(lambda: cluster.run_script("flock -s -w 1 lock true", check=False).returncode == 1, 30)
+    nested_result = process.call("import subprocess; subprocess.run(['flock', '-s', '-w', '9', path, 'true'], check=True)")
     process.require("held.close()")
-    expect_equal((is_blocked, writer.wait()), (True, 0))
+    expect_equal((is_blocked, nested_result, writer.wait()), (True, "ok", 0))
