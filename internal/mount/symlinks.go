@@ -9,11 +9,11 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that only examines a path, and a
-// target outside the mount.
+// recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that does not open, rename or
+// unlink, and a target outside the mount.
 func (r *request) recordFollowedSymlink(name string, symlink tree.Node) {
 	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
-	if call.IsStat || !slices.ContainsFunc(call.Paths, func(used process.Path) bool { return used.FollowsSymlink || path.Base(used.Text) != name }) {
+	if !call.UsesContent || !slices.ContainsFunc(call.Paths, func(used process.Path) bool { return used.FollowsSymlink || path.Base(used.Text) != name }) {
 		return
 	}
 	text, _ := symlink.Root.Content.GetInline()

@@ -84,7 +84,7 @@ type baseTable struct {
 	evictedKeys         []uint64
 	hasUnknownEvictions bool
 	hasOwnDirectoryMove bool
-	// symlinks are those that the process has followed, the last one last.
+	// symlinks are those that its calls in progress have followed, the last one last.
 	symlinks []followedSymlink
 }
 

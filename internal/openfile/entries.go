@@ -134,6 +134,7 @@ func (t *Table) UnlinkInRemovedTree(ctx context.Context, caller Caller, name Nam
 }
 
 func (t *Table) unlink(ctx context.Context, caller Caller, name Name, isInRemovedTree bool) error {
+	defer t.forgetFollowedSymlinks(caller)
 	c, err := t.beginEntryChange(ctx, caller)
 	if err == nil {
 		_, err = t.commitName(ctx, name, id.Identity{})
@@ -182,6 +183,7 @@ func (t *Table) RemoveDirectory(ctx context.Context, caller Caller, name Name, i
 
 // Rename moves source to target. The identities are those that the kernel has just looked up.
 func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetName Name, sourceIdentity, targetIdentity id.Identity, mode namespace.RenameMode) error {
+	defer t.forgetFollowedSymlinks(caller)
 	c, err := t.beginEntryChange(ctx, caller)
 	if err == nil {
 		sourceIdentity, err = t.commitName(ctx, sourceName, sourceIdentity)
@@ -295,7 +297,8 @@ func (c entryChange) examineName(ctx context.Context, used *usedName) (*displace
 	}
 	if current.node.Root.Kind != version.KindFile {
 		// No open of the name could renew the base. A symlink that replaces what the caller has read is listed instead.
-		if used.expected = (namespace.Base{}); used.known.Base == absentBase || c.table.isOwnVersion(c.credentials, current.node) {
+		// An inherited base may be that of the symlink's own target.
+		if used.expected = (namespace.Base{}); used.known.Base == absentBase || used.known.isInherited || c.table.isOwnVersion(c.credentials, current.node) {
 			return nil, nil
 		}
 		used.known.isUnconfirmed = true

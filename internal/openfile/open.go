@@ -74,6 +74,7 @@ type opening struct {
 // that the file has at any later time.
 func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName func() Name, readCurrent func() (tree.Node, error)) (*Handle, error) {
 	t, name := f.table, getName()
+	defer t.forgetFollowedSymlinks(caller)
 	o := opening{threadID: caller.ThreadID, Handle: &Handle{file: f, intent: intent, credentials: caller.Credentials, getName: getName, directory: name.Directory, openTime: time.Now()}}
 	o.openIndex, o.openPath = t.tree.Ring.GetObservedIndex(), name.Path
 	if o.opener = t.findProcess(caller, intent.Writes); intent.Writes {

@@ -8,22 +8,34 @@ import (
 )
 
 // The kernel resolves symlinks itself, so a request names only the target. A base is therefore also kept under each path
-// that leads to its name through the symlinks which its process has followed, and still applies after one is retargeted.
+// that leads to its name through the symlinks which its system call has followed, and still applies after one is retargeted.
 
-// maxFollowedSymlinks bounds the symlinks that a process remembers. The path walk of a save follows its own again.
+// maxFollowedSymlinks bounds the symlinks of a process's calls in progress.
 const maxFollowedSymlinks = 8
 
 // followedSymlink has two paths in the tree. target may contain further symlinks.
-type followedSymlink struct{ path, target string }
+type followedSymlink struct {
+	threadID     uint32
+	path, target string
+}
 
 // RecordFollowedSymlink notes that the caller's path walk is about to continue from the symlink at path to target.
 func (t *Table) RecordFollowedSymlink(caller Caller, path, target string) {
-	follower := t.findProcess(caller, false)
+	follower, followed := t.findProcess(caller, false), followedSymlink{caller.ThreadID, path, target}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	others := slices.DeleteFunc(follower.bases.symlinks, func(other followedSymlink) bool { return other.path == path })
-	others = append(others, followedSymlink{path, target})
+	others := slices.DeleteFunc(follower.bases.symlinks, func(other followedSymlink) bool { return other == followed })
+	others = append(others, followed)
 	follower.bases.symlinks = others[max(len(others)-maxFollowedSymlinks, 0):]
+}
+
+// forgetFollowedSymlinks ends a call of caller that has used bases, so that its symlinks apply to no later name.
+func (t *Table) forgetFollowedSymlinks(caller Caller) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if follower := t.processes.byID[caller.ProcessID]; follower != nil {
+		follower.bases.symlinks = slices.DeleteFunc(follower.bases.symlinks, func(followed followedSymlink) bool { return followed.threadID == caller.ThreadID })
+	}
 }
 
 // listPathKeys returns the keys of the path of name, and of the paths that lead to it through the followed symlinks. They

@@ -41,6 +41,8 @@ var (
 	statCalls     = []int{unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2}
 	renameCalls   = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 	creatingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}
+	// contentCalls can read, replace or remove the content at a path, as renameCalls can.
+	contentCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_UNLINKAT}
 	// noFollowCalls act on a symlink itself, as renameCalls and creatingCalls do.
 	noFollowCalls = []int{unix.SYS_UNLINKAT, unix.SYS_READLINKAT, unix.SYS_LSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_LGETXATTR, unix.SYS_LLISTXATTR}
 )
@@ -51,6 +53,8 @@ type PathCall struct {
 	Paths []Path
 	// IsStat reports a call that only reads the attributes at its path. IsCreation reports one that fails if its last path exists.
 	IsStat, IsCreation, IsRename bool
+	// UsesContent reports a call that opens, renames or unlinks.
+	UsesContent bool
 }
 
 // Path is an argument of a PathCall.
@@ -90,6 +94,7 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)
 	call.IsRename = slices.Contains(renameCalls, number)
+	call.UsesContent = call.IsRename || slices.Contains(contentCalls, number)
 	return call
 }
 

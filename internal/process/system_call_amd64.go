@@ -13,6 +13,7 @@ func init() {
 	pathArguments[unix.SYS_RENAME] = pathArguments[unix.SYS_LINK]
 	statCalls = append(statCalls, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS)
 	creatingCalls = append(creatingCalls, unix.SYS_MKDIR, unix.SYS_MKNOD, unix.SYS_SYMLINK, unix.SYS_LINK)
+	contentCalls = append(contentCalls, unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_UNLINK)
 	renameCalls = append(renameCalls, unix.SYS_RENAME)
 	noFollowCalls = append(noFollowCalls, unix.SYS_UNLINK, unix.SYS_RMDIR, unix.SYS_READLINK, unix.SYS_LSTAT, unix.SYS_LCHOWN)
 	openFlagArguments[unix.SYS_OPEN] = 1

@@ -13,4 +13,4 @@ A save is an open for writing, or the rename of a file that the process has just
 **Failed attempt.** The new name got the base at the rename. An independent tester (a model) showed that Blender and Emacs then could not replace their backups after a colleague's save, because no program reads its backup.
 The cases of `TestScenarios/stale_names` that save in turns guard against that.
 
-If someone else both renames the file and replaces it by another, the process has read neither the name nor the file, and [saves as `cp` does](save-without-a-read-is-unchecked.md). Cost: one more table entry for each rename of a file that was read.
+If someone else both renames the file and replaces it by another, the process has read neither the name nor the file, and [saves as `cp` does](save-without-a-read-is-unchecked.md). Cost: one more table entry for each rename of a file that was read, and a process that once made a backup by rename must read it before it copies over a colleague's backup there.

@@ -7,8 +7,11 @@
 
 An editor read `current/scene.blend`. A colleague saved `v2/scene.blend` and ran `ln -sfn v2 current`, and the editor's save replaced that version.
 
-The kernel resolves symlinks, so the peer had a base only for `v1/scene.blend`. The lookup of a symlink now records it for the calling process, and a base is also kept under each path through the last eight of those.
+The kernel resolves symlinks, so the peer had a base only for `v1/scene.blend`. The lookup of a symlink now records it for the rest of that open, rename or unlink, and a base is also kept under each path through those symlinks.
 A retargeted symlink then acts as a replaced directory does. Calls that only examine a path are left out, because a file manager would otherwise relate `v1` and `v2` by listing their parent.
+
+An independent tester (a model) found two faults of the first version. It applied a symlink to the later calls of its process, which refused `v2/status` after a read of `v1/status`, and it listed a false conflict
+when a reader replaced the symlink itself. Both have cases in `TestScenarios/stale_names`.
 
 Symlinks outside the mount send no request, and `/proc` does not show the paths of io_uring, so a save by those routes is checked only against its target.
 Cost: each lookup of a symlink reads the caller's system call from `/proc`. A name takes one more entry for each symlink, so a process remembers fewer files before its saves are only listed.

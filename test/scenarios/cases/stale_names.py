@@ -105,6 +105,21 @@ def test_listing_a_symlink_relates_none_of_its_targets(cluster):
     expect_equal(editor.call("os.lstat('current'); os.stat('current'); os.readlink('current'); os.unlink('v2/scene')"), "ok")
 
 
+def test_retargeting_a_symlink_after_a_read_through_it_lists_no_conflict(cluster):
+    subprocess.run(["bash", "-ec", "printf 1 >v1; printf 2 >v2; ln -s v1 latest"], cwd=cluster.b, check=True)
+    publisher = cluster.start_process(cluster.a)
+    publisher.require("os.chdir(path); open('latest').read(); os.symlink('v2', 'new'); os.rename('new', 'latest')")
+    expect(not cluster.run_json("conflicts"), "the replaced symlink is listed as a conflict")
+
+
+def test_names_used_without_a_symlink_are_unrelated(cluster):
+    subprocess.run(["bash", "-ec", "mkdir v1; printf 1 >v1/scene; printf 1 >v1/status; ln -s v1 current"], cwd=cluster.b, check=True)
+    worker, use_symlink = cluster.start_process(cluster.a), "open(path + '/current/scene').read(); os.chdir(path + '/current'); os.chdir(path)"
+    worker.require(f"{use_symlink}; open('v1/status').read()")
+    subprocess.run(["bash", "-ec", "cp -r v1 v2; ln -sfn v2 current"], cwd=cluster.b, check=True)
+    expect_equal(worker.call(f"{use_symlink}; file = open('v2/status', 'w'); file.write('done'); file.close()"), "ok")
+
+
 def test_reader_rotates_a_log_that_a_colleague_appends_to(cluster):
     save_file(cluster.a / "job.log", "first")
     rotator = cluster.start_process(cluster.a / "job.log")
