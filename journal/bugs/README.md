@@ -7,22 +7,37 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 2 | [A bind mount of one file can show an outdated size and time](bind-mounted-file-is-outdated.md) |
+| 1 | [A kill loses the unsynced commits of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
+| 1 | [The next holder of a lock reads an old file if a worker thread or a goroutine wrote it, and has not closed or synced it 2 s after the unlock](unlock-by-threads-saves-no-other-file.md) |
+| 2 | [A bind mount of one file can show a size and time that are a second old](bind-mounted-file-is-outdated.md) |
 | 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
-| 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
-| 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published](killed-mapper-on-older-kernels.md) |
+| 2 | [A reader that opened a file before it began to grow can read zeros in place of an append, if it is preempted within that read](early-reader-can-copy-a-padded-page.md) |
+| 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if it opened that first and the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
+| 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published by a peer in a container, or before 6.6 by one that is not root](killed-mapper-on-older-kernels.md) |
+| 2 | [A process that maps a file up to the size from `fstat` can get `SIGBUS` while a local writer extends it](mapper-gets-sigbus-beside-a-writer.md) |
+| 2 | [A local process that writes through a mapping can undo another's `pwrite` to the same page](mapping-undoes-a-write-to-its-page.md) |
+| 2 | [Just after a `chmod` on another workstation has opened a directory that other programs are walking, a call can still get `EACCES`](opened-directory-briefly-refuses.md) |
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
-| 2 | [Truncations by several local processes that append to one file can keep bytes that a local disk would drop](truncations-of-several-local-writers-differ.md) |
-| 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
-| 2 | [A known version ID opens a hard link in a private directory, if 0.2.0 made it and `pumalo du` has not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
+| 2 | [Local processes that hold `fcntl` locks on the same file publish each other's unfinished writes to other files](record-lock-holders-publish-each-others-writes.md) |
+| 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
+| 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
+| 2 | [Appends to a log, and the changes of a shared `fcntl` holder's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
+| 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
+| 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
+| 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
+| 3 | [In one simulated run, a block got no fragments within five minutes after the cluster had grown to six peers](block-stays-unarchived-after-growth.md) |
+| 3 | [A `chmod` reaches `stat` under `.pumalo/at/`, and the files of a very large task, up to 30 s late](chmod-reaches-cached-past-entries-late.md) |
+| 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
+| 3 | [`du` lists a file's bytes under the user who last changed its attributes or name](du-charges-the-last-chmod.md) |
+| 3 | [After a ring restore, `fsck` reports a collected old version whose root block the peers have cached](fsck-reports-a-cached-collected-version.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
 | 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
+| 3 | [`linkat` of a descriptor can get `ENOENT` after a local rename over the file has raced with another workstation's `link`](link-through-descriptor-misses-a-name.md) |
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner](long-publish-starves.md) |
-| 3 | [The purge of a renamed file keeps its refused save, and lists it, if another file has taken the old name](purge-keeps-the-conflict-of-a-renamed-file.md) |
-| 3 | [Right after most peers fail, a read can be unavailable although one holder is up](read-fails-after-most-peers-die.md) |
-| 3 | [A removal of a tree that a checkout refuses can list the intact file in `conflicts`](refused-tree-removal-lists-a-conflict.md) |
+| 3 | [Repair does not replace a peer whose `address` leads nowhere, while it still listens at its former one](repair-counts-a-peer-at-its-former-address.md) |
+| 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
 | 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED` instead of `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
@@ -34,20 +49,24 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [Another process can publish what a mapping or a database connection has written](mapped-writes-have-no-author.md) |
 | 1 | [A program that reads a colleague's newer version and then saves its old content is not refused](read-is-taken-for-a-reload.md) |
 | 1 | [A new block is lost if its three holders fail for good within about two seconds](three-holders-fail-within-seconds.md) |
-| 1 | [The next holder of a lock reads an old file if a worker thread or a goroutine wrote it, and has not closed or synced it 2 s after the unlock](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [Locks on a directory exclude only on one workstation](directory-locks-are-local.md) |
+| 2 | [A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease](lease-on-stopped-clock.md) |
 | 2 | [One user's programs on one workstation overwrite each other, and writes to a file that they removed are discarded](one-user-acts-as-on-a-local-disk.md) |
+| 2 | [A job's redirected output is listed and not published if its last writer was a helper that it then killed](output-before-a-killed-helper-is-not-saved.md) |
 | 2 | [A purge leaves names, open files and absent disks, and a new root directory is world-writable](purge-and-root-leave-traces.md) |
-| 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
+| 2 | [While one process rewrites a file, another's save in place is published on top of the old content](save-beside-a-truncation-lands-on-old-content.md) |
 | 2 | [`cp` of an old copy replaces a colleague's save, and a name that was deleted since the read is created again](save-without-a-read-is-unchecked.md) |
+| 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
+| 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 3 | [Appends that follow their descriptor's first truncation are not committed until the close](appends-after-a-truncation-wait.md) |
-| 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
 | 3 | [After a power cut, a bare majority of the ring refuses writes until one more member starts](bare-majority-waits-after-power-cut.md) |
-| 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
-| 3 | [A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease](lease-on-stopped-clock.md) |
+| 3 | [Tokens and the authority's key cannot be withdrawn, `sync` saves no open file, and a quota keeps no refused bytes](documented-limits-that-break-no-promise.md) |
 | 3 | [A lock on an outdated descriptor and a local reader of the old version cannot both succeed](lock-and-reader-share-pages.md) |
 | 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
 | 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
+| 3 | [`make` on another workstation can keep a stale target, if the writer of its source has called `fstat` and closes much later](observed-time-precedes-the-commit.md) |
+| 3 | [The purge of a renamed file keeps its refused save, and lists it, if another file has taken the old name](purge-keeps-the-conflict-of-a-renamed-file.md) |
+| 3 | [`go build` can fail if several workstations share one `GOCACHE` on the mount](shared-go-cache-gets-estale.md) |
 | 3 | [A commit is lost if every ring member reboots, two of its three disks were rolled back, and the third stays away](two-rolled-back-ring-disks.md) |
 
 ## Fixed
@@ -60,6 +79,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [The death of a helper or an idle process discarded a live writer's output](bystanders-death-discards-writes.md) |
 | 1 | [A `close` undid a later write of the same user that was saved already, which could destroy an SQLite database](close-undoes-later-write.md) |
 | 1 | [A colleague's save counted as the user's own, and `import --overwrite` reverted it](colleagues-save-counts-as-own.md) |
+| 1 | [While one peer used a trial of a backup, the original ring's own collection deleted current files](collection-marks-another-ring.md) |
 | 1 | [Commands trusted any mount's socket and its replies, and followed symlinks that replaced local directories](commands-trust-sockets-and-local-paths.md) |
 | 1 | [After one damaged segment header, every restart of a ring member deleted its live Raft log](damaged-segment-header-deletes-live-log.md) |
 | 1 | [Writes to `result.out` landed at the wrong offset, and its saves were not whole](data-files-are-taken-for-logs.md) |
@@ -126,6 +146,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`publish` and `put` saved a source that changed while it was read](changing-source-is-saved.md) |
 | 2 | [A running task could read a file for up to 30 s after a `chmod` had closed it](chmod-reaches-a-task-late.md) |
 | 2 | [A `chmod` reached the files of a pinned mount 30 s late](chmod-reaches-pinned-mount-late.md) |
+| 2 | [After `chmod 700` of a directory had returned, a user on another workstation could still open a file in it](closed-directory-stays-searchable.md) |
 | 2 | [After a pause of the ring, `--at TIME` showed saves that began after TIME](commit-time-lags-after-pause.md) |
 | 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
 | 2 | [`cp -p` and `tar -xp` by an ordinary user lost set-user-ID and set-group-ID bits](copy-loses-set-id-bits.md) |
@@ -135,6 +156,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [Exit code 4 said that nothing was changed after `rm`, `mv`, `mkdir` or `restore` had changed something](exit-4-after-a-change.md) |
 | 2 | [After a failed disk sync and a restart, a peer could lose a copy of a block that it had confirmed](failed-deletion-removes-a-later-copy.md) |
 | 2 | [A local follower read zeros in place of appends, if their writer had set `O_APPEND` after its open](follower-of-a-cached-append-reads-zeros.md) |
+| 2 | [`tail -f` and `cat` of a growing file read zeros in place of appended lines, if another process used it too](follower-reads-zeros-beside-another-reader.md) |
 | 2 | [After many saves, earlier versions stayed readable although the file had become private](former-owner-reads-an-often-saved-file.md) |
 | 2 | [`fsck` named only one of the files that contain a lost block](fsck-names-one-file-of-a-lost-block.md) |
 | 2 | [`fsck --read-data` verified the page cache and not the disk](fsck-reads-the-page-cache.md) |
@@ -158,8 +180,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [Hard links that moved into a checked-out directory could be changed by others](moved-links-escape-checkout.md) |
 | 2 | [Three empty peers that started first took the cluster for new, and `status` said "No problems." while no file was readable](new-peers-form-a-new-cluster.md) |
 | 2 | [No quota applied more than 4,096 directories deep](no-quota-below-4096-directories.md) |
+| 2 | [The WHEN `14:30 UTC +01:00` was read as 14:30 UTC](offset-after-utc-is-dropped.md) |
 | 2 | [An open succeeded just after its directory was moved into a checkout](open-passes-after-move-into-checkout.md) |
 | 2 | [The child of a killed `flock` could save after its lock had expired](orphan-is-not-fenced.md) |
+| 2 | [Another user's truncation of an empty file discarded unsaved writes, whose `close` then succeeded](other-users-truncation-discards-writes.md) |
 | 2 | [After someone else's `chgrp` or rename, an overwrite was not listed to the content's author](overwrite-is-listed-to-the-wrong-author.md) |
 | 2 | [An `overwritten` conflict stayed readable after its file was made private](overwritten-conflict-stays-readable.md) |
 | 2 | [The past of a file stayed readable after it was made private](past-of-private-file-stays-readable.md) |
@@ -172,12 +196,14 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [Editing a local copy changed the groups and modes of files in the tree](publish-changes-permissions.md) |
 | 2 | [`publish` and `import` gave a restricted file the group of a set-group-ID directory](publish-gives-a-file-the-directorys-group.md) |
 | 2 | [`publish` recreated a fetched file that a colleague had deleted, once `export` had refreshed the copy](publish-recreates-a-deleted-file-after-exports.md) |
+| 2 | [`publish` replaced a colleague's file that a second `export` had left out](publish-replaces-a-file-that-an-export-left-out.md) |
 | 2 | [After a purge, only its owner kept the earlier history of a directory that had moved out](purge-cuts-off-moved-history.md) |
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
 | 2 | [`df` ignored quotas, a deleted file could not be restored under one, and one user's snapshots blocked root's](quota-and-limits-block-the-wrong-calls.md) |
 | 2 | [Other workstations' saves, a crash or a directory that moved in could exceed a quota](quota-exceeded-by-lag.md) |
 | 2 | [A holder that was paused, or on the other side of a partition, said that acknowledged versions do not exist](reachable-holder-denies-missed-saves.md) |
+| 2 | [A process did not read its own write while other local processes read and wrote the same page](read-misses-own-write-beside-other-writers.md) |
 | 2 | [Refusals and reports revealed paths and sizes in private directories](refusals-reveal-private-paths.md) |
 | 2 | [An append that a checkout or quota refused failed other users' calls, and was committed after the check-in](refused-append-fails-other-users.md) |
 | 2 | [Open files that a full cluster had refused made every write on their workstation fail, also after space was freed](refused-files-fail-other-writes.md) |
@@ -185,16 +211,19 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A program that had read a file under an earlier name replaced a colleague's later save, unrefused and unlisted](renamed-file-is-saved-unchecked.md) |
 | 2 | [A repeated `publish` reverted a colleague's attributes, or dropped the user's own `chmod`](repeated-publish-changes-attributes.md) |
 | 2 | [`restore` gave linked files the wrong content, or separated them](restore-and-hard-links.md) |
+| 2 | [After a ring restore, restoring a collected old version exited 0 and made the current file unreadable](restore-copies-a-collected-version.md) |
 | 2 | [`restore` of one file recreated its private directory as 0755](restore-opens-private-parent.md) |
 | 2 | [A colleague's `restore` skipped modes and extended attributes, and reported success](restore-skips-a-colleagues-attributes.md) |
+| 2 | [`restore` through a symlink whose directory was deleted created a symlink loop, or a private directory](restore-through-a-dangling-symlink.md) |
 | 2 | [A ring restore readmitted machines that were revoked since the backup, and a repeated `join` forgot the revoked keys](revocations-are-forgotten.md) |
 | 2 | [After a ring restore, `ring revoke NAME` exited 0 and the machine kept its access](revoke-misses-key-after-restore.md) |
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
-| 2 | [While all always-on peers were slow, a save was acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
+| 2 | [A save in place succeeded, and went into the backup that a colleague's save had just made](save-lands-in-a-colleagues-backup.md) |
 | 2 | [A slow `rename` committed and returned `ENOENT`, if a local `rmdir` removed the directory that it had emptied](slow-rename-commits-and-reports-enoent.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
+| 2 | [A stale save through a symlink that a colleague had retargeted replaced the new target, unrefused and unlisted](stale-save-through-a-retargeted-symlink.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
 | 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |
 | 2 | [`status` forgot a block without an intact copy once its holders had restarted](status-forgets-corrupt-block.md) |
@@ -204,7 +233,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A typed or printed time selected another version](time-selects-another-version.md) |
 | 2 | [`import --overwrite` recreated deleted files at its second run or in a replaced directory, and `publish` a purged one](transfer-recreates-deleted-file.md) |
 | 2 | [An unsaved write to an empty file survived the same user's later truncation](truncation-of-an-empty-file-keeps-a-write.md) |
+| 2 | [Truncations by several local processes of one user could lose bytes, or keep bytes that a local disk drops](truncations-of-several-local-writers-differ.md) |
+| 2 | [A peer whose `address` leads nowhere said "No problems."](unreachable-address-is-not-reported.md) |
 | 2 | [`stat`, `ls` and `log` showed the version ID of an unreadable file, which confirms a guess of its content](version-id-confirms-guess.md) |
+| 2 | [A known version ID opened a hard link in a private directory, if 0.2.0 had made it and `pumalo du` had not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
 | 3 | [For over ten minutes after three holders had died, `fsck` listed no file although their loss was accepted](accepted-loss-applies-late.md) |
@@ -213,12 +245,15 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Saves that shared a batch failed after 30 s of an outage, although `timeout` was longer](batch-ignores-long-timeout.md) |
 | 3 | [One bind mount of a file, or of a renamed directory, kept every task from starting](bind-mount-stops-tasks.md) |
 | 3 | [A blocking lock got `EIO` a few seconds into an outage of the ring](blocking-lock-fails-in-a-short-outage.md) |
+| 3 | [Blocking shared locks starved a waiting writer](blocking-readers-starve-a-writer.md) |
 | 3 | [A checkout blocked a private subdirectory, and files whose link had been removed](checkout-blocks-too-much.md) |
 | 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
+| 3 | [A disk image of a running peer that kept its `address` went unnoticed](clone-with-the-same-address-goes-unnoticed.md) |
 | 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
 | 3 | [The commands did not follow a symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
 | 3 | [`conflicts PATH` missed conflicts when either path had a symlink](conflicts-path-through-symlink.md) |
 | 3 | [A bucket that was placed while a zone was absent kept its copies in fewer zones](copies-stay-in-too-few-zones.md) |
+| 3 | [A copy from an open file under `.pumalo/at/` failed at the target's `close` once that tree had expired](copy-from-an-expiring-tree-fails.md) |
 | 3 | [An `fcntl` deadlock over several files and workstations waited for ever](deadlock-across-files-never-ends.md) |
 | 3 | [A peer that was downgraded while stopped, just as the format level rose, still worked with versions that it could not read](downgraded-peer-uses-the-ring.md) |
 | 3 | [The holder of an expired lock got `ESTALE` instead of `EIO`](expired-holder-gets-estale.md) |
@@ -234,6 +269,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A peer that missed a sweep handed its garbage back, and the recipients could not be drained](garbage-blocks-a-drain.md) |
 | 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep took tens of seconds](history-of-deep-trees-is-slow.md) |
 | 3 | [Under umask 077, `init` created a configuration directory that the member's user could not read](init-follows-umask.md) |
+| 3 | [An `init --backup` that was killed could not be repeated](interrupted-restore-cannot-be-repeated.md) |
 | 3 | [A large publish over slow links between ring members stopped all commits until it gave up](large-entry-delays-heartbeats.md) |
 | 3 | [A second publish of over about 5,450 files with few changes always failed](large-publish-exceeds-request-limit.md) |
 | 3 | [Opening an LMDB database failed with `ESTALE` while another local user committed](lmdb-open-is-stale.md) |
@@ -244,6 +280,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [The manual contradicted itself on power cuts, tolerated failures and revocations](manual-overstates-ring-tolerance.md) |
 | 3 | [Under heavy load, a returning ring member might never catch up](member-never-catches-up.md) |
 | 3 | [One member that restarted at a new address with its data took the whole cluster down at a later election](moved-member-takes-ring-down.md) |
+| 3 | [A node's `data` and `credentials` directories were created without a sync of their parent](new-directories-are-not-synced.md) |
 | 3 | [Writes got `ENOSPC` after space had been freed, while a compaction ran](no-space-during-compaction.md) |
 | 3 | [One user could end the peer with a panic, or take all of its connections and memory](one-user-exhausts-the-peer.md) |
 | 3 | [One open descriptor of a collected version stopped garbage collection and purges for everyone](open-expired-version-stops-collection.md) |
@@ -255,19 +292,24 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A large publish timed out beside a program that kept touching its directory or setting its extended attributes](publish-starves-beside-touch.md) |
 | 3 | [`purge` never returned while one peer's disk failed its writes](purge-waits-for-a-failing-disk.md) |
 | 3 | [`tar` and `publish` failed with "file changed" on a log that nobody wrote to meanwhile](read-changes-the-times-of-a-log.md) |
+| 3 | [Right after most peers had failed, a read could be unavailable although one holder was up](read-fails-after-most-peers-die.md) |
 | 3 | [A process got `ESTALE` when it removed a file that it had followed to its end, or a directory with a file that it had polled](reader-cannot-remove-a-file.md) |
 | 3 | [A rebooted ring member never returned if all others had moved while it was off](rebooted-member-misses-moved-ring.md) |
 | 3 | [`ring recover` on a disk in a spare machine gave a ring that nobody could join](recover-ignores-configured-address.md) |
 | 3 | [Reads failed with `EACCES` or `EDQUOT` beside appends that a checkout or quota had refused](refused-appends-fail-readers.md) |
 | 3 | [A stale save by rename was refused and never listed, if its peer could not store three copies at that moment](refused-rename-is-not-listed-in-an-outage.md) |
+| 3 | [A removal of a tree that a checkout refused listed the intact file in `conflicts`](refused-tree-removal-lists-a-conflict.md) |
+| 3 | [After other programs had filled the peers' file systems, `rm` got `ENOSPC` although each store kept space for that](removal-fails-beside-the-ballast.md) |
 | 3 | [A ring member that was removed while it fetched the state added itself again](removed-member-joins-again.md) |
 | 3 | [A ring member on a nearly full disk leaked two descriptors a second](reopening-leaks-a-descriptor.md) |
 | 3 | [A restore of fewer than 25,000 changes took two transactions](restore-counts-directories.md) |
 | 3 | [After a ring restore, `fsck` and `purge` failed until the history that was collected since the backup had expired again](restore-lists-collected-history.md) |
+| 3 | [`init --backup` accepted the name of a lost member, whose key then could not be revoked](restore-reuses-a-lost-members-name.md) |
 | 3 | [`ring restore`, `ring recover` and `init` spun on a full disk](restore-spins-on-full-disk.md) |
 | 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
 | 3 | [A save was acknowledged without its always-on copies](save-lacks-always-on-copies.md) |
 | 3 | [The model test of saves excused known bugs, and no test had a rename race with a refused `close`](save-model-excused-bugs.md) |
+| 3 | [After a second restore of one backup, a purge left the file's lost versions on the disks](second-restore-lowers-the-epoch.md) |
 | 3 | [About one seed in 280 failed the simulation](simulation-fails-rare-seeds.md) |
 | 3 | [A test of corrupt slices panicked in one run of 128, which made CI refuse a submission](slice-test-fails-at-random.md) |
 | 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
