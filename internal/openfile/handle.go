@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -206,7 +207,9 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 func (f *File) read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
 	var appended []byte
 	state, view := f.getView()
-	if view != viewClean || (state.HasUnsavedContent && offset+int64(length) > state.Node.Root.Content.Size) {
+	// A read that bypasses the page cache commits the appends in its last page too, so that a refusal precedes the next open.
+	pageEnd := ((offset + int64(length) - 1) | int64(os.Getpagesize()-1)) + 1
+	if view != viewClean || (state.HasUnsavedContent && pageEnd > state.Node.Root.Content.Size) {
 		unlock := f.lockForReading(ctx)
 		defer unlock()
 		if state, _ = f.getView(); f.editor != nil {

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 2
 - **Found by:** a developer (a model), while fixing [killed mappers](killed-mapper-is-published.md)
-- **Test:** `TestScenarios/mappings/killed_mapper_publishes_nothing_without_an_exit_status`
+- **Test:** `TestScenarios/mappings/killed_mapper_publishes_nothing_without_an_exit_status`, `TestScenarios/mappings/killed_mapper_publishes_nothing_without_a_pidfd`
 
 The process has closed its descriptor, the kernel has written back every dirty page before the kill, and the parent collects it before the peer handles the release. The partial content becomes a version; the old one stays in history.
 
@@ -14,3 +14,5 @@ shows that on Linux 7.3 with `pidfd_open` disabled; it was not run on an older k
 
 The connector serves only the host's PID, user and network namespaces, and before 6.6 only root. That leaves tracing the process, which would take it from debuggers and stop it at each signal.
 Withholding the writes when the status is unknown was rejected: a normal exit looks the same, and would lose its work.
+
+The scenarios run in a PID namespace, like a container, so the case without a pidfd is expected to fail there too. No test in CI therefore guards the process connector; run that case by `cases/main.py` on the host.

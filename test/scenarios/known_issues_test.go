@@ -18,6 +18,7 @@ var knownIssues = map[string]string{
 	"lock_limits/sqlite_commit_without_a_journal_file_survives_a_kill":                  "sqlite-commit-without-a-journal-is-lost",
 	"lock_limits/sync_publishes_no_write_of_another_holder_of_a_record_lock":            "record-lock-holders-publish-each-others-writes",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                   "unlock-by-threads-saves-no-other-file",
+	"mappings/killed_mapper_publishes_nothing_without_a_pidfd":                          "killed-mapper-on-older-kernels",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
 	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":           "restore-is-unknown-to-most-peers",
