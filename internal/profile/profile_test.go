@@ -33,6 +33,7 @@ const (
 	// unaidedTime is less than a load takes without a profile: a root and a range for each file, mostly from other peers.
 	unaidedTime = shotFileCount * roundTrip
 	reportDelay = 3 * time.Second
+	sampleCount = 7
 )
 
 var superuser = &namespace.Credentials{User: "root"}
@@ -51,6 +52,22 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
+	runOnNewCluster(t, test)
+}
+
+// requireMedianBelow calls measure on sampleCount clusters, since a load's time depends on the random placement of its
+// blocks.
+func requireMedianBelow(t *testing.T, limit time.Duration, measure func(*testing.T, *fixture) time.Duration) {
+	t.Parallel()
+	var samples []time.Duration
+	for range sampleCount {
+		runOnNewCluster(t, func(t *testing.T, f *fixture) { samples = append(samples, measure(t, f)) })
+	}
+	slices.Sort(samples)
+	require.Less(t, samples[sampleCount/2], limit, "samples: %v", samples)
+}
+
+func runOnNewCluster(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: namespacetest.Start(t, namespacetest.Options{PeerCount: peerCount}), t: t, offset: readOffset, contents: map[string][]byte{}}
 		for index, peer := range f.Peers {
@@ -149,11 +166,12 @@ func (f *fixture) listPrefetchedFiles(peerIndex int) (paths []string) {
 }
 
 func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	requireMedianBelow(t, 20*roundTrip, func(t *testing.T, f *fixture) time.Duration {
 		paths := append(f.createFiles("shot", shotFileCount), f.createFiles("library", 20)...)
 		require.Greater(t, f.runTask(1, paths), unaidedTime)
-		require.Less(t, f.runTask(2, paths), 20*roundTrip)
+		waitTime := f.runTask(2, paths)
 		require.ElementsMatch(t, paths, f.listPrefetchedFiles(2))
+		return waitTime
 	})
 }
 
@@ -173,22 +191,22 @@ func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
 }
 
 func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	requireMedianBelow(t, unaidedTime/3, func(t *testing.T, f *fixture) time.Duration {
 		paths := f.createFiles("shot", shotFileCount)
 		f.offset = readOffset - 4*readLength
 		f.runTask(1, paths)
 		f.offset = readOffset
-		require.Less(t, f.runTask(2, paths), unaidedTime/3)
+		return f.runTask(2, paths)
 	})
 }
 
 func TestProfileFollowsAReplacedDirectory(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	requireMedianBelow(t, 25*roundTrip, func(t *testing.T, f *fixture) time.Duration {
 		f.runTask(1, f.createFiles("shot", shotFileCount))
 		_, err := f.Namespaces[0].Rename(t.Context(), superuser, namespace.Entry{Directory: id.RootIdentity, Name: "shot"}, namespace.Entry{Directory: id.RootIdentity, Name: "old"}, namespace.RenameReplace)
 		require.NoError(t, err)
 		f.contents["/unused"] = nil // changes the seed of the content
-		require.Less(t, f.runTask(2, f.createFiles("shot", shotFileCount)), 25*roundTrip)
+		return f.runTask(2, f.createFiles("shot", shotFileCount))
 	})
 }
 
@@ -217,15 +235,16 @@ func TestNamesThatDifferBetweenTasksAreDropped(t *testing.T) {
 }
 
 func TestWrongProfileCostsABoundedAmountAndIsReplaced(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	requireMedianBelow(t, 20*roundTrip, func(t *testing.T, f *fixture) time.Duration {
 		paths := f.createFiles("shot", 700+shotFileCount)
 		wrong, right := paths[:700], paths[700:]
 		f.runTask(1, wrong)
 		f.runTask(2, right)
 		require.Less(t, len(f.listPrefetchedFiles(2)), 520)
 		f.runTask(3, right)
-		require.Less(t, f.runTask(4, right), 20*roundTrip)
+		waitTime := f.runTask(4, right)
 		require.ElementsMatch(t, right, f.listPrefetchedFiles(4))
+		return waitTime
 	})
 }
 

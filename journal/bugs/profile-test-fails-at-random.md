@@ -1,0 +1,13 @@
+# A test of prefetching failed now and then, which made CI refuse other fixes
+
+- **Status:** fixed
+- **Rank:** 3
+- **Found by:** CI
+- **Test:** `TestSmallFilesAreLoadedWholeOnceTheRangesDiffer` in internal/profile
+
+The test bounded the simulated time of one load by 80 ms. That time depends on the random placement of blocks and on
+the random overlay: 40 runs gave 39 to 84 ms, with a median of 46. Three neighbouring tests came within 3 ms of their
+bounds. The product was not at fault: every byte was right, and no promise bounds this time.
+
+The four tests now apply the same bounds to the median of seven clusters, and check content on each. With whole loads
+disabled, the median is 212 ms and the test fails. They take seven times as long.
