@@ -59,8 +59,8 @@ The accountant rewrites a quota's record only when usage has changed by a quarte
 
 With four writing peers on the simulated clock, the last save came 0.5 s after the limit, and 3.5 s when the accountant was killed just before.
 
-Three ways around a quota needed rules of their own. An endless write never commits, so writes are checked too. A refused save
-used to be kept as a conflict, which would have stored the refused bytes for 48 hours. And a loop that ignores the error would upload
+Two ways around a quota needed rules of their own. An endless write never commits, so writes are checked too, which also bounds
+[the bytes that its conflict keeps](bugs/quota-drops-refused-bytes.md). And a loop that ignores the error would upload
 what remains of the quota on each turn, so it is refused at once after eight.
 
 ## While the accountant is away

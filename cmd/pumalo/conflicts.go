@@ -39,7 +39,7 @@ that at or below that path. Root sees every user's. The reasons are:
   stale        Someone else had saved or deleted the file first.
   lock_lost    The program held a lock that had expired.
   checked_out  Another user checked the file out while the program had it open.
-  quota        A quota had no room. The bytes are not kept.
+  quota        A quota had no room.
   no_space     The cluster's disks had no room. The bytes are kept only if they fit.
   denied       The program lacked a permission.
   killed       The program died of a signal while it saved.

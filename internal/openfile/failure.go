@@ -114,9 +114,7 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 		return cause // Nobody has asked for a save, and no byte is lost.
 	}
 	defer f.group.editMu.shareAfter(0)()
-	if unsaved.reason == namespace.ConflictQuota { // The content would take the space that was refused.
-		source = nil
-	} else if source != nil {
+	if source != nil {
 		flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 		defer cancel()
 		if content, err := source.Flush(flushContext); err == nil {

@@ -17,7 +17,7 @@ const (
 	// These are the least times from one correction of a quota to the next for an open or a write, and for any after a failed one.
 	correctionInterval, correctionRetryDelay = 250 * time.Millisecond, 10 * time.Second
 
-	// The blocks of a refused write stay until the next collection. So after maxRefusalCount refusals of at least
+	// The blocks of a refused write stay in its conflict or until the next collection. So after maxRefusalCount refusals of at least
 	// minCountedRefusalBytes, the user's writes on this peer are refused at once, until they pause for refusalLifetime.
 	maxRefusalCount        = 8
 	minCountedRefusalBytes = 256 << 10

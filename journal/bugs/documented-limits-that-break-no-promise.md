@@ -1,4 +1,4 @@
-# Tokens and the authority's key cannot be withdrawn, `sync` saves no open file, and a quota keeps no refused bytes
+# Tokens and the authority's key cannot be withdrawn, and `sync` saves no open file
 
 - **Status:** no fix exists
 - **Rank:** 3
@@ -12,7 +12,6 @@ These were listed as weaknesses. Each is either outside what Pumalo promises, or
 | A token cannot be revoked, and the authority's key cannot be rotated | A token is promised to expire, within 7 days, and each machine that it enrolled can be revoked. Enrolled machines are trusted |
 | Disks are not encrypted, and `export` does not sync the local disk | Both concern local file systems. The tree still has what was exported, and a repeated export compares the content |
 | `sync` and `syncfs` save no open file | Only a writer's own acknowledgement may publish its writes. Otherwise anyone's `sync` would publish half of a save |
-| A save that a quota refuses is listed without its bytes | Conflicts count toward no quota, so keeping them would let a looping job fill the cluster. Counting them would exceed the limit. The program gets `EDQUOT`, and nothing was confirmed |
 | `last-known` can go back after a peer's restart | It is promised only not to precede what the peer has seen since it started |
 | A write that failed with `EIO` may commit later | A lost reply cannot be told from a lost request, so `EIO` means an unknown outcome |
 | Archiving can lag behind a save | A save is promised three copies. `status` shows what is not archived yet |

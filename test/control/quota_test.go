@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -71,7 +72,8 @@ func TestRunawayLoopStopsAtItsQuotaUntilPurge(t *testing.T) {
 	require.Len(t, conflicts, 2)
 	for index, path := range []string{"/show/kept", "/show/out/cache"} {
 		conflict := conflicts[index]
-		assert.Equal(t, []any{"quota", path, client.VersionID{}}, []any{conflict.Reason, conflict.Path, conflict.VersionID})
+		assert.Equal(t, []any{"quota", path}, []any{conflict.Reason, conflict.Path})
+		assert.NotZero(t, conflict.VersionID)
 	}
 	sh.AssertOutput(`curl -s http://`+cluster.GetNode("peer3").MetricsAddress+`/metrics/cluster | grep '^pumalo_cluster_quota_limit'`,
 		`pumalo_cluster_quota_limit_bytes{directory="/show"} 1.048576e+07`)
@@ -85,6 +87,45 @@ func TestRunawayLoopStopsAtItsQuotaUntilPurge(t *testing.T) {
 	sh.AssertFailure(`rm -r $A/show`, 1, "Operation not permitted")
 	sh.AssertOutput(purgeCommand+`/show >/dev/null; ls -A $A/show; pumalo quota list | tail -1 | tr -s ' '; pumalo quota remove /show; rmdir $A/show; pumalo quota list --json`,
 		"/show 0 B 10 MiB 0%\n[]")
+}
+
+func TestSaveThatAQuotaRefusesKeepsItsBytes(t *testing.T) {
+	cluster, sh := startCluster(t, testcluster.Options{Mounts: 2})
+	sh.MustRun(quotaPrelude + `write_mebibytes 1 >content; mkdir -p $A/show/full; cd $A/show; for name in write close append; do printf old >$name; done
+		ln close append full; pumalo quota set /show 4MiB; pumalo quota set /show/full 1KiB`)
+	// A write is checked against the quotas of the directory of its open, and the commit against those of every name.
+	sh.WithVariable("SCRIPT", `
+import errno, os
+content = open("content", "rb").read()
+def save(name, flags, *chunks):
+    descriptor = os.open(os.environ["A"] + "/show/" + name, os.O_WRONLY | flags)
+    try:
+        for chunk in chunks: os.write(descriptor, chunk)
+        os.fsync(descriptor)
+    except OSError as error: print(errno.errorcode[error.errno])
+    try: os.close(descriptor)
+    except OSError: pass
+save("close", os.O_TRUNC, content)
+save("append", os.O_APPEND, content[:1000])
+save("write", os.O_TRUNC, *[content] * 5)
+save("new", os.O_CREAT | os.O_TRUNC, *[content] * 5)
+`).AssertOutput(`python3 -c "$SCRIPT"; cd $B/show; cat write close append; test ! -e new`, "EDQUOT\nEDQUOT\nEDQUOT\nEDQUOT\noldoldold")
+
+	expectedScripts := map[string]string{
+		"/show/close": `cat content`, "/show/append": `printf old; head -c 1000 content`,
+		"/show/write": `cat content content content`, "/show/new": `cat content content content`,
+	}
+	var conflicts []client.Conflict
+	require.Eventually(t, func() bool { // A slow upload continues in the background.
+		conflicts, _ = cluster.Connect("peer2").ListConflicts(t.Context())
+		return len(conflicts) == len(expectedScripts)
+	}, time.Minute, 100*time.Millisecond)
+	for _, conflict := range conflicts {
+		assert.Equal(t, "quota", conflict.Reason)
+		require.NotZero(t, conflict.VersionID, conflict.Path)
+		sh.MustRun(fmt.Sprintf(`cmp -n $((3 << 20)) $B/.pumalo/versions/%s <(%s)`, conflict.VersionID, expectedScripts[conflict.Path]))
+	}
+	assert.EqualValues(t, 3*512, testshell.DecodeOutput[diskUsage](sh, `pumalo du $B/show --json --recount`).TotalBytes)
 }
 
 func TestEndlessWritesStopBeforeTheyFillTheCluster(t *testing.T) {
