@@ -197,7 +197,7 @@ func (h *Handle) recordWriterDeath(ctx context.Context, changes *changeSet, proc
 	}
 	f.table.mu.Unlock()
 	switch {
-	case !heldLock && changes.hasLiveConnection(processID):
+	case !heldLock && changes.hasLiveConnection(processID), changes.mayEndWithSQLiteCommit(ctx):
 		_ = f.saveUnlessAbandoned(ctx, changes) // A failure is listed, and the other handles of the set report it.
 	case isContinued, h.hasOtherOwner(changes, processID):
 		f.abandonKilledMappings()

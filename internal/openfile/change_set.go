@@ -32,6 +32,7 @@ type changeSet struct {
 	guards           []*heldLock
 	mainThreadWrites []mainThreadWrite
 	retention        lockRetention
+	sqlite           sqliteWrites
 
 	written rangeSet
 	// writtenBytes counts a byte as often as it was written.

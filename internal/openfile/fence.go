@@ -56,6 +56,7 @@ type heldLock struct {
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 	isWALConnection  bool
+	sqlite           sqliteLockState
 	// hasFailedWALSave is set, under Table.mu alone, by failWALConnections.
 	hasFailedWALSave atomic.Bool
 }

@@ -84,8 +84,7 @@ func getRange(lock filelock.Lock) (start, end int64) {
 
 // IsOfSQLite reports a request of a program that takes no locks of descriptions, and for which refusals are routine.
 func (r *LockRequest) IsOfSQLite() bool {
-	const lockByteCount = 512
-	return !r.lock.IsFlock && ((r.lock.Start >= sqlitePendingByte && r.lock.End < sqlitePendingByte+lockByteCount) || r.handle.isWALFile(nil))
+	return !r.lock.IsFlock && ((r.lock.Start >= sqlitePendingByte && r.lock.End < sqlitePendingByte+sqliteLockByteCount) || r.handle.isWALFile(nil))
 }
 
 // Try takes the lock, or fails with errkind.WouldBlock. Finish must follow.

@@ -129,11 +129,12 @@ func isVoidJournalHeader(data []byte, offset int64) bool {
 // journal. The caller holds no mutex.
 func (h *Handle) saveSQLiteCommit(ctx context.Context, writer *process) error {
 	t, name := h.file.table, h.getName()
+	var locks []*heldLock
 	var connections []*Handle
 	t.mu.Lock()
 	for _, lock := range writer.locks {
 		if !lock.owner.isFlock && lock.exclusive.contains(sqlitePendingByte, sqlitePendingByte+1) {
-			connections = append(connections, lock.handle)
+			locks, connections = append(locks, lock), append(connections, lock.handle)
 		}
 	}
 	t.mu.Unlock()
@@ -147,6 +148,9 @@ func (h *Handle) saveSQLiteCommit(ctx context.Context, writer *process) error {
 	if err := connections[index].saveUnlessReleased(ctx, writer); err != nil {
 		return err
 	}
+	t.mu.Lock()
+	locks[index].sqlite.hasJournal = false
+	t.mu.Unlock()
 	return h.saveUnlessReleased(ctx, writer)
 }
 

@@ -246,7 +246,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 		return cmp.Or(err, filelock.ErrSessionLost) // The record stays, and fences its holders until they close the file.
 	}
 	if held.exclusive.remove(start, end); len(held.exclusive) == 0 {
-		held.guardedFiles = nil
+		held.guardedFiles, held.sqlite = nil, sqliteLockState{}
 	}
 	if held.locked.remove(start, end); len(held.locked) == 0 {
 		f.removeLockLocked(held)

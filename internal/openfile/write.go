@@ -193,6 +193,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	if change.writer != nil {
 		changes.recordWriter(change.writer)
 	}
+	if change.writer != nil && change.byteCount > 0 && len(guards) > 0 {
+		h.recordSQLiteWrite(changes, guards, change.affected.start)
+	}
 	if change.writer != nil && change.writer.id != 0 && change.writer.id == h.writerThreadID {
 		for _, lock := range guards {
 			changes.mainThreadWrites = appendMissing(changes.mainThreadWrites, mainThreadWrite{lock, h.writerThreadID})

@@ -2,6 +2,7 @@ package applications
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,46 @@ func TestSQLiteKeepsTheCommitsOfAKilledExclusiveConnection(t *testing.T) {
 				(exec sqlite3 $A/db "PRAGMA locking_mode=exclusive; PRAGMA journal_mode=%s; PRAGMA synchronous=%s; CREATE TABLE t(value);
 					INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)" ".system kill -9 $BASHPID") >/dev/null || [ $? = 137 ]
 				run_sql $B/db 'SELECT count(*) FROM t; PRAGMA integrity_check'`, mode, synchronous)}
+		}
+	}
+	runScriptCases(t, cases)
+}
+
+func TestKilledSQLiteConnectionWithoutAJournalFile(t *testing.T) {
+	const (
+		exclusive  = "PRAGMA locking_mode=exclusive; PRAGMA synchronous=off;"
+		create     = "CREATE TABLE t(value); INSERT INTO t VALUES (zeroblob(400000));"
+		insert     = "INSERT INTO t VALUES (1);"
+		largeWrite = "PRAGMA cache_size=5; BEGIN; INSERT INTO t VALUES (randomblob(1000000));"
+		overwrite  = "PRAGMA cache_size=5; BEGIN; UPDATE t SET value = randomblob(400000);"
+	)
+	cases := map[string]scriptCase{}
+	for _, mode := range []string{"memory", "off"} {
+		noJournal := "PRAGMA journal_mode=" + mode + ";"
+		for name, connection := range map[string]struct {
+			statements, lastCommand string
+			expectedRowCount        int
+		}{
+			"keeps a new database":                  {noJournal + exclusive + create + insert, "true", 2},
+			"keeps its only commit":                 {create + noJournal + exclusive + insert, "true", 2},
+			"keeps commits after unlocked ones":     {noJournal + create + exclusive + insert + insert, "true", 3},
+			"keeps one commit after unlocked ones":  {noJournal + create + exclusive + insert, "sleep 1", 2},
+			"keeps a commit after journaled ones":   {exclusive + create + "PRAGMA journal_mode=off;" + insert, "true", 2},
+			"keeps a commit beside another lock":    {"ATTACH '$A/db' AS other; PRAGMA locking_mode=exclusive;" + noJournal + exclusive + create + insert, "true", 2},
+			"withholds its first transaction":       {create + noJournal + exclusive + overwrite, "true", 1},
+			"withholds a transaction after a sync":  {"PRAGMA locking_mode=exclusive;" + noJournal + create + overwrite, "sleep 1", 1},
+			"withholds pages beyond the page count": {create + noJournal + exclusive + insert + largeWrite, "true", 1},
+			"withholds a journaled transaction":     {exclusive + create + overwrite, "true", 1},
+		} {
+			statements, path := connection.statements, "$A/db"
+			if strings.HasPrefix(statements, "ATTACH") { // The exit closes the main database first.
+				statements, path = strings.NewReplacer("TABLE t", "TABLE other.t", "synchronous", "other.synchronous").Replace(statements)+"CREATE TABLE u(value);", "$A/first"
+			}
+			cases[mode+" "+name] = scriptCase{
+				programs: []string{"sqlite3"}, ignoredReason: "killed", expectedOutput: fmt.Sprintf("%d|1\nok", connection.expectedRowCount),
+				script: defineRunSQL + fmt.Sprintf(`(exec sqlite3 -bail %s "%s" ".system %s" ".system kill -9 $BASHPID") >/dev/null || [ $? = 137 ]
+					run_sql $B/db 'SELECT count(*), sum(value = zeroblob(400000)) FROM t; PRAGMA integrity_check'`, path, statements, connection.lastCommand),
+			}
 		}
 	}
 	runScriptCases(t, cases)

@@ -15,7 +15,6 @@ var knownIssues = map[string]string{
 	"lock_limits/expired_lock_fences_an_append_to_a_log":                                "some-changes-outlive-a-lost-lock",
 	"lock_limits/expired_shared_record_lock_fences_a_child":                             "some-changes-outlive-a-lost-lock",
 	"lock_limits/mapping_of_a_writable_descriptor_mixes_no_versions_after_a_lock":       "writable-mapping-mixes-versions",
-	"lock_limits/sqlite_commit_without_a_journal_file_survives_a_kill":                  "sqlite-commit-without-a-journal-is-lost",
 	"lock_limits/sync_publishes_no_write_of_another_holder_of_a_record_lock":            "record-lock-holders-publish-each-others-writes",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                   "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_a_pidfd":                          "killed-mapper-on-older-kernels",

@@ -1,0 +1,86 @@
+package openfile
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"path"
+	"slices"
+	"time"
+)
+
+// With journal_mode MEMORY or OFF, synchronous=OFF and locking_mode=EXCLUSIVE, a commit is only writes to the database. So the
+// writes of a killed connection are published, as on a local disk, unless they are known not to end with a commit.
+// A commit writes its pages in ascending order. The first one under a lock begins with the header, which SQLite never
+// writes earlier in a transaction. Everything in this file needs fileGroup.editMu.
+
+const (
+	// sqliteLockByteCount is the length of an exclusive lock, from sqlitePendingByte on.
+	sqliteLockByteCount   = 512
+	sqlitePageSizeOffset  = 16
+	sqlitePageCountOffset = 28
+	// maxSQLiteWriteInterval is the time without a write after which a commit has ended.
+	maxSQLiteWriteInterval = time.Second
+)
+
+// sqliteLockState is what a connection has written since it took its exclusive lock. It needs only Table.mu.
+type sqliteLockState struct {
+	// hasJournal is set from a write to the journal file until the commit that voids it.
+	hasJournal, hasWrittenHeader bool
+}
+
+// sqliteWrites describes the writes of a change set that a connection has made without a journal file.
+type sqliteWrites struct {
+	hasHeader bool
+	// hasFinishedCommit reports that the offset has decreased since the write of the header.
+	hasFinishedCommit bool
+	lastOffset        int64
+	lastTime          time.Time
+}
+
+func (l *heldLock) isExclusiveSQLiteLockLocked() bool {
+	return !l.owner.isFlock && slices.Equal(l.exclusive, rangeSet{{sqlitePendingByte, sqlitePendingByte + sqliteLockByteCount}})
+}
+
+// recordSQLiteWrite follows a write at offset through the handle, under guards.
+func (h *Handle) recordSQLiteWrite(changes *changeSet, guards []*heldLock, offset int64) {
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	for _, lock := range guards {
+		switch database, writes := lock.handle, &changes.sqlite; {
+		case lock.owner.isFlock || len(lock.exclusive) == 0:
+		case h.directory == database.directory && path.Base(h.openPath) == path.Base(database.openPath)+"-journal":
+			lock.sqlite.hasJournal = true
+		case database.file == h.file && lock.isExclusiveSQLiteLockLocked():
+			if lock.sqlite.hasWrittenHeader = lock.sqlite.hasWrittenHeader || offset == 0; !lock.sqlite.hasJournal {
+				writes.hasFinishedCommit = writes.hasFinishedCommit || (writes.hasHeader && offset <= writes.lastOffset)
+				writes.hasHeader, writes.lastOffset, writes.lastTime = writes.hasHeader || offset == 0, offset, time.Now()
+			}
+		}
+	}
+}
+
+// mayEndWithSQLiteCommit reports whether the changes are those of a connection without a journal file, which may have been
+// idle. If its last such commit was synced or unlocked, this one would have been too, unless a pragma has changed that.
+func (c *changeSet) mayEndWithSQLiteCommit(ctx context.Context) bool {
+	f, writes := c.handle.file, c.sqlite
+	f.table.mu.Lock()
+	hasBegunCommit := slices.ContainsFunc(c.guards, func(lock *heldLock) bool {
+		return lock.handle.file == f && !lock.isEnded && lock.sqlite == sqliteLockState{hasWrittenHeader: true}
+	})
+	f.table.mu.Unlock()
+	hasFinishedCommit := writes.hasFinishedCommit || (writes.hasHeader && time.Since(writes.lastTime) >= maxSQLiteWriteInterval)
+	return hasBegunCommit && (hasFinishedCommit || !c.handle.hasSavedSQLiteCommit) && c.matchesSQLitePageCount(ctx)
+}
+
+// matchesSQLitePageCount reports whether the file has every page that its header counts, and no write lies beyond those. An
+// encrypted database has no readable header, and passes.
+func (c *changeSet) matchesSQLitePageCount(ctx context.Context) bool {
+	editor, header := c.handle.file.editor, make([]byte, sqlitePageCountOffset+4)
+	if _, err := editor.ReadAt(ctx, header, 0); err != nil || !bytes.HasPrefix(header, []byte(sqliteMagic)) {
+		return err == nil
+	}
+	pageSize := int64(header[sqlitePageSizeOffset])<<8 | int64(header[sqlitePageSizeOffset+1])<<16 // 65,536 is stored as 1.
+	size := pageSize * int64(binary.BigEndian.Uint32(header[sqlitePageCountOffset:]))
+	return size <= editor.Size() && len(c.written.intersect(rangeSet{{size, endOfFile}})) == 0
+}
