@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"flag"
 	"slices"
 	"testing"
@@ -342,6 +343,33 @@ func TestDrainKeepsEveryFragment(t *testing.T) {
 			require.GreaterOrEqual(t, least, expectedCount)
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestBlocksThatALeavingMemberLacksAreArchived(t *testing.T) {
+	runWithFixture(t, options{peerCount: 8, copyBytesPerSecond: 1}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Minute)
+		f.archiveBlocks(400, 128<<10)
+		leaving := f.Peers[0]
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = leaving.Service.Drain(ctx) }() // copyBytesPerSecond keeps it from finishing
+		time.Sleep(time.Minute)
+
+		var hashes []id.Hash
+		for _, data := range f.newBlocks(200, 100) {
+			block := blockstore.Block{Hash: id.HashBlock(data), Data: data, Epoch: 1}
+			hashes = append(hashes, block.Hash)
+			for _, peer := range f.Peers[1:] {
+				if slices.ContainsFunc(peer.Service.ListHeldBuckets(), func(held replication.BucketMembers) bool {
+					return held.IsMember && held.Bucket == uint32(block.Hash[0]>>(8-peer.Service.GetBucketBits()))
+				}) {
+					require.NoError(t, peer.Store.Put(t.Context(), []blockstore.Block{block}))
+				}
+			}
+		}
+		f.waitForFragmentCount(hashes, 8, 5*time.Minute)
+		require.Positive(t, leaving.Store.GetUsage().BlockCount, "expected the drain to be in progress")
 	})
 }
 

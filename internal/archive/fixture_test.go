@@ -42,6 +42,8 @@ type options struct {
 	alwaysOnCount int
 	capacity      int64
 	delay         time.Duration
+	// copyBytesPerSecond limits the repair of whole copies.
+	copyBytesPerSecond int64
 }
 
 // fixture is a cluster on a fake clock.
@@ -99,6 +101,7 @@ func runWithFixture(t *testing.T, settings options, test func(*testing.T, *fixtu
 		f.Cluster = replicationtest.Start(t, replicationtest.Options{PeerCount: settings.peerCount, Network: network, Configure: func(index int, config *replicationtest.PeerConfig) {
 			config.Replication.AlwaysOn = new(index < f.alwaysOnCount)
 			config.Replication.RepairGracePeriod = testGracePeriod
+			config.Replication.RepairBytesPerSecond = settings.copyBytesPerSecond
 			config.Overlay.ProbeInterval = 5 * time.Second
 			if settings.capacity != 0 {
 				config.Store.Capacity = settings.capacity

@@ -41,7 +41,7 @@ type BucketMembers struct {
 	ByteCount  int64
 	IsMember   bool
 	IsComplete bool // this peer is among Members
-	// Members are the reachable complete members. Partners are all reachable members but this peer.
+	// Members are those of holdings.SurveyResult.CompleteMembers. Partners are all reachable members but this peer.
 	Members, Partners []overlay.Contact
 	AlwaysOnMembers   []overlay.ID // those of Members that are always on
 }

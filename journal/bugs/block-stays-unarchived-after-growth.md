@@ -1,10 +1,15 @@
-# In one simulated run, a block got no fragments within five minutes after the cluster had grown to six peers
+# Blocks that a leaving member had missed were not archived, and `status` did not count them
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Found by:** a developer (a model), in one of 1,513 seeds
-- **Test:** none that keeps failing: any change of the code changes what a seed does. Seed 1479 of `TestSeeds` in test/simulation replays it on commit dcbbb8c
+- **Found by:** a developer (a model), in one of 1,513 seeds of the simulation
+- **Test:** `TestBlocksThatALeavingMemberLacksAreArchived` in internal/archive
 
-Two of four peers had just had a full disk, and two more peers then joined, which started the archive. Five minutes later one retained block had four whole copies and none of its six fragments. No data was lost.
+A peer with a full disk had missed blocks, and was being replaced. Five minutes later one block had four whole copies and none of its six fragments, and its bucket counted no unarchived bytes.
 
-The cause was not traced, and no fix was tried. It may be a fault of the product or of the check.
+A leaving member no longer catches up, but could still be its bucket's encoder, and an encoder archives only what it stores. It stays until its replacement is complete and continuous, which can take hours in a drain.
+In that run it stayed for good: the bucket was unverified, and the simulator does not run the check that verifies such buckets.
+
+The encoder is now a complete member that stays. A leaving one encodes only if there is no other.
+
+Cost: a member of an earlier release still leaves the encoding to a leaving one, so during a rolling upgrade a drained peer's buckets may wait for their fragments until it has left them.

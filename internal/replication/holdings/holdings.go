@@ -47,9 +47,11 @@ type Holding struct {
 
 // SurveyResult is what the last survey found of a bucket.
 type SurveyResult struct {
-	Members, CompleteMembers []*peers.Peer // the reachable ones; the slices are immutable
-	IsSettled                bool          // there are exactly CopyCount members, all complete and staying
-	IsRepairDeferred         bool          // there are fewer, and the absent ones are expected to return
+	Members []*peers.Peer // the reachable ones; the slice is immutable
+	// CompleteMembers omits the leaving ones, which no longer catch up, unless all complete members are leaving.
+	CompleteMembers  []*peers.Peer
+	IsSettled        bool // there are exactly CopyCount members, all complete and staying
+	IsRepairDeferred bool // there are fewer, and the absent ones are expected to return
 }
 
 // Config holds the dependencies of a Table.

@@ -67,8 +67,12 @@ func (m *Maintainer) recordSurvey(view *bucketView) {
 	if m.Peers.CountCopies(view.listMembers()) >= bucket.CopyCount {
 		removed = append(removed, view.unreachable...) // a member that returns introduces itself
 	}
+	complete := view.listSuccessors()
+	if len(complete) == 0 {
+		complete = view.listCompleteMembers()
+	}
 	m.Holdings.RecordSurvey(view.bucket, holdings.SurveyResult{
-		Members: view.listMembers(), CompleteMembers: view.listCompleteMembers(),
+		Members: view.listMembers(), CompleteMembers: complete,
 		IsSettled:        len(view.members) == bucket.CopyCount && len(view.listSuccessors()) == bucket.CopyCount,
 		IsRepairDeferred: view.isRepairDeferred,
 	}, removed)
