@@ -1,12 +1,12 @@
-# Repair does not replace a peer whose `address` leads nowhere, while it still listens at its former one
+# Repair did not replace a peer whose `address` leads nowhere, while it still listened at its former one
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
 - **Test:** `TestScenarios/wrong_addresses/repair_replaces_a_peer_that_listens_only_at_its_former_address`
 
-The other peers' `status` counted 2,233 under-replicated buckets for 240 s. Repair completes once that peer stops, and also if it listens at a third address.
+The other peers' `status` counted 2,233 under-replicated buckets for 240 s. Its partners still surveyed it at the address that they remembered, and counted three members. Lookups give the new address, so readers reached only two copies.
 
-So its partners most likely still survey it at the address that they remember, and count three members. Lookups give the new address, so readers reach only two copies. All three exist, and `status` on that peer [names the address](unreachable-address-is-not-reported.md).
+A survey's answer now names the address that the peer advertises, and counts only if the peer was asked there. A peer whose new address works introduces itself with its own surveys, so nothing is copied for it.
 
-No fix was tried. A survey's answer would have to name the peer's current contact.
+Cost: one new field in the answer, which earlier releases omit and ignore.

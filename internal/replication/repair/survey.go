@@ -92,6 +92,10 @@ func (m *Maintainer) surveyPartner(partner *peers.Peer, views []*bucketView) (*r
 	if count := len(views); len(response.States) != count || len(response.Digests) != count || len(response.MemberSince) != count {
 		return nil, errkind.Invalid.Errorf("peer %s did not describe each of %d buckets", partner.Name, count)
 	}
+	// Readers find a peer only at the address that it advertises, although it may still listen at a former one.
+	if response.Address != "" && response.Address != partner.Address {
+		return nil, errkind.Unavailable.Errorf("peer %s has changed its address from %s to %s", partner.Name, partner.Address, response.Address)
+	}
 	m.Holdings.ObserveInitialization(response.IsClusterInitialized)
 	partner.IsAlwaysOn.Store(response.IsAlwaysOn)
 	return &response, nil
@@ -114,7 +118,7 @@ func (m *Maintainer) handleSurvey(_ context.Context, _ *rpc.Caller, request *rep
 		return nil, errkind.Invalid.Errorf("survey has %d states for %d buckets", len(request.States), count)
 	}
 	response := &replicationpb.SurveyResponse{States: make([]byte, count), Digests: make([]uint64, count), MemberSince: make([]int64, count),
-		LastMembers: map[uint32][]byte{}}
+		LastMembers: map[uint32][]byte{}, Address: m.Peers.Self.Address}
 	m.Holdings.ObserveInitialization(request.IsClusterInitialized)
 	response.IsClusterInitialized, response.IsAlwaysOn = m.Holdings.IsClusterInitialized(), m.Peers.Self.IsAlwaysOn.Load()
 	for index, b := range buckets {

@@ -397,6 +397,7 @@ type FetchRequest struct {
 	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
 	LeafSets      []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
 	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
+	IgnoresCache  bool     `protobuf:"varint,6,opt,name=ignores_cache,json=ignoresCache,proto3" json:"ignores_cache,omitempty"`  // only stored copies are sent; earlier releases ignore it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +465,13 @@ func (x *FetchRequest) GetBlockSizes() []uint32 {
 		return x.BlockSizes
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetIgnoresCache() bool {
+	if x != nil {
+		return x.IgnoresCache
+	}
+	return false
 }
 
 type FetchResponse struct {
@@ -1401,6 +1409,7 @@ type SurveyResponse struct {
 	IsClusterInitialized bool                   `protobuf:"varint,5,opt,name=is_cluster_initialized,json=isClusterInitialized,proto3" json:"is_cluster_initialized,omitempty"`
 	IsAlwaysOn           bool                   `protobuf:"varint,6,opt,name=is_always_on,json=isAlwaysOn,proto3" json:"is_always_on,omitempty"`
 	LastMembers          map[uint32][]byte      `protobuf:"bytes,7,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of each unverified bucket: concatenated node IDs
+	Address              string                 `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                                                                                                       // that the peer advertises; empty from earlier releases
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1482,6 +1491,13 @@ func (x *SurveyResponse) GetLastMembers() map[uint32][]byte {
 		return x.LastMembers
 	}
 	return nil
+}
+
+func (x *SurveyResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // ListRequest names the hashes whose first bits equal those of prefix.
@@ -1683,14 +1699,15 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
 	"\fis_always_on\x18\x02 \x01(\bR\n" +
 	"isAlwaysOn\x120\n" +
-	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\xad\x01\n" +
+	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\xd2\x01\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
 	"\x06reader\x18\x03 \x01(\v2\x1b.pumalo.replication.ContactR\x06reader\x12\x1b\n" +
 	"\tleaf_sets\x18\x04 \x03(\x06R\bleafSets\x12\x1f\n" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
-	"blockSizes\"\x80\x01\n" +
+	"blockSizes\x12#\n" +
+	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\"\x80\x01\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
@@ -1773,7 +1790,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06sender\x18\x02 \x01(\v2\x1b.pumalo.replication.ContactR\x06sender\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\rR\abuckets\x12\x16\n" +
 	"\x06states\x18\x04 \x01(\fR\x06states\x124\n" +
-	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\x8a\x03\n" +
+	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\"\xa4\x03\n" +
 	"\x0eSurveyResponse\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12!\n" +
@@ -1782,7 +1799,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x16is_cluster_initialized\x18\x05 \x01(\bR\x14isClusterInitialized\x12 \n" +
 	"\fis_always_on\x18\x06 \x01(\bR\n" +
 	"isAlwaysOn\x12V\n" +
-	"\flast_members\x18\a \x03(\v23.pumalo.replication.SurveyResponse.LastMembersEntryR\vlastMembers\x1a>\n" +
+	"\flast_members\x18\a \x03(\v23.pumalo.replication.SurveyResponse.LastMembersEntryR\vlastMembers\x12\x18\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\x1a>\n" +
 	"\x10LastMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"9\n" +
