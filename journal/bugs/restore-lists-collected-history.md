@@ -9,7 +9,7 @@ A collection ran between the backup and the restore, and deleted versions that h
 The mark was incomplete, and so a purge exited with code 6 before it had erased its bytes.
 
 The ring's scan now names the versions that were replaced before the restore and are at no pinned index. The mark and `fsck` pass over such a version if a continuous member of its bucket denies its root block, and the archive lacks that too.
-Current versions, snapshots and later history get no such exception. [A cached root block](fsck-reports-a-cached-collected-version.md) still defeats it.
+Current versions, snapshots and later history get no such exception. [Cached copies](fsck-reports-a-cached-collected-version.md) do not count.
 
 Advancing the history's horizon was rejected. The backup's age would destroy intact history after a long outage, and the last collection's horizon would need a new format level.
 

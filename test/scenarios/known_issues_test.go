@@ -3,7 +3,6 @@ package scenarios
 // knownIssues has the file in journal/bugs of each scenario that is expected to fail.
 var knownIssues = map[string]string{
 	"caveats/locks_on_a_directory_have_one_holder":                                      "directory-locks-are-local",
-	"collected_history/fsck_passes_over_a_collected_version_that_every_peer_has_cached": "fsck-reports-a-cached-collected-version",
 	"directory_modes/remote_chmod_opens_a_directory_beside_other_readers":               "opened-directory-briefly-refuses",
 	"guarded_files/append_above_the_join_limit_is_one_version":                          "huge-append-is-split",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                      "appends-after-a-truncation-wait",
@@ -25,5 +24,4 @@ var knownIssues = map[string]string{
 	"workflows/chmod_reaches_a_cached_stat_of_the_past":                                 "chmod-reaches-cached-past-entries-late",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it":            "bind-mounted-file-is-outdated",
-	"wrong_addresses/repair_replaces_a_peer_that_listens_only_at_its_former_address":    "repair-counts-a-peer-at-its-former-address",
 }

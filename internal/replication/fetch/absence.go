@@ -94,15 +94,20 @@ func (s *search) checkAllAnswered() error {
 	return nil
 }
 
-// IsDeniedByContinuousMember reports whether no holder has a block, and one of them has been a member without a gap. So
-// absent members do not hide the block; substitutes can, if they have left before any member got it.
+// IsDeniedByContinuousMember reports whether no holder stores a block, and one of them has been a member without a gap. So
+// absent members do not hide the block; substitutes can, if they have left before any member got it. Cached copies do
+// not count, because they outlast a collection.
 func (c *Client) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) bool {
 	return c.FindDeniedByContinuousMember(ctx, []id.Hash{hash})[0]
 }
 
 // FindDeniedByContinuousMember is IsDeniedByContinuousMember for each of hashes.
 func (c *Client) FindDeniedByContinuousMember(ctx context.Context, hashes []id.Hash) []bool {
-	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch { return newFetch(blockslice.NewWholeRequest(hash), true) })
+	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch {
+		f := newFetch(blockslice.NewWholeRequest(hash), true)
+		f.ignoresCaches = true
+		return f
+	})
 	c.runFetches(ctx, fetches)
 	return sliceutil.Map(fetches, func(f *fetch) bool {
 		f.mu.Lock()

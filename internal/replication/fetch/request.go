@@ -18,6 +18,7 @@ import (
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
 	request.Reader = c.Peers.Self.Encoded
+	request.IgnoresCache = fetches[0].ignoresCaches // a scan is never batched with the fetches of another call
 	startTime := c.Peers.GetUptime()
 	for _, f := range fetches {
 		if !target.mode.IsForReader() {

@@ -75,6 +75,8 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 		case result.IsHot || result.IsDeferred:
 		case size >= replicationpb.MaxBatchBytes:
 			result.IsDeferred = true
+		case message.IgnoresCache && !s.Store.Contains(request.Hash):
+			result.IsBucketComplete, result.IsBucketRecreated = s.GetCompleteness(s.Layout.GetBucket(request.Hash))
 		default:
 			s.answerRequest(request, mode, now, result)
 		}

@@ -18,6 +18,7 @@ var errFetchAbandoned = errkind.Unavailable.Errorf("the fetch was abandoned")
 type fetch struct {
 	blockslice.Request
 	isScan                bool // it is neither shared nor cached
+	ignoresCaches         bool // only a store or the archive can answer this scan
 	isClaimed, isFinished atomic.Bool
 	done                  chan struct{}
 	result                blockslice.Slice // valid once done is closed

@@ -245,25 +245,37 @@ def collect_until_expired(cluster, commit_index):
     cluster.run_json("gc")
 
 
+def is_root_block_stored(cluster, version_id):
+    result = cluster.run_command("locate", f"/.pumalo/versions/{version_id}", "--json")
+    if result.returncode == 5:  # No peer has it, not even in its cache.
+        return False
+    result.check_returncode()
+    return bool(json.loads(result.stdout)["blocks"][0]["holders"])
+
+
 def restore_newest_backup(cluster, is_collected_after_backup):
     """Restores the only backup, whose history has replaced versions of /scene."""
     backup_path = cluster.directory / "backup"
+    versions = []
     for index in range(3):
         save_file(cluster.a / "scene", f"take {index}")
-    commit_index = cluster.run_json("stat", "/scene")["commit_index"]
+        versions.append(cluster.run_json("stat", "/scene"))
+    expect(is_root_block_stored(cluster, versions[0]["version_id"]), "no peer stores the first version of /scene")
     save_file(cluster.a / "leaked", "secret")
     run_ring_command(cluster, "retention", "30s")
     time.sleep(10)
     run_ring_command(cluster, "backup", backup_path)
     if is_collected_after_backup:
-        collect_until_expired(cluster, commit_index)
+        collect_until_expired(cluster, versions[-1]["commit_index"])
+        expect(not is_root_block_stored(cluster, versions[0]["version_id"]), "the first version of /scene was not collected")
     restore_ring(cluster, backup_path).check_returncode()
 
 
-def check_restored_cluster(cluster, is_collected_after_backup):
+def check_restored_cluster(cluster, is_collected_after_backup, keeps_caches=True):
     restore_newest_backup(cluster, is_collected_after_backup)
-    restart_without_caches(cluster)  # collected_history.py has the case of a cached root block.
-    wait_for_placement(cluster)
+    if not keeps_caches:
+        restart_without_caches(cluster)
+    wait_for_placement(cluster)  # as "Recovery" in docs/administration.md requires
     fsck = cluster.run_command("fsck")
     purge = cluster.run_command("purge", "/leaked", "--yes", "--accept-data-loss")
     expect((fsck.returncode, purge.returncode) == (0, 0),
@@ -272,6 +284,10 @@ def check_restored_cluster(cluster, is_collected_after_backup):
 
 def test_fsck_and_purge_succeed_after_restoring_a_backup_that_precedes_a_collection(cluster):
     check_restored_cluster(cluster, True)
+
+
+def test_fsck_and_purge_pass_over_a_collected_version_that_no_peer_has_cached(cluster):
+    check_restored_cluster(cluster, True, keeps_caches=False)
 
 
 def control_fsck_and_purge_succeed_after_restoring_a_backup_with_no_later_collection(cluster):
