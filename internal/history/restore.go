@@ -73,16 +73,20 @@ func (h *History) checkSource(ctx context.Context, request Request, options Rest
 		return "", errkind.NotFound.Errorf("%q did not exist at @%d; `pumalo log` shows when it did", request.Path, options.Source)
 	}
 	if err == nil && top.isRetargeted {
-		return "", errkind.Invalid.Errorf("%q: a symlink on the path led to another directory at @%d; restore the symlink, or give the path without it",
-			request.Path, options.Source)
+		return "", newRetargetedError(request.Path, options.Source)
 	}
 	return top.trackedText, err
 }
 
-// findParents gives the batch the versions of the missing parents, so that a private directory returns as one.
+func newRetargetedError(restoredPath string, source id.CommitIndex) error {
+	return errkind.Invalid.Errorf("%q: a symlink on the path led to another directory at @%d; restore the symlink, or give the path without it", restoredPath, source)
+}
+
+// findParents gives the batch the versions of the missing parents, so that a private directory returns as one. It refuses a
+// path that followed a symlink which is now missing, because a directory would take the symlink's name.
 func (r *restoration) findParents(ctx context.Context) error {
 	for request := r.Request; ; {
-		parentPath, _ := path.Split(strings.TrimRight(request.Path, "/"))
+		parentPath, name := path.Split(request.Path)
 		if request.Path = strings.TrimRight(parentPath, "/"); request.Path == "" {
 			return nil
 		}
@@ -93,6 +97,12 @@ func (r *restoration) findParents(ctx context.Context) error {
 		})
 		if err != nil || parent.From.Exists() {
 			return err
+		}
+		if parent.To.Exists() && parent.To.Root.Kind == version.KindSymlink {
+			return newRetargetedError(r.Path, r.Source)
+		}
+		if name == "" { // The path ends with a slash, so parent is the restored directory itself.
+			continue
 		}
 		var template *version.Root
 		if parent.To.IsDirectory() {
