@@ -135,27 +135,40 @@ func (s *Server) findReplacedBase(ctx context.Context, credentials *namespace.Cr
 func (s *Server) isOwnPathHistory(ctx context.Context, credentials *namespace.Credentials, path string, lastRead *localapipb.LastRead) (bool, error) {
 	own, readIndex := s.Namespace.GetAuthor(credentials), id.CommitIndex(lastRead.CommitIndex)
 	isOwn := func(root *version.Root) bool { return own == tree.Author{User: root.Author, Host: root.Host} }
-	var newer *version.Root
+	// A file keeps its version when its directory is moved to the path, so that version can precede the read.
+	isOwnSinceRead := func(node tree.Node) bool {
+		if !isOwn(node.Root) || readIndex == 0 {
+			return isOwn(node.Root)
+		}
+		pointers, err := s.Namespace.Tree.Ring.ReadAt(ctx, readIndex, []id.Identity{node.Identity})
+		return err == nil && pointers[0].Version != node.Pointer.Version // The log may lack saves once readIndex has expired.
+	}
+	errUnread := errors.New("the path has had a version that is neither read nor the user's")
+	var newer tree.Node
 	request := history.Request{Credentials: credentials, Path: path, StepTimeout: namespace.DefaultTimeout, OldestIndex: readIndex}
 	err := s.getHistory().Log(ctx, request, s.Namespace.Tree.Ring.GetObservedIndex(), func(entry history.LogEntry) error {
-		root := entry.Root
-		if newer != nil && (newer.Identity != entry.Identity || entry.RemovalIndex != 0) && !isOwn(newer) {
-			return fs.SkipAll // The version newer took the name.
-		}
+		root, hasNewerTakenName := entry.Root, newer.Exists() && (newer.Identity != entry.Identity || entry.RemovalIndex != 0)
 		// A client of an earlier release sends no commit index for an unused path.
-		isRead := entry.Pointer.Index <= readIndex || readIndex == 0 && len(lastRead.Identity) == 0 && entry.RemovalIndex != 0 ||
-			bytes.Equal(lastRead.Identity, entry.Identity[:]) && root.ContentSequence <= lastRead.Sequence
-		if isRead {
-			newer = nil
+		wasRemovedBeforeRead := entry.RemovalIndex != 0 && (entry.RemovalIndex <= readIndex || readIndex == 0 && len(lastRead.Identity) == 0)
+		switch isBeforeRead := entry.Pointer.Index <= readIndex; {
+		case hasNewerTakenName && !isOwnSinceRead(newer):
+			return errUnread
+		case bytes.Equal(lastRead.Identity, entry.Identity[:]) && root.ContentSequence <= lastRead.Sequence,
+			wasRemovedBeforeRead, isBeforeRead && root.Kind != version.KindFile:
 			return fs.SkipAll
+		case isBeforeRead: // At the read, the path led to another directory.
+			return errUnread
+		case !isOwn(root) && root.ContentSequence == root.Sequence:
+			return errUnread
 		}
-		if newer = root; !isOwn(root) && root.ContentSequence == root.Sequence {
-			return fs.SkipAll
-		}
+		newer = entry.Node
 		return nil
 	})
-	if err != nil && !errors.Is(err, fs.SkipAll) && !errors.Is(err, errkind.NotFound) {
+	switch {
+	case errors.Is(err, fs.SkipAll), errors.Is(err, errUnread):
+		return errors.Is(err, fs.SkipAll), ctx.Err()
+	case err != nil && !errors.Is(err, errkind.NotFound):
 		return false, err
 	}
-	return newer == nil || isOwn(newer), nil
+	return !newer.Exists() || isOwnSinceRead(newer), ctx.Err()
 }

@@ -13,5 +13,5 @@ Where those versions end without reaching the read, the peer now reads the log o
 A read that finds no file now returns a commit index, because earlier files of that name must not count.
 
 Cost: in that case, a read of the versions that the directories on the path have had since the read. `Rename` now also fails if the user has removed the colleague's save and created the file again; reading it again clears that.
-A file that the user wrote counts as their own also if a colleague has moved its directory to the path.
+A file that the user wrote since the read counts as their own also if a colleague has moved its directory to the path.
 With an earlier client or peer, a read of an unused path covers only the time since the last removal.

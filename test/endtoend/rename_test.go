@@ -3,6 +3,7 @@ package endtoend
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,57 @@ func TestRenameRefusesATargetThatWasSavedSinceItsRead(t *testing.T) {
 			require.ErrorIs(t, editor.Rename(t.Context(), target+".tmp", target), client.ErrStale)
 		})
 	}
+}
+
+func TestRenameRefusesAnUnreadFileOfAnotherDirectory(t *testing.T) {
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2})
+	editor := cluster.Connect("peer1") // at the workstation of $A, whose user has written $D.other/f
+	for name, example := range map[string]struct {
+		before, after string // the editor's read of $D/f
+		isStale       bool
+	}{
+		"swapped":                {`mkdir $D; echo base >$D/f`, `mv $D $D.old; mv $D.other $D`, true},
+		"swapped-then-own-chmod": {`mkdir $D; echo base >$D/f`, `mv $D $D.old; mv $D.other $D; chmod 600 $A/$D/f`, true},
+		"replaced":               {`mkdir $D; echo base >$D/f`, `rm $D/f; mv -T $D.other $D`, true},
+		"moved-to-unused-path":   {`:`, `mv $D.other $D`, true},
+		"retargeted":             {`mkdir $D.old; echo base >$D.old/f; ln -s $D.old $D`, `ln -sfn $D.other $D`, true},
+		"moved-back":             {`mkdir $D; echo base >$D/f`, `mv $D $D.old; mv $D.old $D; rm $A/$D/f; echo own >$A/$D/f`, false},
+		"own-recreation":         {`mkdir $D; echo base >$D/f`, `rm -r $A/$D; mkdir $A/$D; echo own >$A/$D/f`, false},
+		"own-create":             {`:`, `mkdir $D; echo own >$A/$D/f`, false},
+		"own-move":               {`mkdir $D; echo base >$D/f`, `rm $D/f; mv $A/$D.other/f $A/$D/f`, false},
+		"own-file-for-a-symlink": {`mkdir $D; ln -s ../$D.other/f $D/f`, `rm $A/$D/f; echo own >$A/$D/f`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh, target, temporary := sh.WithTest(t).WithVariable("D", name), "/"+name+"/f", "/"+name+".tmp"
+			sh.MustRun(`mkdir $A/$D.other; echo unread >$A/$D.other/f; cd $B; ` + example.before)
+			if _, _, err := editor.ReadFile(t.Context(), target); err != nil {
+				require.ErrorIs(t, err, client.ErrNotFound)
+			}
+			sh.MustRun(`cd $B; ` + example.after + `; echo edit >$A/$D.tmp`)
+			if example.isStale {
+				require.ErrorIs(t, editor.Rename(t.Context(), temporary, target), client.ErrStale)
+				content, _, err := editor.ReadFile(t.Context(), target)
+				require.NoError(t, err)
+				require.Equal(t, "unread\n", string(content))
+			}
+			require.NoError(t, editor.Rename(t.Context(), temporary, target))
+		})
+	}
+}
+
+func TestRenameRefusesASaveThatHasExpired(t *testing.T) {
+	cluster, sh := testshell.StartCluster(t, testcluster.Options{Mounts: 2, Retention: 3 * time.Second})
+	editor := cluster.Connect("peer1")
+	sh.MustRun(`echo base >$B/f; echo edit >$A/f.tmp`)
+	_, _, err := editor.ReadFile(t.Context(), "/f")
+	require.NoError(t, err)
+	sh.MustRun(`echo colleague >$B/f; mv $A/f $A/f~; cat $A/f~ >$A/f; rm $A/f~; touch $A/marker
+		index=$(pumalo stat /marker --json | grep '"commit_index"' | tr -dc 0-9)
+		while pumalo stat / --at @$index; do touch $A/marker; sleep 0.2; done`)
+	require.ErrorIs(t, editor.Rename(t.Context(), "/f.tmp", "/f"), client.ErrStale)
+	_, _, err = editor.ReadFile(t.Context(), "/f")
+	require.NoError(t, err)
+	require.NoError(t, editor.Rename(t.Context(), "/f.tmp", "/f"))
 }
 
 func TestRenameReplacesWhatTheSameClientPutAtThePath(t *testing.T) {
