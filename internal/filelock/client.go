@@ -52,6 +52,7 @@ type Client struct {
 	mu           sync.Mutex
 	session      *Session
 	files        map[id.Identity]*lockedFile
+	otherMarkers map[id.Identity]*foundMarkers
 	requestCount uint64
 	lastUseTime  time.Time // when an entry last left files
 }
@@ -60,7 +61,7 @@ type Client struct {
 func New(config Config) *Client {
 	c := &Client{
 		ring: config.Ring, transport: config.Transport, logger: config.Logger,
-		sessionSemaphore: make(chan struct{}, 1), files: make(map[id.Identity]*lockedFile),
+		sessionSemaphore: make(chan struct{}, 1), files: make(map[id.Identity]*lockedFile), otherMarkers: make(map[id.Identity]*foundMarkers),
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	rpc.Handle(config.Transport, notifyMethod, c.handleNotification)

@@ -77,6 +77,7 @@ func (f *lockedFile) removeIfUnused(isFlushed bool) (isRemoved, hasWaiter bool) 
 	defer c.mu.Unlock()
 	if len(f.requests)+len(f.held) == 0 && (!f.hasSentCommit || isFlushed && !f.records.hasSession(f.session.name)) {
 		delete(c.files, f.identity)
+		delete(c.otherMarkers, f.identity)
 		c.lastUseTime = time.Now()
 		return true, false
 	}

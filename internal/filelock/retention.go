@@ -29,11 +29,16 @@ func (c *Client) RetainLocks(identity id.Identity, lock Lock) (release func()) {
 			retained = append(retained, added)
 		}
 	}
-	file.held = slices.Concat(file.held, retained)
+	return file.addUnownedLocked(retained)
+}
+
+// addUnownedLocked adds locks of retainedOwner until remove is called.
+func (f *lockedFile) addUnownedLocked(locks lockList) (remove func()) {
+	f.held = slices.Concat(f.held, locks)
 	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		file.held = slices.DeleteFunc(slices.Clone(file.held), func(held *filelockpb.Lock) bool { return slices.Contains(retained, held) })
-		file.wakeup.Notify()
+		f.client.mu.Lock()
+		defer f.client.mu.Unlock()
+		f.held = slices.DeleteFunc(slices.Clone(f.held), func(held *filelockpb.Lock) bool { return slices.Contains(locks, held) })
+		f.wakeup.Notify()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 // unlockAndRetain takes lock, and retains it across its unlock.
@@ -62,6 +63,31 @@ func TestRetainedLockClosesNoCycle(t *testing.T) {
 		remoteWait.requireResult(t, settleTime, nil)
 		require.NoError(t, remote.Unlock(t.Context(), file, second))
 		localWait.requireResult(t, settleTime, nil)
+	})
+}
+
+func TestMarkerReachesTheNextHolderAndExcludesNothing(t *testing.T) {
+	runOnCluster(t, 1, 2, func(t *testing.T, c *cluster) {
+		local, remote, lock := c.peers[0], c.peers[1], newFlock(1, filelock.Exclusive)
+		marker := filelock.GetMarker(id.Identity{7})
+		local.requireLock(t, file, lock)
+		remove := local.AddMarker(file, marker)
+		require.NoError(t, local.Unlock(t.Context(), file, lock))
+		remote.requireLock(t, file, lock)
+		require.Empty(t, remote.ListMarkedFiles(filelock.GetMarker(id.Identity{8})))
+		require.Equal(t, []id.Identity{file}, remote.ListMarkedFiles(marker))
+		isMarked, err := remote.HasMarker(t.Context(), file, marker)
+		require.NoError(t, err)
+		require.True(t, isMarked)
+
+		remove()
+		time.Sleep(settleTime)
+		isMarked, err = remote.HasMarker(t.Context(), file, marker)
+		require.NoError(t, err)
+		require.False(t, isMarked)
+		require.Empty(t, remote.ListMarkedFiles(marker))
+		require.NoError(t, remote.Unlock(t.Context(), file, lock))
+		require.Empty(t, c.listKeys("lock/"))
 	})
 }
 

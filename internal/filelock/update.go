@@ -174,6 +174,9 @@ func (u *update) finishRequests(planned *schedule, commit pointer.Commit, commit
 	if commitErr != nil {
 		return
 	}
+	if len(planned.granted) > 0 {
+		f.recordOtherMarkersLocked(planned.locks)
+	}
 	for request, err := range planned.refusals {
 		request.finishLocked(nil, err)
 	}

@@ -32,6 +32,7 @@ type changeSet struct {
 	guards           []*heldLock
 	mainThreadWrites []mainThreadWrite
 	retention        lockRetention
+	markers          unsavedMarkers
 	sqlite           sqliteWrites
 
 	written rangeSet
@@ -299,6 +300,7 @@ func (f *File) addChangeSet(ctx context.Context, handle *Handle) (*changeSet, er
 
 func (f *File) removeChangeSet(removed *changeSet) {
 	f.changeSets = deleteValue(f.changeSets, removed)
+	removed.markers.removeExcept(nil)
 	removed.retention.end()
 	if removed.editor != nil {
 		removed.editor.Close()

@@ -88,7 +88,10 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 	o.initialBase = o.opener.bases.get(name)
 	t.mu.Unlock()
 
-	var err error
+	err := o.waitForUnsavedFile(ctx, caller)
+	if err != nil {
+		return nil, err
+	}
 	if o.current, err = o.readCurrent(ctx, readCurrent); err != nil {
 		return nil, err
 	}

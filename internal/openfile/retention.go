@@ -59,8 +59,11 @@ func (t *Table) retainLock(held *heldLock, released byteRange, files []*File, pr
 	_ = visitGuardedFiles(files, func(f *File) error {
 		for _, changes := range f.changeSets {
 			retention := &changes.retention
-			if !slices.Contains(retention.initialGuards, held) || (!changes.hasMappedWrites && !containsAny(changes.writerIDs, processIDs)) ||
+			if (!changes.hasMappedWrites && !containsAny(changes.writerIDs, processIDs)) ||
 				changes.isAbandoned || changes.handle.failure != nil || changes.handle.isDiscardingWrites() {
+				continue
+			}
+			if f.addUnsavedMarker(changes, held); !slices.Contains(retention.initialGuards, held) {
 				continue
 			}
 			if retention.period == nil {

@@ -188,6 +188,7 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil || change.isMapped {
+		changes.markers = changes.markers.recordWrite(guards)
 		changes.retention.recordWrite(guards, change.writer != nil && !slices.Contains(changes.writerIDs, change.writer.id))
 	}
 	if change.writer != nil {

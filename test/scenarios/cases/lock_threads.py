@@ -210,7 +210,7 @@ def check_write_of_a_worker(cluster, last_step):
     process = cluster.start_process(cluster.a / "counter")
     process.require(f"{START_POOL}; {LOCK.format('flock')}; descriptor = os.open(path, os.O_WRONLY)")
     process.require(f"pool.submit(os.write, descriptor, b'1').result(); {last_step}; fcntl.flock(lock, fcntl.LOCK_UN)")
-    expect_equal(cluster.run_script("flock $B/counter.lock cat $B/counter").stdout, "1")
+    expect_equal(cluster.run_script("flock $B/counter.lock cat $B/counter", check=False).stdout, "1")
 
 
 def test_unlock_saves_the_write_of_a_worker(cluster):
@@ -253,7 +253,52 @@ def test_next_holder_gets_the_lock_and_no_unfinished_file_of_a_worker(cluster):
     process = cluster.start_process(cluster.a / "scene")
     process.require(f"{START_POOL}; {LOCK.format('flock')}; output = open(path, 'wb', 0); pool.submit(output.write, b'new').result()")
     process.require("fcntl.flock(lock, fcntl.LOCK_UN)")
-    expect_equal(cluster.run_script("flock $B/scene.lock cat $B/scene").stdout, "old scene")
+    expect_equal(cluster.run_script("flock $B/scene.lock cat $B/scene.lock").returncode, 0)
+    result = cluster.run_script("flock $B/scene.lock cat $B/scene", check=False)
+    expect_equal((result.returncode, result.stdout, read_file(cluster.b / "scene")), (1, "", "old scene"))
+
+
+GUARDED_WRITE = "fcntl.{0}(lock, fcntl.LOCK_EX); pool.submit(os.write, descriptor, b'1').result(); fcntl.{0}(lock, fcntl.LOCK_UN)"
+READ = "with open(path) as source: content = source.read()"
+
+
+def start_unsaved_writer(cluster, function, round_count=1):
+    """Returns a process whose worker has written under the lock, and the next holder of that on another workstation."""
+    save_file(cluster.a / "counter", "0")
+    writer, successor = cluster.start_process(cluster.a / "counter"), cluster.start_process(cluster.b / "counter")
+    writer.require(f"{START_POOL}; {LOCK.format(function)}; descriptor = os.open(path, os.O_WRONLY)")
+    for _ in range(round_count):
+        writer.require(GUARDED_WRITE.format(function))
+    successor.require(LOCK.format(function).replace("LOCK_EX", "LOCK_SH"))
+    return writer, successor
+
+
+def test_next_holder_cannot_open_a_file_until_a_workers_write_is_saved(cluster):
+    writer, successor = start_unsaved_writer(cluster, "lockf", round_count=3)
+    expect_equal(successor.call(READ), "EAGAIN")
+    writer.require("os.fsync(descriptor)")
+    expect_equal([successor.call(READ), successor.call("assert content == '111', content")], ["ok", "ok"])
+
+
+def test_next_holder_waits_for_a_late_close(cluster):
+    """The close comes after the lock has passed on. The open fails only if a loaded host delays that beyond its timeout."""
+    writer, successor = start_unsaved_writer(cluster, "flock", round_count=3)
+    writer.require("threading.Timer(1, os.close, [descriptor]).start()")
+    start_time = time.monotonic()
+    result = successor.call(f"{READ}; assert content == '111', content")
+    expect(result == "ok" or (result == "EAGAIN" and time.monotonic() - start_time >= 10), f"the next holder's read gave {result}")
+
+
+def test_next_holder_reads_the_old_file_after_the_writer_is_killed(cluster):
+    writer, successor = start_unsaved_writer(cluster, "flock")
+    writer.popen.kill()
+    expect(wait_until(lambda: successor.call(f"{READ}; assert content == '0'") == "ok", 40), "the file stays unreadable")
+
+
+def test_next_holder_reads_the_old_file_beside_writes_that_go_on_after_the_lock(cluster):
+    writer, successor = start_unsaved_writer(cluster, "flock")
+    writer.require("os.write(descriptor, b'1')")
+    expect(wait_until(lambda: successor.call(f"{READ}; assert content == '0'") == "ok", 40), "the file stays unreadable")
 
 
 def test_unlock_publishes_no_file_of_another_goroutine_on_its_thread(cluster):
