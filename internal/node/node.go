@@ -24,6 +24,7 @@ import (
 	"github.com/pumalo/pumalo/internal/ring/lease"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/rpc"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
 const (
@@ -53,10 +54,11 @@ type process struct {
 	readWallClock func() time.Time
 	wrapTransport func(rpc.Transport) rpc.Transport
 
-	endpoint  *rpc.Endpoint
-	identity  *enrollment.Identity
-	addresses *addressBook
-	ring      *ringclient.Client
+	endpoint    *rpc.Endpoint
+	identity    *enrollment.Identity
+	addresses   *addressBook
+	seenIndexes *tree.SeenIndexes // nil in a ring member
+	ring        *ringclient.Client
 
 	cleanups []func() error
 }
@@ -137,6 +139,9 @@ func (p *process) start(ctx context.Context) (err error) {
 		ringConfig.OutageTimeout = cmp.Or(time.Duration(settings.Timeout), namespace.DefaultTimeout)
 		ringConfig.KnownRing, ringConfig.OnRingFound = p.addresses.getKnownRing(), p.addresses.setKnownRing
 		ringConfig.OnRingReplaced = func() { p.abort(ErrRingReplaced) }
+		p.seenIndexes = tree.OpenSeenIndexes(settings.Socket+".seen", p.logger)
+		p.addCleanup(p.seenIndexes.Close)
+		ringConfig.EarlierIndex, ringConfig.OnEarlierIndexMissing = p.seenIndexes.GetMaximum(), p.seenIndexes.SetMaximum
 	}
 	p.ring = ringclient.New(ringConfig)
 	p.addCleanup(func() error { p.ring.Close(); return nil })

@@ -16,7 +16,9 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/ring/ringclient"
 	"github.com/pumalo/pumalo/internal/ring/ringtest"
+	"github.com/pumalo/pumalo/internal/rpc"
 )
 
 // The durations in this file are on the fake clock, so they do not depend on the machine.
@@ -154,6 +156,43 @@ func TestLastKnownIsNeverOlderThanObserved(t *testing.T) {
 		f.partition(lagging.Name, clientAddress)
 		_, err := f.client.GetLastKnown(f.newContext())
 		require.ErrorIs(f.t, err, errkind.Unavailable)
+	})
+}
+
+func newRestartedClient(f *fixture, earlierIndex id.CommitIndex, onMissing func(id.CommitIndex)) *ringclient.Client {
+	endpoint := f.Network.NewEndpoint("restarted", rpc.RolePeer)
+	client := ringclient.New(ringclient.Config{Transport: endpoint, Addresses: f.GetAddresses(), EarlierIndex: earlierIndex, OnEarlierIndexMissing: onMissing})
+	f.t.Cleanup(func() { client.Close(); _ = endpoint.Close() })
+	return client
+}
+
+func TestLastKnownIsNeverOlderThanEarlierIndex(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		f.incrementCounter()
+		lagging := f.listFollowers()[0]
+		f.partition(lagging.Name)
+		f.incrementCounter()
+		client := newRestartedClient(f, f.client.GetObservedIndex(), nil)
+		f.Network.Heal()
+		f.partition(lagging.Name, "restarted")
+		_, err := client.GetLastKnown(f.newContext())
+		require.ErrorAs(f.t, err, new(*pointer.LaggingError))
+	})
+}
+
+func TestEarlierIndexOfAnotherRingIsDiscarded(t *testing.T) {
+	runWithRing(t, fiveMembers, func(f *fixture) {
+		f.incrementCounter()
+		var reportedIndexes []id.CommitIndex
+		client := newRestartedClient(f, 1<<40, func(newest id.CommitIndex) { reportedIndexes = append(reportedIndexes, newest) })
+		for range 2 {
+			_, index, err := client.Read(f.newContext(), nil)
+			require.NoError(f.t, err)
+			require.Equal(f.t, []id.CommitIndex{index}, reportedIndexes)
+		}
+		lastKnown, err := client.GetLastKnown(f.newContext())
+		require.NoError(f.t, err)
+		require.Equal(f.t, reportedIndexes[0], lastKnown.Index)
 	})
 }
 

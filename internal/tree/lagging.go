@@ -2,7 +2,6 @@ package tree
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -12,29 +11,16 @@ import (
 // The members that survive the loss of a majority often lack its last commits. Their tree is still readable, except for
 // what this peer has seen of those commits. See journal/fault-tests.md.
 
-const (
-	seenIndexSlotCount = 1 << 13
-	maxListings        = 1 << 13
-)
-
-// seenIndexTable has an upper bound of the commit index at which this peer has seen each identity change.
-type seenIndexTable [seenIndexSlotCount]atomic.Uint64
-
-func (t *seenIndexTable) getSlot(identity id.Identity) *atomic.Uint64 {
-	return &t[identity.InodeNumber()%seenIndexSlotCount]
-}
+const maxListings = 1 << 13
 
 // RecordSeen records that this peer has seen the change of identity at index.
 func (t *Tree) RecordSeen(identity id.Identity, index id.CommitIndex) {
-	slot := t.seenIndexes.getSlot(identity)
-	for seen := slot.Load(); seen < uint64(index) && !slot.CompareAndSwap(seen, uint64(index)); {
-		seen = slot.Load()
-	}
+	t.SeenIndexes.raiseIndex(identity, index)
 }
 
 // CheckNotSeenAfter fails with errkind.Unavailable if this peer may have seen a change of identity after index.
 func (t *Tree) CheckNotSeenAfter(identity id.Identity, index id.CommitIndex) error {
-	if seen := t.seenIndexes.getSlot(identity).Load(); seen > uint64(index) {
+	if seen := t.SeenIndexes.getIndex(identity); seen > index {
 		return errkind.Unavailable.Errorf("this peer may have seen it change at @%d, and the reachable ring members were at @%d", seen, index)
 	}
 	return nil

@@ -46,6 +46,8 @@ type Config struct {
 	RecordsFileParents func() bool
 	// RecordsLinks reports whether every peer reads and maintains the Links and Origin of a file. Nil means true.
 	RecordsLinks func() bool
+	// SeenIndexes is the table of RecordSeen. Nil means an empty one in memory.
+	SeenIndexes *SeenIndexes
 }
 
 // Tree is one peer's access to the shared tree. It is safe for concurrent use.
@@ -54,7 +56,6 @@ type Tree struct {
 
 	hints         *otter.Cache[id.Identity, pointer.Pointer]
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
-	seenIndexes   seenIndexTable
 	listings      *otter.Cache[string, recordListing] // by prefix
 
 	rootBudget, contentBudget, directoryBudget prefetchBudget
@@ -114,6 +115,9 @@ func New(config Config) *Tree {
 	}
 	if config.RecordsLinks == nil {
 		config.RecordsLinks = func() bool { return true }
+	}
+	if config.SeenIndexes == nil {
+		config.SeenIndexes = new(SeenIndexes)
 	}
 	return &Tree{
 		Config:          config,

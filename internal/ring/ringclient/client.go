@@ -38,6 +38,13 @@ type Config struct {
 	// since it observed a commit. The client is then closed, instead of following that ring.
 	OnRingReplaced func()
 
+	// EarlierIndex is a commit index that an earlier process has observed. Until the first linearizable read, GetLastKnown
+	// treats it as observed.
+	EarlierIndex id.CommitIndex
+	// OnEarlierIndexMissing, if not nil, is told the ring's newest commit index if that read finds it below EarlierIndex,
+	// which then belongs to another ring or to lost commits.
+	OnEarlierIndexMissing func(newest id.CommitIndex)
+
 	// LeaseClock, if not nil, lets ReadLeased hold read leases. The leader must be able to call Transport.
 	LeaseClock lease.Clock
 
@@ -58,6 +65,8 @@ type Client struct {
 	// The newest values that any answer had.
 	commitIndex, elapsedNanoseconds, epoch atomic.Uint64
 	retention                              atomic.Int64
+	// earlierIndex is Config.EarlierIndex until the first linearizable read, and then zero.
+	earlierIndex atomic.Uint64
 
 	discovery discovery
 	reads     readQueue
@@ -93,6 +102,7 @@ func New(config Config) *Client {
 		}),
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.earlierIndex.Store(uint64(config.EarlierIndex))
 	c.discovery.initialize(slices.Clone(config.Addresses))
 	cryptorand.Read(c.commits.session[:])
 	c.reads.followerOffset = rand.IntN(1 << 16)

@@ -211,8 +211,12 @@ func (c *Client) AdvanceClock(ctx context.Context) (time.Time, error) {
 
 // getLastKnownHeader also returns a header with a pointer.LaggingError.
 func (c *Client) getLastKnownHeader(ctx context.Context) (*ringpb.Header, error) {
-	observedIndex := c.commitIndex.Load()
+	earlierIndex, initialIndex := c.earlierIndex.Load(), c.commitIndex.Load()
 	for pass := 0; ; pass++ {
+		if earlierIndex != 0 && c.earlierIndex.Load() == 0 {
+			earlierIndex, initialIndex = 0, c.commitIndex.Load()
+		}
+		observedIndex := max(earlierIndex, initialIndex)
 		// After a reboot a minority cannot verify its disks. What it has applied is still committed, only perhaps older.
 		acceptsUnverified := pass > 0 && c.searchLeader().outage != nil
 		header := c.findNewestHeader(ctx, observedIndex, acceptsUnverified, memberTimeout<<min(pass, maxTimeoutDoubling))

@@ -33,7 +33,15 @@ func (c *Client) queryLeader(ctx context.Context, method *rpc.Method, query *rin
 		}
 	}
 	c.observeAnswer(answer)
+	c.discardEarlierIndex()
 	return answer, nil
+}
+
+// discardEarlierIndex must follow a linearizable read from the leader, which has observed every earlier commit of this ring.
+func (c *Client) discardEarlierIndex() {
+	if c.earlierIndex.Load() != 0 && c.earlierIndex.Swap(0) > c.commitIndex.Load() && c.config.OnEarlierIndexMissing != nil {
+		c.config.OnEarlierIndexMissing(c.GetObservedIndex())
+	}
 }
 
 func (c *Client) observeAnswer(answer *ringpb.Answer) {

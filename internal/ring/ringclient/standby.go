@@ -35,6 +35,9 @@ func (c *Client) queryCurrent(ctx context.Context, query *ringpb.Query) (answer 
 		return nil, err
 	}
 	c.observeAnswer(answer)
+	if query.RequiresLeader {
+		c.discardEarlierIndex()
+	}
 	return answer, nil
 }
 

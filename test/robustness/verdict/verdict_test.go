@@ -208,7 +208,8 @@ var violationCases = []struct {
 	{"task at another index", "pinned reads", []operation{publishFirst, publishSecond, {Kind: history.ReadInTask, Value: first, CommitIndex: 19}}, 2, operation{Kind: history.ReadInTask, Value: second, CommitIndex: 19}},
 	{"task that cannot read", "P4", []operation{newFault("peer1"), {Kind: history.ReadInTask, Outcome: history.Failed, ErrorCode: "EIO", RetainedUntil: history.Infinity}}, 0, newFault("peer2")},
 	{"task that does not start", "tasks start", []operation{newFault("peer1"), {Kind: history.StartTask, Outcome: history.Failed, ErrorCode: "not started"}}, 0, newFault("peer2")},
-	{"last-known older than seen", "last-known", []operation{newFault("peer1"), {Kind: history.ReadLastKnown, SeenIndex: 2, CommitIndex: 1}}, 0, newFault("peer2")},
+	{"last-known older than seen", "last-known", []operation{withDataLoss(newFault("peer1")), {Kind: history.ReadLastKnown, SeenIndex: 2, CommitIndex: 1}}, 0, withDataLoss(newFault("peer2"))},
+	{"last-known older than seen before a restart", "last-known", []operation{withDataLoss(newFault("peer1")), {Kind: history.ReadLastKnown, SeenIndex: 2, CommitIndex: 1}}, 0, newFault("peer1")},
 
 	{"unreadable with two failed peers", "P4", []operation{newFault("peer2", "peer3", "peer4"), failedVersionRead}, 0, newFault("peer2", "peer3", "ring1", "ring2", "ring3")},
 	{"collected too early", "P4", []operation{newFault(), {Kind: history.ReadVersion, Outcome: history.Failed, ErrorCode: "ENOENT"}}, 1, failedVersionRead},

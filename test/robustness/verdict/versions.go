@@ -91,11 +91,11 @@ func listPossibleValues(publishes []*history.Operation, commitIndex uint64) (val
 	return append(values, last.Value)
 }
 
-// checkLastKnownReads requires that a peer never serves a file older than it has seen since it started.
+// checkLastKnownReads requires that a peer never serves a file older than it has seen, unless it has lost its data since.
 func checkLastKnownReads(operations []*history.Operation, faults timeline) (details []string) {
 	for _, read := range selectKinds(operations, history.ReadLastKnown) {
 		isOlder := isNotFound(read) || read.Outcome == history.Succeeded && read.CommitIndex < read.SeenIndex
-		if isOlder && !faults.hasRestarted(read.Peer, read.Since, read.Return) {
+		if isOlder && !faults.hasLostData(read.Peer, read.Since, read.Return) {
 			details = append(details, fmt.Sprintf("the client had seen commit index %d before %s", read.SeenIndex, read))
 		}
 	}

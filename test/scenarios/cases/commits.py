@@ -407,6 +407,28 @@ def control_last_known_does_not_resurrect_a_file_removed_from_a_quiet_directory(
     check_last_known_lacks_own_removals(cluster, is_contended=False)
 
 
+@set_cluster_size(5, 5)
+def test_last_known_does_not_go_back_after_a_restart_of_the_peer(cluster):
+    """Mount C's peer sees two saves while two members are down. It is killed, and then only those two members run."""
+    cluster.run_script("mkdir shot; for name in read saved; do printf old > shot/$name; done")
+    members = [f"ring{index}" for index in range(1, 6)]
+    for name in ("first", "second", "third"):  # A member stores that an entry is committed only with a later entry.
+        cluster.run_script(f"mkdir {name}")
+        expect(wait_until(lambda: len({member["commit_index"] for member in get_ring_status(cluster)["members"]}) == 1, 60), "a member lags")
+    cluster.signal_nodes(signal.SIGKILL, *members[:2])
+    save_file(cluster.a / "shot/read", "new")
+    save_file(cluster.c / "shot/saved", "new")
+    expect_equal(read_file(cluster.c / "shot/read"), "new")
+    cluster.signal_nodes(signal.SIGKILL, "peer3", *members[2:])
+    cluster.manage("start", *members[:2], "peer3")
+    contents = [read_file(cluster.c / ".pumalo/at/last-known/shot" / name) for name in ("read", "saved")]
+    export = cluster.run_command("export", "/shot", cluster.directory / "export", "--at", "last-known", peer="peer3")
+    expect_equal(contents, ["", ""])
+    expect("the older tree at @" in export.stderr, f"export exited {export.returncode}: {export.stderr}")
+    cluster.manage("start", *members[2:])
+    expect(wait_until(lambda: read_file(cluster.c / ".pumalo/at/last-known/shot/read") == "new", 60), "last-known is unreadable with a majority")
+
+
 def check_saves_wait_for_the_configured_timeout(cluster, writer_count):
     cluster.configure_peers(lambda name: 'timeout = "120s"')
     cluster.run_script("mkdir shot")
