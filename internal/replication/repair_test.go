@@ -183,9 +183,12 @@ func TestRepairFromTheLastCopyExceedsTheRate(t *testing.T) {
 			c.AddPeer()
 			lost.Kill()
 		}
-		duration := waitUntilSettled(t, c, 10*time.Minute, hashes)
-		t.Logf("three copies again after %s", duration)
-		require.Less(t, duration, blockCount/3*time.Second)
+		// At the configured rate, each new peer would receive one block a second. Only last copies may exceed it.
+		waitUntil(t, blockCount/6*time.Second, "each block has two copies", func() bool {
+			copyCounts := countCopies(c)
+			return !slices.ContainsFunc(hashes, func(hash id.Hash) bool { return copyCounts[hash] < 2 })
+		})
+		waitUntilSettled(t, c, blockCount/3*time.Second, hashes)
 	})
 }
 
