@@ -15,4 +15,4 @@ shows that on Linux 7.3 with `pidfd_open` disabled; it was not run on an older k
 The connector serves only the host's PID, user and network namespaces, and before 6.6 only root. That leaves tracing the process, which would take it from debuggers and stop it at each signal.
 Withholding the writes when the status is unknown was rejected: a normal exit looks the same, and would lose its work.
 
-The scenarios run in a PID namespace, like a container, so the case without a pidfd is expected to fail there too. No test in CI therefore guards the process connector; run that case by `cases/main.py` on the host.
+The scenarios run in a PID namespace, like a container, so the case without a pidfd is expected to fail there too. `TestExitWatchReportsAKillWithoutAPidfd` in internal/process guards the connector instead, and skips if it runs in a container itself. On the host, `cases/main.py` runs the whole case.
