@@ -158,12 +158,11 @@ func (i *inode) getLinkTarget() string {
 }
 
 // listSnapshots returns the entries of .pumalo/at that follow the name after.
-func (r *request) listSnapshots(after string) (page []listedEntry, err error) {
-	names, err := r.fs.ListSnapshotNames(r)
+func listSnapshots(names []string, after string) (page []listedEntry) {
 	for _, name := range names {
 		if name > after && len(name) <= namespace.MaxNameLength {
 			page = append(page, newDirectoryEntry(name, id.RootIdentity.InodeNumber()^foldHash(id.HashBlock([]byte(name)))))
 		}
 	}
-	return page, err
+	return page
 }

@@ -20,6 +20,7 @@ const listingPageSize = 1024
 // directoryHandle streams one version of a directory: the one that was current when the listing started.
 type directoryHandle struct {
 	mu        sync.Mutex
+	isStarted bool
 	directory tree.Node
 	// page has the entries from number pageOffset on. The first page is "." and "..".
 	page       []listedEntry
@@ -27,6 +28,8 @@ type directoryHandle struct {
 	lastName   string // of the stored entries listed so far
 	// deferredEntries are the new files on this mount that directory may lack.
 	deferredEntries []version.Entry
+	// snapshotNames are the entries of .pumalo/at.
+	snapshotNames []string
 }
 
 type listedEntry struct {
@@ -88,13 +91,14 @@ func (r *request) list(input *fuse.ReadIn, add func(listedEntry) bool) error {
 	handle := r.fs.directories.get(input.Fh)
 	handle.mu.Lock()
 	defer handle.mu.Unlock()
-	if input.Offset == 0 || !handle.directory.Exists() {
+	if input.Offset == 0 || !handle.isStarted {
 		if err := r.loadListedDirectory(handle); err != nil {
 			return err
 		}
 		if r.inode.kind == currentDirectory {
 			r.recordListing(handle.directory)
 		}
+		handle.isStarted = true
 		handle.rewind(r)
 	} else if input.Offset < handle.pageOffset {
 		handle.rewind(r)
@@ -117,6 +121,13 @@ func (r *request) list(input *fuse.ReadIn, add func(listedEntry) bool) error {
 }
 
 func (r *request) loadListedDirectory(handle *directoryHandle) error {
+	if r.inode.kind == pastTreesDirectory {
+		names, err := r.fs.ListSnapshotNames(r)
+		if err == nil {
+			handle.snapshotNames = names
+		}
+		return err
+	}
 	if r.inode.isSynthetic() {
 		return nil
 	}
@@ -182,7 +193,7 @@ func (r *request) loadNextPage(handle *directoryHandle) (err error) {
 	case pastDirectory:
 		page, err = r.listPastPage(handle.directory, handle.lastName)
 	case pastTreesDirectory:
-		page, err = r.listSnapshots(handle.lastName)
+		page = listSnapshots(handle.snapshotNames, handle.lastName)
 	}
 	if err != nil {
 		return err

@@ -1,5 +1,6 @@
 """Wrong answers that recorded client histories showed: cached entries, moved directories and times."""
 import collections
+import ctypes
 import datetime
 import errno
 import os
@@ -9,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import expect
+from harness import expect, expect_equal
 
 
 def list_peers(first_index, last_index):
@@ -162,3 +163,30 @@ def test_when_resolves_at_the_end_of_a_ring_pause(cluster):
 
 def control_when_resolves_without_a_ring_pause(cluster):
     check_times_in_ring_pause(cluster, [])
+
+
+def check_snapshot_listing(cluster, script):
+    """Runs script between two reads of one listing of .pumalo/at, which must have each unchanged snapshot once."""
+    names = [f"review{index}" for index in range(6)]
+    cluster.run_script(f"for name in first {' '.join(names)}; do $PUMALO snapshot create $name; done")
+    descriptor, buffer, library = os.open(cluster.b / ".pumalo/at", os.O_RDONLY), ctypes.create_string_buffer(128), ctypes.CDLL(None)
+    listed = []
+    while (byte_count := library.getdents64(descriptor, buffer, len(buffer))) > 0:
+        if not listed:
+            cluster.run_script(script)
+        listed += re.findall(r"review\d", buffer.raw[:byte_count].decode("latin-1"))
+        ctypes.memset(buffer, 0, len(buffer))
+    os.close(descriptor)
+    expect_equal(listed, names)
+
+
+def test_listing_of_snapshots_repeats_no_name_beside_a_creation(cluster):
+    check_snapshot_listing(cluster, "$PUMALO snapshot create earlier")
+
+
+def test_listing_of_snapshots_skips_no_name_beside_a_deletion(cluster):
+    check_snapshot_listing(cluster, "$PUMALO snapshot delete first")
+
+
+def control_listing_of_unchanged_snapshots(cluster):
+    check_snapshot_listing(cluster, "true")
