@@ -65,7 +65,8 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 		if length <= 0 {
 			return nil
 		}
-		if source.HasUnsavedContent || source.ChecksEachRead || length <= version.MaxInlineSize || (input.OffIn-input.OffOut)%version.BlockSize != 0 {
+		if source.HasUnsavedContent || source.ChecksEachRead || length <= version.MaxInlineSize || (input.OffIn-input.OffOut)%version.BlockSize != 0 ||
+			fs.files.get(input.FhOut).IsLog() {
 			return errkind.Unsupported
 		}
 		sourceIndex, err := r.findSourceIndex(source)

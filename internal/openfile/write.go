@@ -113,6 +113,13 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 	})
 }
 
+// IsLog reports that the handle's sequential writes are appends. CopyRange would end that.
+func (h *Handle) IsLog() bool {
+	h.file.table.mu.Lock()
+	defer h.file.table.mu.Unlock()
+	return h.isLog
+}
+
 // CopyRange writes a range of source, which was current at sourceIndex, to offset. Aligned blocks are shared.
 func (h *Handle) CopyRange(ctx context.Context, caller Caller, source tree.Node, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
 	writer := h.beginWrite(caller)

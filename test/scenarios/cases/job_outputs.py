@@ -1,7 +1,7 @@
 """Logs, and data files with the names of job output."""
 import time
 
-from harness import expect, expect_equal, read_file, run_shell, save_file
+from harness import expect, expect_equal, read_file, run_shell, save_file, wait_until
 
 
 def check_archive_of_a_log(cluster, delay_seconds):
@@ -175,3 +175,23 @@ def test_lock_holder_reads_its_own_write_beside_a_later_opener(cluster):
 
 def control_lock_holder_reads_its_own_write(cluster):
     check_own_write_is_visible(cluster, False)
+
+
+def check_log_that_begins_with_a_copy(cluster, copy_code):
+    cluster.run_script("seq 20000 >previous.log")
+    expected = read_file(cluster.a / "previous.log") + "step\n"
+    job = cluster.start_process(cluster.a)
+    job.require("os.chdir(path); source = os.open('previous.log', os.O_RDONLY); log = os.open('job.log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)")
+    job.require(f"{copy_code}; os.write(log, b'step\\n')")
+    wait_until(lambda: read_file(cluster.b / "job.log") == expected, 60)
+    job.popen.kill()
+    job.popen.wait()
+    expect_equal(len(read_file(cluster.b / "job.log")), len(expected))
+
+
+def test_log_is_committed_after_copy_file_range(cluster):
+    check_log_that_begins_with_a_copy(cluster, "os.copy_file_range(source, log, 1 << 20)")
+
+
+def control_log_is_committed_after_sendfile(cluster):
+    check_log_that_begins_with_a_copy(cluster, "os.sendfile(log, source, 0, 1 << 20)")
