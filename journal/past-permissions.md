@@ -27,7 +27,7 @@ Entries of past trees were cached for ever and shared by all users, and a pinned
 | **Cache an entry only while nobody has lost access to it, with a timeout** | Costs only when used. Under `.pumalo/at/`, OPEN checks the whole path, so content is protected at once |
 
 On a pinned mount, directories expire after 1 s and files after 30 s: directories are few, and are how a show gets locked.
-That timeout was later replaced by polling while the mount is in use; see [task views](task-views.md#permissions).
+That timeout was later replaced by polling while the mount is in use; see [task views](task-views.md#permissions). Entries under `.pumalo/at/` [now last 1 s](bugs/chmod-reaches-cached-past-entries-late.md).
 A directory that has become restricted gets a new inode, so its cached files go with the old one. An inode of a past file
 is now shared only by views that have it at the same path, because OPEN must know the path.
 

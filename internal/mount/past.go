@@ -166,7 +166,7 @@ func (r *request) getPastEntryTimeout(child pastChild) time.Duration {
 		return 0
 	case !child.Exists(), r.fs.isTaskView() && r.fs.view.isTracking():
 		return unlimitedTimeout
-	case r.fs.isTaskView(), r.fs.isPinned() && (!child.IsDirectory() || !r.fs.view.isTracking()):
+	case r.fs.isTaskView(), !r.fs.isPinned(), !child.IsDirectory(), !r.fs.view.isTracking():
 		return pinnedDirectoryTimeout
 	}
 	return pastEntryTimeout

@@ -21,7 +21,6 @@ var knownIssues = map[string]string{
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
 	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":           "restore-is-unknown-to-most-peers",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":            "waiting-call-gets-econnaborted",
-	"workflows/chmod_reaches_a_cached_stat_of_the_past":                                 "chmod-reaches-cached-past-entries-late",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it":            "bind-mounted-file-is-outdated",
 }

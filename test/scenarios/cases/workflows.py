@@ -2,6 +2,7 @@
 import json
 import os
 import subprocess
+import time
 
 from harness import expect, expect_equal, read_file, wait_until
 
@@ -456,5 +457,6 @@ def control_ls_in_a_task_follows_a_symlink_with_a_slash_into_its_tree(cluster):
 
 def test_chmod_reaches_a_cached_stat_of_the_past(cluster):
     cluster.run_script("mkdir shot; echo first >shot/scene; $PUMALO snapshot create before; stat .pumalo/at/before/shot/scene; chmod 700 shot")
-    is_refused = wait_until(lambda: cluster.run_script("stat .pumalo/at/before/shot/scene", COLLEAGUE, check=False).returncode != 0, 5)
-    expect(is_refused, "a colleague can still stat the file 5 s after the chmod of its directory")
+    time.sleep(2)  # The kernel's timeout began before the chmod.
+    is_refused = cluster.run_script("stat .pumalo/at/before/shot/scene", COLLEAGUE, check=False).returncode != 0
+    expect(is_refused, "a colleague can still stat the file 2 s after the chmod of its directory")
