@@ -89,7 +89,9 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 			state, err = r.getBindMountState(state)
 		}
 		if err == nil && r.inode.kind == currentFile {
-			r.inode.file.DropPadding(state.Size)
+			if r.inode.file.DropPadding(state.Size); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+				r.waitForKernelSize(state.Size, state.InodeNumber)
+			}
 		}
 		if err == nil {
 			r.replyWithAttributes(state, out)

@@ -55,7 +55,7 @@ type fileSystem struct {
 
 	// movers has the ID of each thread that is in lookUpMovedDirectory.
 	movers sync.Map
-	// sizeRefreshers has the ID of each thread that is in LowerSize.
+	// sizeRefreshers has the ID of each thread that is in refreshSize.
 	sizeRefreshers sync.Map
 
 	watches         watchState

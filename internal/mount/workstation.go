@@ -3,12 +3,10 @@ package mount
 import (
 	"os"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -50,30 +48,15 @@ func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
 // LowerSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.
 func (w workstation) LowerSize(lockerThreadID uint32, inodeNumber uint64) (isLowered bool) {
 	const maxAttemptCount = 100
-	w.fs.startExitMonitor()
-	w.fs.kernel.EnsureReader()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	threadID := uint32(unix.Gettid())
-	w.fs.sizeRefreshers.Store(threadID, nil)
-	defer w.fs.sizeRefreshers.Delete(threadID)
-	refresh := func(descriptor process.Descriptor) (hasFailed bool) {
-		if !descriptor.IsOnFileSystemOf(w.fs.Directory) {
-			return false
-		}
+	w.fs.findCallerDescriptor(lockerThreadID, inodeNumber, true, func(descriptor process.Descriptor) (hasFailed bool) {
 		for range maxAttemptCount {
-			var err error
-			if isLowered, err = descriptor.RefreshSize(); isLowered || err != nil {
+			fetchedSize, cachedSize, err := w.fs.refreshSize(descriptor)
+			if isLowered = err == nil && cachedSize <= fetchedSize; isLowered || err != nil {
 				break
 			}
 		}
 		return !isLowered
-	}
-	if locked, isOfFile := process.ReadCallDescriptor(lockerThreadID, inodeNumber); isOfFile {
-		refresh(locked)
-	} else {
-		process.HoldsDescriptor(lockerThreadID, inodeNumber, refresh)
-	}
+	})
 	return isLowered
 }
 

@@ -105,6 +105,7 @@ type openState struct {
 	shrinkCount, confirmedShrinkCount uint64
 	overtaken                         overtakenWrites
 	growth                            growth
+	kernelSize                        kernelSize
 	// lastRejected is a version that is known not to extend the File's.
 	lastRejected id.Version
 
@@ -268,6 +269,7 @@ func (f *File) updateView(node tree.Node, isDiverged bool) {
 	if state.Size, state.HasUnsavedContent = editedSize, f.editor != nil || f.appends != nil; !state.HasUnsavedContent {
 		state.AccessTime, state.ModifyTime, state.ChangeTime, state.HasProvisionalTimes = time.Time{}, time.Time{}, time.Time{}, false
 	}
+	f.kernelSize.confirmed = min(f.kernelSize.confirmed, state.Size)
 }
 
 // isDiverged needs editMu or Table.mu.

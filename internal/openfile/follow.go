@@ -155,7 +155,7 @@ func (t *Table) isExtension(ctx context.Context, previous, next tree.Node) bool 
 func (f *File) announceMove(previous State) {
 	f.table.mu.Lock()
 	f.hasOutdatedSize = f.hasOutdatedSize || previous.Size != f.state.Size
-	if previous.Size > f.state.Size {
+	if f.kernelSize.writerThreadID = 0; previous.Size > f.state.Size {
 		f.shrinkCount++
 	}
 	if !f.hasHandleLocked((*Handle).isReadable) {

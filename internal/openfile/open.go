@@ -236,7 +236,7 @@ func (o *opening) attachHandle(ctx context.Context) (cache cacheState, isOnlyHan
 }
 
 func (f *File) startOpenStateLocked(node tree.Node) {
-	opened := &openState{state: NewState(node)}
+	opened := &openState{state: NewState(node), kernelSize: kernelSize{confirmed: node.Root.Content.Size}}
 	opened.state.InodeNumber = f.inodeNumber
 	opened.unpin = f.table.Namespace.PinOpenVersion(&namespace.OpenVersion{
 		GetVersion: func() id.Version {

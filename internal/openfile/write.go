@@ -46,7 +46,7 @@ func (h *Handle) beginWrite(caller Caller) *process {
 	h.file.group.editMu.Lock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.wasClosed, h.writerThreadID = false, caller.ThreadID
+	h.wasClosed, h.writerThreadID, h.file.kernelSize.writerThreadID = false, caller.ThreadID, caller.ThreadID
 	return writer
 }
 

@@ -134,15 +134,16 @@ func (d Descriptor) IsOnFileSystemOf(path string) bool {
 		own.Dev_major == other.Dev_major && own.Dev_minor == other.Dev_minor
 }
 
-// RefreshSize fetches the attributes of the descriptor's file, and reports whether the size in the kernel is then at most
-// the fetched one.
-func (d Descriptor) RefreshSize() (isLowered bool, err error) {
-	var fetched, cached unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, d.path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &fetched); err != nil {
-		return false, err
-	}
-	err = unix.Statx(unix.AT_FDCWD, d.path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
-	return err == nil && cached.Size <= fetched.Size, err
+// FetchSize returns the size of the descriptor's file from its file system.
+func (d Descriptor) FetchSize() (int64, error) { return d.readSize(unix.AT_STATX_FORCE_SYNC) }
+
+// GetCachedSize returns the size that the kernel has for the descriptor's file. It sends no FUSE request.
+func (d Descriptor) GetCachedSize() (int64, error) { return d.readSize(unix.AT_STATX_DONT_SYNC) }
+
+func (d Descriptor) readSize(flags int) (int64, error) {
+	var attributes unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, d.path, flags, unix.STATX_SIZE, &attributes)
+	return int64(attributes.Size), err
 }
 
 // HoldsDescriptor reports whether the process provably has a matching descriptor for the file with inodeNumber. It can

@@ -1,13 +1,19 @@
-# A process that maps a file up to the size from `fstat` can get `SIGBUS` while a local writer extends it
+# A process that mapped a file up to the size from `fstat` got `SIGBUS` while a writer extended it
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/kernel_caches/mapper_gets_no_sigbus_beside_an_extending_writer`
+- **Test:** `TestScenarios/kernel_caches/mapper_gets_no_sigbus_beside_an_extending_writer` and the four cases after it
 
-Beside a writer of 700 bytes every 3 ms, 15 of 22 such readers died within two seconds. None did on a local disk. No saved byte was wrong.
+Beside a writer of 700 bytes every 3 ms, 15 of 22 such readers died within two seconds. None did on a local disk. Appends, also another workstation's, and `copy_file_range` did the same. No saved byte was wrong.
 
-The cause was not traced. The peer probably reports the size of a write that the kernel has not finished. The kernel passes that on to `fstat`, but keeps its own smaller size for the mapping.
+The kernel discards attributes that overlap an extending call or a notification, but passes them on to `fstat`. Its own smaller size then limited the mapping.
 
-Storing the last byte in the kernel before each such `fstat`, which raises its size, was built and passed the test in 2 of 2 runs. It was not kept without an independent check: that `stat` commits pending appends,
-waits for a slow write's page, and drops the last page, after which [followers have read zeros](follower-of-a-cached-append-reads-zeros.md).
+A `stat` by a process that has the file open now waits until the kernel has the size too (internal/mount/kernel_size.go). The peer reads that size through the caller's descriptor in `/proc`, and makes the kernel fetch the attributes again.
+
+| Attempt | Result |
+|---|---|
+| Store the last byte in the kernel, which raises its size | The test passed, but `stat` committed pending appends and dropped the last page, after which [followers have read zeros](follower-of-a-cached-append-reads-zeros.md) |
+| Store no bytes at the end | The kernel did not raise its size |
+
+Cost: the first `stat` after each extension reads `/proc`, unless it is the writer's own. It waits for the extending call, for at most 5 s; a mapping can still end beyond the size of a call that takes longer.

@@ -9,7 +9,6 @@ var knownIssues = map[string]string{
 	"guarded_files/appends_after_a_truncating_open_are_committed":                       "appends-after-a-truncation-wait",
 	"kernel_caches/follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender":    "follower-misreads-cached-appends",
 	"kernel_caches/followers_that_precede_a_local_appender_read_no_zeros":               "early-reader-can-copy-a-padded-page",
-	"kernel_caches/mapper_gets_no_sigbus_beside_an_extending_writer":                    "mapper-gets-sigbus-beside-a-writer",
 	"kernel_caches/writes_survive_beside_a_mapper_of_their_page":                        "mapping-undoes-a-write-to-its-page",
 	"lock_limits/expired_lock_fences_an_append_to_a_log":                                "some-changes-outlive-a-lost-lock",
 	"lock_limits/expired_shared_record_lock_fences_a_child":                             "some-changes-outlive-a-lost-lock",

@@ -228,38 +228,49 @@ def test_writes_survive_beside_a_mapper_of_their_page(cluster):
     check_increments_of_one_page(cluster, (RECORD_SOURCE, RECORD_SOURCE, SLOT_MAPPER_SOURCE))
 
 
-WRITER_SOURCE = """
-import os, sys, time
-descriptor, deadline = os.open(sys.argv[1], os.O_WRONLY), time.monotonic() + 8
-while time.monotonic() < deadline:
-    os.write(descriptor, b"x" * 700)
-    os.lseek(descriptor, 0, int(sys.argv[2]))
-    time.sleep(0.003)
-"""
-MAPPER_SOURCE = """
-import mmap, os, sys, time
-descriptor, deadline = os.open(sys.argv[1], os.O_RDONLY), time.monotonic() + 8
-while time.monotonic() < deadline:
-    with mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
-        mapping[-1]
-    time.sleep(0.001)
-"""
+MAP_CODE = "mapping = mmap.mmap(descriptor, {}, mmap.MAP_SHARED, mmap.PROT_READ); mapping[-1]; mapping.close()"
 
 
-def check_mappers_beside_a_writer(cluster, whence):
-    """The file never shrinks, so each mapping lies within it."""
-    path = cluster.a / "results"
-    save_file(path, "x" * 700)
-    processes = [subprocess.Popen([sys.executable, "-c", source, path, str(whence)]) for source in (WRITER_SOURCE, MAPPER_SOURCE, MAPPER_SOURCE)]
-    expect_equal([process.wait() for process in processes], [0] * len(processes))
+def check_mappers_beside_a_writer(cluster, open_code, write_code, writer_mount=None):
+    """The file never shrinks, so each mapping lies within it. A mapper that has died of SIGBUS returns no result."""
+    save_file(cluster.a / "results", "x")
+    writer, *mappers = [cluster.start_process(mount / "results") for mount in (writer_mount or cluster.a, cluster.a, cluster.a)]
+    for mapper in mappers:
+        mapper.require("import mmap; descriptor = os.open(path, os.O_RDONLY)")
+    writer.require(f"import time; {open_code}; {write_code}")
+    loops = [f"{write_code}; time.sleep(0.003)"] + [MAP_CODE.format(size) for size in ("0", "os.path.getsize(path)" if writer_mount is None else "0")]
+    run_loops([writer, *mappers], loops, cluster.directory / "stop", 6)
+
+
+OPEN_WRITER = "descriptor = os.open(path, os.O_WRONLY)"
+OPEN_APPENDER = "descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)"
+WRITE_CODE = "os.write(descriptor, b'x' * 700)"
 
 
 def test_mapper_gets_no_sigbus_beside_an_extending_writer(cluster):
-    check_mappers_beside_a_writer(cluster, os.SEEK_CUR)
+    check_mappers_beside_a_writer(cluster, OPEN_WRITER, WRITE_CODE)
+
+
+def test_mapper_gets_no_sigbus_beside_an_appender(cluster):
+    check_mappers_beside_a_writer(cluster, OPEN_APPENDER, WRITE_CODE)
+
+
+def test_mapper_gets_no_sigbus_beside_a_cached_appender(cluster):
+    check_mappers_beside_a_writer(cluster, SET_APPEND.format(os.O_WRONLY), WRITE_CODE)
+
+
+def test_mapper_gets_no_sigbus_beside_a_remote_appender(cluster):
+    check_mappers_beside_a_writer(cluster, OPEN_APPENDER, f"{WRITE_CODE}; os.fsync(descriptor)", writer_mount=cluster.b)
+
+
+def test_mapper_gets_no_sigbus_beside_an_extending_copy(cluster):
+    (cluster.a / "source").write_bytes(b"x" * (1 << 20))
+    open_code = f"{OPEN_WRITER}; source = os.open('{cluster.a}/source', os.O_RDONLY); offset = 0"
+    check_mappers_beside_a_writer(cluster, open_code, "os.copy_file_range(source, descriptor, 100_000, 0, offset); offset += 1 << 20")
 
 
 def control_mapper_gets_no_sigbus_beside_an_overwriting_writer(cluster):
-    check_mappers_beside_a_writer(cluster, os.SEEK_SET)
+    check_mappers_beside_a_writer(cluster, OPEN_WRITER, "os.pwrite(descriptor, b'x' * 700, 0)")
 
 
 def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
