@@ -9,7 +9,7 @@ import (
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that does not open, rename or
+// recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that does not open, truncate, rename or
 // unlink, and a target outside the mount.
 func (r *request) recordFollowedSymlink(name string, symlink tree.Node) {
 	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
@@ -20,8 +20,8 @@ func (r *request) recordFollowedSymlink(name string, symlink tree.Node) {
 	symlinkPath := r.getName(name).Path
 	target, isBelowMountPoint := strings.CutPrefix(string(text), path.Clean(r.fs.Directory)+"/")
 	if isBelowMountPoint {
-		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlinkPath, path.Join("/", target))
+		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlink, symlinkPath, path.Join("/", target))
 	} else if !path.IsAbs(target) {
-		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlinkPath, path.Join(path.Dir(symlinkPath), target))
+		r.fs.openFiles.RecordFollowedSymlink(r.getCaller(), symlink, symlinkPath, path.Join(path.Dir(symlinkPath), target))
 	}
 }

@@ -157,6 +157,7 @@ func (t *baseTable) storeName(name Name, named baseEntry) {
 	for _, pathKey := range t.listPathKeys(name) {
 		t.store(pathKey, named)
 	}
+	t.storeSymlinks()
 }
 
 // setContent changes the base of every name of known.Identity.

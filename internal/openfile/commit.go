@@ -211,12 +211,13 @@ func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tre
 	return nil
 }
 
-// checkName fails with errkind.Stale if the set saves a whole file, or a scene, under a name that someone else has given to
+// checkName fails with errkind.Stale if the set replaces any content, or saves a scene, under a name that someone else has given to
 // other content since its opener read it. current lives on as a backup or under another link. It got a version as it left
 // the name, so a commit that races with that is repeated.
 func (c *changeSet) checkName(ctx context.Context, current tree.Node) error {
 	h, t := c.handle, c.handle.file.table
-	if (!c.isWhole() && h.rule != namespace.RuleScene) || h.rule == namespace.RuleDescriptorOnly || h.isLog || current.Pointer.Index <= h.openIndex {
+	onlyExtends := !c.isWhole() && !h.isReplacing() && len(c.getChangedRanges().intersect(rangeSet{{0, current.Root.Content.Size}})) == 0
+	if (onlyExtends && h.rule != namespace.RuleScene) || h.rule == namespace.RuleDescriptorOnly || h.isLog || current.Pointer.Index <= h.openIndex {
 		return nil
 	}
 	name := Name{Directory: h.directory, Name: path.Base(h.openPath), Path: h.openPath}

@@ -297,8 +297,7 @@ func (c entryChange) examineName(ctx context.Context, used *usedName) (*displace
 	}
 	if current.node.Root.Kind != version.KindFile {
 		// No open of the name could renew the base. A symlink that replaces what the caller has read is listed instead.
-		// An inherited base may be that of the symlink's own target.
-		if used.expected = (namespace.Base{}); used.known.Base == absentBase || used.known.isInherited || c.table.isOwnVersion(c.credentials, current.node) {
+		if used.expected = (namespace.Base{}); used.known.Base == absentBase || c.hasUsedSymlink(current.node) || c.table.isOwnVersion(c.credentials, current.node) {
 			return nil, nil
 		}
 		used.known.isUnconfirmed = true

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/tree"
 )
 
 // The kernel resolves symlinks itself, so a request names only the target. A base is therefore also kept under each path
@@ -16,12 +18,13 @@ const maxFollowedSymlinks = 8
 // followedSymlink has two paths in the tree. target may contain further symlinks.
 type followedSymlink struct {
 	threadID     uint32
+	base         namespace.Base
 	path, target string
 }
 
-// RecordFollowedSymlink notes that the caller's path walk is about to continue from the symlink at path to target.
-func (t *Table) RecordFollowedSymlink(caller Caller, path, target string) {
-	follower, followed := t.findProcess(caller, false), followedSymlink{caller.ThreadID, path, target}
+// RecordFollowedSymlink notes that the caller's path walk is about to continue from symlink, which is at path, to target.
+func (t *Table) RecordFollowedSymlink(caller Caller, symlink tree.Node, path, target string) {
+	follower, followed := t.findProcess(caller, false), followedSymlink{caller.ThreadID, namespace.GetBase(symlink), path, target}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	others := slices.DeleteFunc(follower.bases.symlinks, func(other followedSymlink) bool { return other == followed })
@@ -36,6 +39,23 @@ func (t *Table) forgetFollowedSymlinks(caller Caller) {
 	if follower := t.processes.byID[caller.ProcessID]; follower != nil {
 		follower.bases.symlinks = slices.DeleteFunc(follower.bases.symlinks, func(followed followedSymlink) bool { return followed.threadID == caller.ThreadID })
 	}
+}
+
+func getSymlinkKey(identity id.Identity) uint64 { return hashKey('s', identity, "") }
+
+// storeSymlinks records that the process has got a base through the followed symlinks.
+func (t *baseTable) storeSymlinks() {
+	for _, symlink := range t.symlinks {
+		t.store(getSymlinkKey(symlink.base.Identity), baseEntry{Identity: symlink.base.Identity, ContentSequence: symlink.base.ContentSequence, Flags: entryPresent})
+	}
+}
+
+// hasUsedSymlink reports whether the caller has got a base through symlink, with its present target.
+func (c entryChange) hasUsedSymlink(symlink tree.Node) bool {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	entry := c.bases.find(getSymlinkKey(symlink.Identity))
+	return entry.Flags != 0 && entry.ContentSequence == symlink.Root.ContentSequence
 }
 
 // listPathKeys returns the keys of the path of name, and of the paths that lead to it through the followed symlinks. They

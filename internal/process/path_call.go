@@ -42,7 +42,7 @@ var (
 	renameCalls   = []int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 	creatingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT}
 	// contentCalls can read, replace or remove the content at a path, as renameCalls can.
-	contentCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_UNLINKAT}
+	contentCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_UNLINKAT, unix.SYS_TRUNCATE}
 	// noFollowCalls act on a symlink itself, as renameCalls and creatingCalls do.
 	noFollowCalls = []int{unix.SYS_UNLINKAT, unix.SYS_READLINKAT, unix.SYS_LSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_LGETXATTR, unix.SYS_LLISTXATTR}
 )
@@ -53,7 +53,7 @@ type PathCall struct {
 	Paths []Path
 	// IsStat reports a call that only reads the attributes at its path. IsCreation reports one that fails if its last path exists.
 	IsStat, IsCreation, IsRename bool
-	// UsesContent reports a call that opens, renames or unlinks.
+	// UsesContent reports a call that opens, truncates, renames or unlinks.
 	UsesContent bool
 }
 

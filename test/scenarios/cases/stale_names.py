@@ -112,6 +112,35 @@ def test_retargeting_a_symlink_after_a_read_through_it_lists_no_conflict(cluster
     expect(not cluster.run_json("conflicts"), "the replaced symlink is listed as a conflict")
 
 
+def test_truncate_through_a_retargeted_symlink_is_refused(cluster):
+    editor = start_editor_below_symlinks(cluster, "shot", "current/scene")
+    subprocess.run(["bash", "-ec", "mkdir v2; printf colleague >v2/scene; ln -sfn v2 current"], cwd=cluster.b / "shot", check=True)
+    expect_equal((editor.call("os.truncate(path, 0)"), read_file(cluster.b / "shot/v2/scene")), ("ESTALE", "colleague"))
+
+
+def test_rename_onto_a_retargeted_symlink_is_listed(cluster):
+    editor = start_editor_below_symlinks(cluster, "shot", "latest")
+    subprocess.run(["bash", "-ec", "mkdir v2; printf colleague >v2/scene; ln -sfn v2/scene latest"], cwd=cluster.b / "shot", check=True)
+    editor.require(SAVE_BY_RENAME)
+    expect(cluster.run_json("conflicts"), "the replaced symlink is not listed")
+
+
+def test_save_through_an_open_descriptor_is_refused_after_a_backup_rename(cluster):
+    for name, begin_code in (("read_write", "file = open(path, 'r+')"), ("synced", "file = open(path, 'w'); file.write('header'); file.flush(); os.fsync(file)")):
+        editor = start_editor(cluster, name)
+        editor.require(begin_code)
+        cluster.run_script(f"sed -i.bak s/^/colleague/ $B/{name}")
+        backup = read_file(cluster.b / f"{name}.bak")
+        expect_equal((name, editor.call("file.write('ed'); file.close()"), read_file(cluster.b / f"{name}.bak")), (name, "ESTALE", backup))
+
+
+def control_save_through_an_open_descriptor_follows_a_rotation(cluster):
+    editor = start_editor(cluster, "output")
+    editor.require("file = open(path, 'r+'); file.read()")
+    cluster.run_script("cd $B; mv output output.1; printf next >output")
+    expect_equal((editor.call("file.write('ed'); file.close()"), read_file(cluster.b / "output.1")), ("ok", "firsted"))
+
+
 def test_names_used_without_a_symlink_are_unrelated(cluster):
     subprocess.run(["bash", "-ec", "mkdir v1; printf 1 >v1/scene; printf 1 >v1/status; ln -s v1 current"], cwd=cluster.b, check=True)
     worker, use_symlink = cluster.start_process(cluster.a), "open(path + '/current/scene').read(); os.chdir(path + '/current'); os.chdir(path)"
