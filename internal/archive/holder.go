@@ -25,8 +25,9 @@ const (
 	maxSpaceMargin     = 2 << 30
 	spaceCheckInterval = 250 * time.Millisecond
 
-	// For writeFailureBackoff after a disk error a peer counts as full, so that its slots can go to others.
-	writeFailureBackoff = 5 * time.Minute
+	// After a disk error a peer counts as full for a backoff, so that its slots can go to others. The backoff doubles until a
+	// write succeeds, and starts short because a small cluster has no other peer for those slots.
+	minWriteFailureBackoff, maxWriteFailureBackoff = 10 * time.Second, 5 * time.Minute
 
 	overlayTimeout = 5 * time.Second
 )
@@ -34,13 +35,25 @@ const (
 // holder serves this peer's fragments.
 type holder struct {
 	*peer
-	session          uint64
-	isDraining       atomic.Bool
-	writeFailureTime atomic.Pointer[time.Time]
+	session      uint64
+	isDraining   atomic.Bool
+	writeBackoff atomic.Pointer[backoff] // nil unless the last write failed
 	// rejectionCount counts the fragments that readers have found wrong.
 	rejectionCount  atomic.Int64
 	publishedGroups atomic.Uint32
+	// hasReportedFull is set from a survey that finds no space until a census finds some, which spaceRecoveryCount counts.
+	// The group tokens then differ from all earlier ones, also if no census or no round saw the shortage.
+	hasReportedFull    atomic.Bool
+	spaceRecoveryCount atomic.Int64
 }
+
+// backoff is a period in which a holder refuses fragments.
+type backoff struct {
+	startTime time.Time
+	duration  time.Duration
+}
+
+func (b *backoff) isActive() bool { return b != nil && time.Since(b.startTime) < b.duration }
 
 func newHolder(p *peer) *holder {
 	h := &holder{peer: p, session: rand.Uint64()}
@@ -59,7 +72,7 @@ func (h *holder) getSpace() (spareBytes, excessBytes int64) {
 	margin := min(usage.Capacity/16, maxSpaceMargin)
 	// The block store keeps the last eighth of its capacity for metadata, and does not count the fragments.
 	freeBytes := min(usage.FreeBytes, usage.Capacity/8*7-usage.DiskBytes-h.fragments.GetDiskBytes())
-	if failureTime := h.writeFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < writeFailureBackoff {
+	if h.writeBackoff.Load().isActive() {
 		return 0, margin - freeBytes
 	}
 	return freeBytes - 2*margin, margin - freeBytes
@@ -74,11 +87,14 @@ func (h *holder) isAssigned(current *view, set fragmentstore.Set) bool {
 func (h *holder) describeSelf() *archivepb.CensusReply {
 	current := h.views.get()
 	reply := &archivepb.CensusReply{
-		PlanId: current.plan.ID.Encode(), Session: h.session, LossCount: h.fragments.GetLossCount() + h.rejectionCount.Load(),
+		PlanId: current.plan.ID.Encode(), Session: h.session,
 		CapacityBytes: h.Store.GetUsage().Capacity, FragmentBytes: h.fragments.GetDiskBytes(),
 		IsDraining: h.isDraining.Load(), IsAlwaysOn: h.Replicas.IsAlwaysOn(), MirrorCount: new(uint32(current.plan.CountMirrors())),
 	}
-	reply.SpareBytes, _ = h.getSpace()
+	if reply.SpareBytes, _ = h.getSpace(); reply.SpareBytes > 0 && h.hasReportedFull.Swap(false) {
+		h.spaceRecoveryCount.Add(1)
+	}
+	reply.LossCount = h.fragments.GetLossCount() + h.rejectionCount.Load() + h.spaceRecoveryCount.Load()
 	for _, set := range h.fragments.ListSets() {
 		if (*bitmap)(&reply.ArchivedBuckets).add(set.Bucket); !h.isAssigned(current, set) {
 			reply.MovingGroups |= 1 << h.getGroup(set.Bucket)
@@ -152,7 +168,9 @@ func (h *holder) handleSurvey(_ context.Context, _ *rpc.Caller, request *archive
 		return response, nil
 	}
 	spareBytes, _ := h.getSpace()
-	response.HasSpace = spareBytes > 0
+	if response.HasSpace = spareBytes > 0; !response.HasSpace {
+		h.hasReportedFull.Store(true)
+	}
 	for _, bucket := range request.Buckets {
 		for set, digest := range h.fragments.GetDigests(bucket) {
 			response.Sets = append(response.Sets, &archivepb.SetSummary{Set: encodeSet(set), Digest: digest})
@@ -203,14 +221,27 @@ func (h *holder) handleAdd(_ context.Context, _ *rpc.Caller, request *archivepb.
 	digests, err := h.fragments.Add(additions)
 	if err != nil && h.lifetime.Err() == nil { // The transport outlives the store at a shutdown.
 		h.Logger.Error("cannot store fragments", "error", err)
-		h.writeFailureTime.Store(new(time.Now()))
 	}
+	h.updateWriteBackoff(err)
 	if slices.ContainsFunc(additions, func(addition fragmentstore.Addition) bool {
 		return h.publishedGroups.Load()>>h.getGroup(addition.Set.Bucket)&1 == 0
 	}) {
 		h.views.holderSignal.Notify()
 	}
 	return &archivepb.AddResponse{Digests: digests}, err
+}
+
+// updateWriteBackoff ignores the results of writes that were in progress when the backoff began.
+func (h *holder) updateWriteBackoff(writeErr error) {
+	switch last := h.writeBackoff.Load(); {
+	case last.isActive():
+	case writeErr == nil:
+		h.writeBackoff.CompareAndSwap(last, nil)
+	case last == nil:
+		h.writeBackoff.CompareAndSwap(last, &backoff{time.Now(), minWriteFailureBackoff})
+	default:
+		h.writeBackoff.CompareAndSwap(last, &backoff{time.Now(), min(2*last.duration, maxWriteFailureBackoff)})
+	}
 }
 
 func (h *holder) decodeAddition(message *archivepb.Addition) (addition fragmentstore.Addition, err error) {
