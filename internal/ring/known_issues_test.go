@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/ring/ringclient"
+	"github.com/pumalo/pumalo/internal/ring/ringtest"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/testenv"
 )
@@ -32,6 +33,22 @@ func TestMajorityCommitsAfterAMemberAndMostWitnessesFail(t *testing.T) {
 		testenv.ExpectFailure(f.t, "member-and-witnesses-block-majority", callTimeout, func(ctx context.Context) error {
 			_, err := f.client.Commit(ctx, newSwap(f.identity, 1, 2))
 			return err
+		})
+	})
+}
+
+func TestUnusedRestoreThatStartsFirstLosesNoCommit(t *testing.T) {
+	runWithRing(t, ringtest.Options{}, func(f *fixture) {
+		restored, oldMembers := restoreBesideLaterCommits(f)
+		restored.Start()
+		time.Sleep(5 * time.Second)
+		for _, member := range oldMembers {
+			member.Start()
+		}
+		time.Sleep(5 * time.Second)
+		client := f.NewClient(nil)
+		testenv.ExpectFailure(f.t, "unused-restore-that-starts-first-replaces-the-ring", callTimeout, func(ctx context.Context) error {
+			return f.checkCounterIsReadable(ctx, client)
 		})
 	})
 }

@@ -269,6 +269,41 @@ func TestRestoredMemberDoesNotServeBesideARunningRing(t *testing.T) {
 	})
 }
 
+// restoreBesideLaterCommits restores a follower without starting it, commits on the old ring, and kills all members.
+func restoreBesideLaterCommits(f *fixture) (restored *ringtest.Member, oldMembers []*ringtest.Member) {
+	f.incrementCounter()
+	backup, restored := f.takeBackup(), f.listFollowers()[0]
+	restored.Kill()
+	f.separate([]string{"restore"}, f.GetAddresses())
+	require.NoError(f.t, f.restoreAlone(restored, backup))
+	for range 3 { // A member stores that an entry is committed only with a later entry.
+		time.Sleep(time.Second)
+		f.incrementCounter()
+	}
+	time.Sleep(time.Second)
+	for _, member := range f.Members {
+		if member != restored {
+			member.Kill()
+			oldMembers = append(oldMembers, member)
+		}
+	}
+	return restored, oldMembers
+}
+
+func TestUnusedRestoreYieldsToLaterCommitsWithoutALeader(t *testing.T) {
+	runWithRing(t, ringtest.Options{}, func(f *fixture) {
+		restored, oldMembers := restoreBesideLaterCommits(f)
+		oldMembers[0].Start()
+		time.Sleep(time.Second)
+		restored.Start()
+		time.Sleep(5 * time.Second)
+		oldMembers[1].Start()
+		time.Sleep(5 * time.Second)
+		f.client = f.NewClient(nil)
+		f.commitInCurrentEpoch(4, 5)
+	})
+}
+
 func TestRestoreLeavesAUsersSnapshotWithTheBackupsName(t *testing.T) {
 	runWithRing(t, ringtest.Options{MemberCount: 1}, func(f *fixture) {
 		pinned := f.incrementCounter().Index

@@ -21,8 +21,8 @@ import (
 )
 
 // A restore or recovery forms a new ring, which peers prefer. The old one must not serve beside it. So the command
-// refuses while an old member runs, the new ring yields if the old one has a leader before its first save, and otherwise an old
-// member yields once it meets the new ring.
+// refuses while an old member runs, the new ring yields before its first save if the old one has a leader or later commits, and
+// otherwise an old member yields once it meets the new ring.
 
 const (
 	probeTimeout           = 2 * time.Second
@@ -72,7 +72,7 @@ func checkMembersStopped(config Config, previous *ringpb.Membership) error {
 }
 
 // checkPredecessorStopped fails if this member is a restored ring by itself that has committed no save, and the ring that it
-// would replace is serving.
+// would replace is serving, or has committed since the restore.
 // The verdict lasts, or the member would take over at that ring's next election.
 func (r *replica) checkPredecessorStopped() error {
 	membership := r.store.GetMembership()
@@ -80,12 +80,19 @@ func (r *replica) checkPredecessorStopped() error {
 		return nil
 	}
 	for address, found := range probeAddresses(r.lifetime, r.config.Transport, r.config.listInitialAddresses()) {
-		if found.Header.GetIsLeader() && membership.Supersedes(found.Membership) {
-			r.config.Logger.Error("the ring that this member's restored data would replace has a leader", "address", address)
+		if (found.Header.GetIsLeader() || hasCommitAfterRestore(found.Header, membership)) && membership.Supersedes(found.Membership) {
+			r.config.Logger.Error("the ring that this member's restored data would replace has a leader or later commits", "address", address)
 			return errors.Join(errSuperseded, r.server.directory.markSuperseded())
 		}
 	}
 	return nil
+}
+
+// hasCommitAfterRestore reports whether the last commit in header is later than the restore that formed restored. A restore
+// raises the membership's version to the Unix time in microseconds, unless it had no clock or was made by an earlier release.
+func hasCommitAfterRestore(header *ringpb.Header, restored *ringpb.Membership) bool {
+	restoreTime := time.UnixMicro(int64(restored.Version)).UTC()
+	return restoreTime.Year() > 1970 && time.Unix(0, header.GetCommitUnixNano()).After(restoreTime)
 }
 
 // mayHaveSaves reports whether the state, or the log that is not applied yet, changes a pointer after restoredIndex.
