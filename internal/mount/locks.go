@@ -22,6 +22,15 @@ const (
 	firstRetryInterval = 2 * time.Millisecond
 )
 
+// lockAttempt is the purpose of a request for a lock that does not wait.
+type lockAttempt uint8
+
+const (
+	firstAttempt lockAttempt = iota
+	repeatedAttempt
+	attemptBeforeWait
+)
+
 var lockTypes = [...]uint32{filelock.Unlock: syscall.F_UNLCK, filelock.Shared: syscall.F_RDLCK, filelock.Exclusive: syscall.F_WRLCK}
 
 func decodeLock(input *fuse.LkIn) filelock.Lock {
@@ -36,7 +45,11 @@ func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fu
 	return fs.serve(interrupt, &input.InHeader, "getlk", func(r *request) (err error) {
 		var conflict filelock.Lock
 		if r.inode.kind == currentFile {
-			conflict, err = fs.files.get(input.Fh).TestLock(r, decodeLock(input))
+			r.outagePolicy = pointer.WaitInRecentOutage
+			err = r.repeatThroughOutage(func() (err error) {
+				conflict, err = fs.files.get(input.Fh).TestLock(r, decodeLock(input))
+				return err
+			})
 		}
 		out.Lk = fuse.FileLock{Typ: lockTypes[conflict.Type], Start: conflict.Start, End: conflict.End, Pid: conflict.PID}
 		return err
@@ -45,18 +58,18 @@ func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fu
 
 // SetLk implements fuse.RawFileSystem.
 func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	lock, status := fs.tryLock(interrupt, input, false)
+	lock, status := fs.tryLock(interrupt, input, firstAttempt)
 	for interval := firstRetryInterval; status == fuse.EAGAIN && !lock.IsOfSQLite() && interval < releaseDelay; interval *= 2 {
 		fs.kernel.EnsureReader()
 		time.Sleep(interval)
-		lock, status = fs.tryLock(interrupt, input, false)
+		lock, status = fs.tryLock(interrupt, input, repeatedAttempt)
 	}
 	return status
 }
 
 // SetLkw implements fuse.RawFileSystem. Any signal ends the wait, after which the kernel may restart the call.
 func (fs *fileSystem) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
-	lock, status := fs.tryLock(interrupt, input, true)
+	lock, status := fs.tryLock(interrupt, input, attemptBeforeWait)
 	for mustWait := status == fuse.EAGAIN; mustWait; {
 		status, mustWait = fs.waitForLock(interrupt, input, lock)
 	}
@@ -93,13 +106,13 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 	return status, mustRepeat
 }
 
-func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, isBlocking bool) (lock *openfile.LockRequest, status fuse.Status) {
+func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, attempt lockAttempt) (lock *openfile.LockRequest, status fuse.Status) {
 	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) (err error) {
 		if r.inode.kind != currentFile {
 			return nil
 		}
 		handle, requested := fs.files.get(input.Fh), decodeLock(input)
-		if requested.YieldsToWaiters = isBlocking; requested.Type == filelock.Unlock {
+		if requested.YieldsToWaiters = attempt == attemptBeforeWait; requested.Type == filelock.Unlock {
 			r.outagePolicy = pointer.WaitInAnyOutage
 			return r.countSave(input.Fh, func() error { return handle.Unlock(r, r.getCaller(), requested) })
 		}
@@ -107,12 +120,20 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, isBlo
 		if lock, err = handle.BeginLock(r, r.getCaller(), requested); err != nil {
 			return err
 		}
-		for err = lock.Try(r); err != nil; err = lock.Try(r) {
-			if err := fs.tree.WaitThroughOutage(r, err); err != nil {
-				return err
-			}
+		if err := r.repeatThroughOutage(func() error { return lock.Try(r) }); err != nil {
+			return err
 		}
+		lock.RefusesRemovedFile = attempt == repeatedAttempt
 		return lock.Finish(r)
 	})
 	return lock, status
+}
+
+func (r *request) repeatThroughOutage(call func() error) error {
+	for err := call(); err != nil; err = call() {
+		if err := r.fs.tree.WaitThroughOutage(r, err); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -83,7 +83,11 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		if r.inode.kind == currentFile {
 			handle := fs.files.get(input.Fh)
 			handle.RecordReader(r.caller.Pid)
-			slices, err = handle.Read(r, buffer, offset, length)
+			read := handle.Read
+			if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // The kernel sets that unless it fills a page.
+				read = handle.ReadDirect
+			}
+			slices, err = read(r, buffer, offset, length)
 		} else {
 			slices, err = fs.tree.Versions.ReadSlices(r, content, offset, length)
 			err = tree.ClassifyBlockError(err)

@@ -184,12 +184,26 @@ func (h *Handle) CheckVersion() error {
 // Read returns up to length bytes at offset, as slices that must not be modified. It may use buffer, which has room for
 // length bytes.
 func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+	return h.read(ctx, buffer, offset, length, false)
+}
+
+// ReadDirect is Read for a call that bypasses the page cache. Only that may end before the File's size: the kernel would cache
+// zeros for the rest of a page.
+func (h *Handle) ReadDirect(ctx context.Context, buffer []byte, offset int64, length int) ([][]byte, error) {
+	return h.read(ctx, buffer, offset, length, true)
+}
+
+func (h *Handle) read(ctx context.Context, buffer []byte, offset int64, length int, isDirect bool) ([][]byte, error) {
 	if err := h.CheckVersion(); err != nil {
 		return nil, err
 	}
 	var parts [][]byte
 	var err error
-	if limited := h.limitToSavedSize(ctx, offset, length); limited > 0 {
+	limited := length
+	if isDirect {
+		limited = h.limitToSavedSize(ctx, offset, length)
+	}
+	if limited > 0 {
 		parts, err = h.file.read(ctx, buffer, offset, limited)
 	}
 	if err == nil {
@@ -199,7 +213,7 @@ func (h *Handle) Read(ctx context.Context, buffer []byte, offset int64, length i
 		}
 		h.recordRead(offset, int64(byteCount))
 	}
-	if h.Caching == BypassPages && offset+int64(length) > h.GetState().Size {
+	if h.Caching == BypassPages && offset+int64(length) >= h.GetState().Size {
 		h.hasReachedEnd.Store(true)
 		h.file.Poll(true) // The kernel asks for no attributes before such a read.
 	}

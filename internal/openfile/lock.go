@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 )
@@ -18,6 +19,10 @@ func (h *Handle) TestLock(ctx context.Context, lock filelock.Lock) (filelock.Loc
 
 // LockRequest is one call that takes a lock.
 type LockRequest struct {
+	// RefusesRemovedFile makes Finish fail with errkind.WouldBlock if the file has no name. It is for a non-blocking call
+	// that has outlasted a holder, which may have replaced the file meanwhile.
+	RefusesRemovedFile bool
+
 	handle *Handle
 	locker *process
 	lock   filelock.Lock
@@ -164,6 +169,9 @@ func (r *LockRequest) Finish(ctx context.Context) error {
 	}
 	if err == nil && r.lock.ExcludesOtherCaches {
 		err = f.checkNewWALConnection()
+	}
+	if state, _ := f.getView(); err == nil && r.isFirst && r.RefusesRemovedFile && (state.IsUnlinked || state.RemovalIndex != 0) {
+		err = errkind.WouldBlock
 	}
 	if err != nil && r.isFirst {
 		f.group.editMu.Lock()

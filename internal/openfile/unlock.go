@@ -3,9 +3,12 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -154,11 +157,18 @@ func (f *File) saveWritesUnderLock(ctx context.Context, held *heldLock, processI
 		isSelected := changes == mapped || containsAny(changes.writerIDs, processIDs) ||
 			slices.Contains(changes.mainThreadWrites, mainThreadWrite{held, selection.mainThreadID})
 		if isSelected && !changes.isAbandoned && slices.Contains(changes.guards, held) {
-			err = cmp.Or(err, f.saveUnlessAbandoned(ctx, changes))
+			isOptional := f.GetIdentity() != held.identity && changes.handle.isDiagnosticLog()
+			if saveErr := f.saveUnlessAbandoned(ctx, changes); !isOptional || errkind.Of(saveErr) != errkind.Stale {
+				err = cmp.Or(err, saveErr)
+			}
 		}
 	}
 	return err
 }
+
+// isDiagnosticLog recognizes the file that LevelDB and RocksDB rotate before they try their lock, so that it does not guard
+// the file. Only the handle reports a refusal.
+func (h *Handle) isDiagnosticLog() bool { return !h.intent.Reads && path.Base(h.openPath) == "LOG" }
 
 // prepareLocksForClose precedes a close, which ends the closer's record locks. The description's own locks end only at its
 // release, because this may be the close of a duplicate. The caller holds no mutex.
@@ -239,7 +249,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 		return guardedErr
 	}
 	err := f.saveOwnWrites(ctx, caller.ProcessID, h.changes)
-	err = cmp.Or(h.failure, guardedErr, err, t.Namespace.Locks.Unlock(ctx, f.GetIdentity(), lock))
+	err = cmp.Or(h.failure, guardedErr, err, t.releaseLock(ctx, f.GetIdentity(), lock))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if held.isLost() {
@@ -254,10 +264,19 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 	return err
 }
 
+// releaseLock does not report an outage of the ring, after which the release is repeated in the background.
+func (t *Table) releaseLock(ctx context.Context, identity id.Identity, lock filelock.Lock) error {
+	err := t.Namespace.Locks.Unlock(ctx, identity, lock)
+	if kind := errkind.Of(err); kind == errkind.Unavailable || kind == errkind.OutcomeUnknown {
+		return nil
+	}
+	return err
+}
+
 // endLock releases every lock of an owner that has closed the file. The caller holds editMu.
 func (f *File) endLock(ctx context.Context, held *heldLock) error {
 	t := f.table
-	err := t.Namespace.Locks.Unlock(ctx, held.identity, filelock.Lock{Owner: held.owner.id, IsFlock: held.owner.isFlock, End: endOfFile})
+	err := t.releaseLock(ctx, held.identity, filelock.Lock{Owner: held.owner.id, IsFlock: held.owner.isFlock, End: endOfFile})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.removeLockLocked(held)

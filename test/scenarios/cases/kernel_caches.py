@@ -273,7 +273,7 @@ def control_mapper_gets_no_sigbus_beside_an_overwriting_writer(cluster):
     check_mappers_beside_a_writer(cluster, OPEN_WRITER, "os.pwrite(descriptor, b'x' * 700, 0)")
 
 
-def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
+def check_follower_after_a_ring_pause(cluster, length_code):
     path = cluster.a / "job.log"
     save_file(path, "first,")
     follower, appender = cluster.start_process(path), cluster.start_process(path)
@@ -281,7 +281,7 @@ def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
     appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
 
     def expect_followed(expected):
-        code = f"content += os.read(descriptor, 99); assert content == {expected!r}, content"
+        code = f"content += os.read(descriptor, {length_code}); assert content == {expected!r}, content"
         wait_until(lambda: follower.call(code) == "ok", 30)
         expect_equal(follower.call(code), "ok")
 
@@ -290,7 +290,41 @@ def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
     cluster.run_script("printf remote2, >>$B/job.log")
     with cluster.pause_nodes("ring1", "ring2", "ring3"):
         appender.require("os.write(descriptor, b'local,')")
-        follower.require("content += os.read(descriptor, 99)")
+        follower.require(f"content += os.read(descriptor, {length_code})")
     appender.require("os.close(descriptor)")
     cluster.run_script("printf remote3 >>$B/job.log")
     expect_followed(b"first,remote1,remote2,local,remote3")
+
+
+def test_follower_beside_two_appenders_goes_on_after_a_ring_pause(cluster):
+    check_follower_after_a_ring_pause(cluster, "99")
+
+
+def test_follower_that_reads_up_to_the_reported_size_goes_on_after_a_ring_pause(cluster):
+    check_follower_after_a_ring_pause(cluster, "os.fstat(descriptor).st_size - len(content)")
+
+
+def check_mapping_follower(cluster, paused_nodes):
+    path, expected = cluster.a / "job.log", b"first,remote,local1,local2,"
+    save_file(path, "first,")
+    follower, appender = cluster.start_process(path), cluster.start_process(path)
+    follower.require("import mmap; descriptor = os.open(path, os.O_RDONLY); read_log = lambda: mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)[:]")
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    cluster.run_script("printf remote, >>$B/job.log")
+    expect(wait_until(lambda: follower.call("assert read_log() == b'first,remote,'") == "ok", 60), "the follower does not see the remote append")
+    with cluster.pause_nodes(*paused_nodes):
+        appender.require("os.write(descriptor, b'local1,local2,')")
+        paused_result = follower.call(f"content = read_log(); assert {expected!r}.startswith(content), content")
+    appender.require("os.close(descriptor)")
+    copier = cluster.start_process(cluster.a)
+    copier.require("import shutil; shutil.copyfile(path + '/job.log', path + '/copy')")
+    expect_equal((cluster.b / "copy").read_bytes(), expected)
+    expect_equal(paused_result, "ok")
+
+
+def test_mapping_follower_reads_no_zeros_in_a_ring_pause(cluster):
+    check_mapping_follower(cluster, ["ring1", "ring2", "ring3"])
+
+
+def control_mapping_follower_reads_no_zeros(cluster):
+    check_mapping_follower(cluster, [])
