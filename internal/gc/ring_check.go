@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/id"
 )
 
 // After a trial of a backup, or a restore that some peers missed, the peers of one overlay use two rings. Each ring retains
@@ -17,6 +18,16 @@ func (c *Collector) confirmRingID(ctx context.Context, expected uint64) uint64 {
 		_, _, _ = c.config.Ring.Read(ctx, nil) // After an error the ID stays as it was.
 	}
 	return c.config.Ring.GetRingID()
+}
+
+// hasReachedEpoch reports whether this peer's ring has reached epoch. A ring that was restored from its backup is far ahead.
+func (c *Collector) hasReachedEpoch(ctx context.Context, epoch id.Epoch) (isReached bool, err error) {
+	if c.config.Ring.GetEpoch() < epoch {
+		ctx, cancel := context.WithTimeout(ctx, beginTimeout/4)
+		defer cancel()
+		_, err = c.config.Ring.ReadRecords(ctx, []string{epochKey}) // It updates this peer's epoch.
+	}
+	return c.config.Ring.GetEpoch() >= epoch, err
 }
 
 func newOtherRingError(peerName string) error {

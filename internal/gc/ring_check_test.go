@@ -30,3 +30,32 @@ func TestNoCycleRunsWhileAPeerUsesAnotherRing(t *testing.T) {
 		f.requireStored(current.hashes)
 	})
 }
+
+func TestNoPeerJoinsTheCycleOfAnEarlierReleaseOnARestoredRing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.saveGarbageAndCurrent()
+		// The other peers have not heard of this epoch yet.
+		epoch := f.tree.Ring.GetEpoch()
+		for ; epoch < 10; epoch++ {
+			_, err := f.tree.Ring.AdvanceEpoch(t.Context(), epoch)
+			require.NoError(t, err)
+		}
+		for _, isOtherRing := range []bool{false, true} {
+			request := &gcpb.BeginRequest{Cycle: uint64(epoch), EpochLimit: uint32(epoch) - 1, IsErasing: true, AppliesEpochHolds: true}
+			if isOtherRing {
+				request.Cycle, request.EpochLimit = request.Cycle+1, request.EpochLimit+1<<16
+			}
+			payload, err := request.MarshalVT()
+			require.NoError(t, err)
+			result, err := f.Peers[0].Overlay.Multicast(t.Context(), "gc.Begin", payload)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(result.Replies), len(f.Peers))
+			for _, reply := range result.Replies {
+				var response gcpb.BeginResponse
+				require.NoError(t, response.UnmarshalVT(reply.Payload))
+				require.Equal(t, isOtherRing, response.Subscription == nil, "expected a subscription only for this peer's ring")
+				require.Equal(t, isOtherRing, response.OldestUploadEpoch != nil, "expected an upload epoch that stops the erasure")
+			}
+		}
+	})
+}

@@ -62,6 +62,12 @@ func (c *Collector) handleBegin(ctx context.Context, payload []byte) []byte {
 			reply, _ := (&gcpb.BeginResponse{UsesOtherRing: true}).MarshalVT() // a boolean always encodes
 			return reply
 		}
+	} else if isReached, err := c.hasReachedEpoch(ctx, id.Epoch(request.EpochLimit)); err != nil {
+		return nil
+	} else if !isReached {
+		// A coordinator of 0.3.0 or earlier names no ring, and ignores UsesOtherRing. An old upload makes its erasure fail.
+		reply, _ := (&gcpb.BeginResponse{BlockCount: new(int64), OldestUploadEpoch: new(uint32)}).MarshalVT() // integers always encode
+		return reply
 	}
 	var response gcpb.BeginResponse
 	if heldEpoch, hasHold, _ := c.config.Blocks.GetEpochHolds().GetLowestEpoch(); request.IsErasing || hasHold && uint32(heldEpoch)+maxUploadEpochLag < request.EpochLimit {

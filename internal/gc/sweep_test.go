@@ -2,6 +2,7 @@ package gc
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"testing/synctest"
 
@@ -24,13 +25,15 @@ type sweeper struct {
 	t *testing.T
 }
 
-// identifiedRing has the one method that a holder calls.
+// identifiedRing has the methods that a holder calls.
 type identifiedRing struct {
 	pointer.Ring
 	ringID uint64
 }
 
 func (r identifiedRing) GetRingID() uint64 { return r.ringID }
+
+func (identifiedRing) GetEpoch() id.Epoch { return math.MaxUint32 }
 
 func newSweeper(t *testing.T) *sweeper {
 	peer := replicationtest.Start(t, replicationtest.Options{PeerCount: 1}).Peers[0]

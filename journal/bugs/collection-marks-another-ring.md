@@ -12,4 +12,4 @@ The coordinator gave a partition to that peer, which scanned its own ring. The m
 A cycle now names its ring. A peer of another ring says so, and the cycle fails and names it. Leaving that peer out was rejected: nobody knows which ring is to be kept, and both have blocks in the same stores.
 A peer that knows no ring takes no part, and a marker checks its ring again after the scan. For the markers of 0.3.0, a restored ring refuses a scan at an index from before its restore.
 
-Cost: no collection or erasure runs while peers of two rings do. A coordinator of 0.3.0 names no ring, so one on the restored ring is not refused.
+Cost: no collection or erasure runs while peers of two rings do. A coordinator of 0.3.0 [names no ring](earlier-release-collects-for-a-trial-ring.md).
