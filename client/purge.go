@@ -47,7 +47,7 @@ type PurgeResult struct {
 	PurgePlan
 	// SharingFiles still have some of the bytes.
 	SharingFiles []SharingFile
-	// UnsavedCopyCount copies of purged blocks remain, because a file that is open for writing has them too.
+	// UnsavedCopyCount copies of purged blocks remain, because a file that is open for writing has them too, or another ring has stored them.
 	UnsavedCopyCount int64
 	// FailedPeerCount of the PeerCount reachable peers have not confirmed their erasure. They repeat it, as absent peers do.
 	PeerCount, FailedPeerCount int64

@@ -125,7 +125,7 @@ func runPurge(ctx context.Context, env *environment, argument string, flags purg
 	if err := env.printResult(newPurgeJSON(result, true), func(output io.Writer) { printPurgeResult(output, result) }); err != nil || result.UnsavedCopyCount == 0 {
 		return err
 	}
-	return addHint(fmt.Errorf("%d copies of purged blocks remain, because a file that is open for writing has them too", result.UnsavedCopyCount),
+	return addHint(fmt.Errorf("%d copies of purged blocks remain, because a file that is open for writing has them too, or another ring has stored them", result.UnsavedCopyCount),
 		"Repeat the purge once that program has closed the file.")
 }
 
