@@ -101,6 +101,9 @@ func (n *Namespace) forward(ctx context.Context, pending pendingOperation) opera
 		operation.Epoch = uint32(n.Tree.Ring.GetEpoch())
 		pending.mayForward = isRemote
 		result := n.submit(ctx, pending)
+		if errors.Is(result.err, pointer.ErrEpochExpired) && ctx.Err() == nil { // That is no outage: the next round takes the new epoch.
+			continue
+		}
 		if errors.Is(result.err, errContended) {
 			n.batchers.Invalidate(directory)
 			if result.err = tree.WaitBeforeRetry(ctx, contendedAttemptCount*(round+1)); result.err == nil {
