@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -195,10 +196,10 @@ func (r *Registry) reservePaths(ctx context.Context, credentials *namespace.Cred
 		err = r.confirmPaths(ctx, credentials, paths)
 	}
 	if err == nil {
-		err = r.listFiles(ctx, uid, files)
+		err = r.completeCheckouts(ctx, uid, files, now)
 	}
 	if err != nil {
-		return nil, r.undoCheckouts(ctx, uid, newPaths, enforcer.DescribeRefusal(ctx, credentials, err))
+		return nil, r.undoCheckouts(ctx, uid, newPaths, now, enforcer.DescribeRefusal(ctx, credentials, err))
 	}
 	policy.WaitForPeers(ctx)
 	return checkouts, nil
@@ -226,25 +227,34 @@ func (r *Registry) scanPaths(ctx context.Context, table *policy.Table, uid uint3
 	return files, err
 }
 
-// listFiles commits only if a checkout lacks one of its files.
-func (r *Registry) listFiles(ctx context.Context, uid uint32, filesByPath map[string]policy.LinkedFiles) error {
+// completeCheckouts commits only if a checkout lacks one of its files, or if another request than that of startTime wrote it. That
+// request may still fail, and must then leave it.
+func (r *Registry) completeCheckouts(ctx context.Context, uid uint32, filesByPath map[string]policy.LinkedFiles, startTime time.Time) error {
 	return r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
 		for path, files := range filesByPath {
-			if held := table.GetCheckout(path); held != nil && held.Uid == uid {
-				edit.ListFiles(held, files)
+			held := table.GetCheckout(path)
+			if held == nil || held.Uid != uid {
+				return errkind.Stale.Errorf("%q: another request ended the checkout before this one had finished; repeat it", path)
 			}
+			if held.UnixNano != startTime.UnixNano() && !held.IsRepeated {
+				held = proto.CloneOf(held)
+				held.IsRepeated = true
+				edit.SetCheckout(path, held)
+			}
+			edit.ListFiles(held, files)
 		}
 		return nil
 	})
 }
 
-// undoCheckouts returns cause, which is errkind.OutcomeUnknown if the checkouts may remain.
-func (r *Registry) undoCheckouts(ctx context.Context, uid uint32, paths []string, cause error) error {
+// undoCheckouts ends the checkouts that the request of startTime wrote, unless another has acknowledged them. It returns cause,
+// which is errkind.OutcomeUnknown if its own may remain.
+func (r *Registry) undoCheckouts(ctx context.Context, uid uint32, paths []string, startTime time.Time, cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), namespace.DefaultTimeout)
 	defer cancel()
 	err := r.namespace.Policy.Update(ctx, func(table *policy.Table, edit *policy.Edit) error {
 		for _, path := range paths {
-			if held := table.GetCheckout(path); held != nil && held.Uid == uid {
+			if held := table.GetCheckout(path); held != nil && held.Uid == uid && held.UnixNano == startTime.UnixNano() && !held.IsRepeated {
 				edit.SetCheckout(path, nil)
 			}
 		}

@@ -213,3 +213,39 @@ func TestRefusalInABatchAffectsOnlyItsOperation(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedCheckoutUndoesOnlyWhatNoOtherHasAcknowledged(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, peers []*namespace.Namespace) {
+		synctest.Wait()
+		ring, other := &hookedRing{Ring: peers[0].Tree.Ring}, checkout.New(peers[1])
+		peers[0].Tree.Ring = ring
+		for name, example := range map[string]struct{ checksIn, repeats bool }{
+			"alone": {}, "repeated": {repeats: true}, "checked-in-and-repeated": {checksIn: true, repeats: true},
+		} {
+			paths := []string{"/top/" + name}
+			createNode(t, peers[0], paths[0], newDirectory)
+			ctx, cancel := context.WithCancel(t.Context())
+			hasCommitted := false
+			ring.hook.Store(new(func(isCommit bool) {
+				if hasCommitted = hasCommitted || isCommit; isCommit || !hasCommitted {
+					return
+				}
+				ring.hook.Store(nil) // This is the first read after the commit.
+				if example.checksIn {
+					_, err := other.CheckIn(t.Context(), users[0], paths, false)
+					require.NoError(t, err)
+				}
+				if example.repeats {
+					_, err := other.CheckOut(t.Context(), users[0], paths, "")
+					require.NoError(t, err)
+				}
+				cancel()
+			}))
+			_, err := checkout.New(peers[0]).CheckOut(ctx, users[0], paths, "")
+			require.Error(t, err, name)
+			checkouts, err := other.List(t.Context(), users[0], paths[0])
+			require.NoError(t, err)
+			require.Equal(t, example.repeats, len(checkouts) == 1, name)
+		}
+	})
+}

@@ -104,6 +104,7 @@ type Checkout struct {
 	// The files at or below the path whose versions do not record all of their directories, as packed identities. Some may have left.
 	UnrecordedFiles []byte `protobuf:"bytes,7,opt,name=unrecorded_files,json=unrecordedFiles,proto3" json:"unrecorded_files,omitempty"`
 	IsListComplete  bool   `protobuf:"varint,8,opt,name=is_list_complete,json=isListComplete,proto3" json:"is_list_complete,omitempty"` // unrecorded_files was made at format level 3
+	IsRepeated      bool   `protobuf:"varint,9,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`               // a later request has acknowledged it, so a failure of the one that wrote it must not undo it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *Checkout) GetUnrecordedFiles() []byte {
 func (x *Checkout) GetIsListComplete() bool {
 	if x != nil {
 		return x.IsListComplete
+	}
+	return false
+}
+
+func (x *Checkout) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -333,7 +341,7 @@ const file_internal_policy_policypb_policy_proto_rawDesc = "" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vrecent_keys\x18\x03 \x03(\fR\n" +
 	"recentKeys\x12#\n" +
-	"\ris_accounting\x18\x04 \x01(\bR\fisAccounting\"\xe4\x01\n" +
+	"\ris_accounting\x18\x04 \x01(\bR\fisAccounting\"\x85\x02\n" +
 	"\bCheckout\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
@@ -342,7 +350,9 @@ const file_internal_policy_policypb_policy_proto_rawDesc = "" +
 	"\tunix_nano\x18\x05 \x01(\x03R\bunixNano\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12)\n" +
 	"\x10unrecorded_files\x18\a \x01(\fR\x0funrecordedFiles\x12(\n" +
-	"\x10is_list_complete\x18\b \x01(\bR\x0eisListComplete\"\xaa\x01\n" +
+	"\x10is_list_complete\x18\b \x01(\bR\x0eisListComplete\x12\x1f\n" +
+	"\vis_repeated\x18\t \x01(\bR\n" +
+	"isRepeated\"\xaa\x01\n" +
 	"\x05Quota\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
