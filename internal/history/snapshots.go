@@ -151,6 +151,9 @@ func (h *History) DeleteSnapshot(ctx context.Context, credentials *namespace.Cre
 		return errkind.NotPermitted.Errorf("only root and its creator, %q, may delete snapshot %q", snapshot.Author, name)
 	}
 	_, err = h.commitRecord(ctx, pointer.RecordWrite{Action: pointer.DeleteRecord, Key: snapshotKeyPrefix + name, ExpectedRevision: records[0].Revision})
+	if errors.Is(err, errkind.Stale) { // Another caller has deleted or replaced the snapshot since the read.
+		return h.DeleteSnapshot(ctx, credentials, name)
+	}
 	return err
 }
 
