@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -21,7 +22,7 @@ const (
 	// maxRestoreEntries also counts the directories that only lead to changes.
 	maxRestoreEntries = 90_000
 
-	sourcesPerConfirmation = 1024
+	blocksPerConfirmation = 1024
 )
 
 // RestoreOptions selects what Restore does.
@@ -159,6 +160,7 @@ type restoration struct {
 type sourceFile struct {
 	path    string
 	version id.Version
+	content version.Content
 }
 
 func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
@@ -183,7 +185,7 @@ func (r *restoration) enterPair(ctx context.Context, pair *Pair) error {
 	}
 	if source != nil && source.Kind == version.KindFile && r.Source < r.tree.Ring.GetRestoredIndex() {
 		if _, isInline := source.Content.GetInline(); !isInline {
-			r.unconfirmed = append(r.unconfirmed, sourceFile{path.Join(r.Path, pair.Path), pair.To.Pointer.Version})
+			r.unconfirmed = append(r.unconfirmed, sourceFile{path.Join(r.Path, pair.Path), pair.To.Pointer.Version, source.Content})
 		}
 	}
 	entry := bulk.Entry{Depth: pair.Depth, Name: pair.Name, Template: source}
@@ -235,30 +237,45 @@ func (r *restoration) leaveDirectory(pair *Pair) error {
 	return nil
 }
 
-// confirmSources refuses a version whose root block only a cache has. A restored ring lists the versions that were
-// collected after its backup, and a copy of one would be unreadable.
+// confirmSources refuses a version with a block that no peer stores. A restored ring lists the versions that were collected after
+// its backup, and a copy of one would be unreadable. A cache, or a peer that missed the collection, can have some of the blocks.
 func (r *restoration) confirmSources(ctx context.Context) error {
-	for files := range slices.Chunk(r.unconfirmed, sourcesPerConfirmation) {
-		hashes := make([]id.Hash, len(files))
-		for index, file := range files {
-			hashes[index] = id.Hash(file.version)
+	var hashes []id.Hash
+	var paths []string // by index in hashes
+	for index, file := range r.unconfirmed {
+		addBlock := func(hash id.Hash, _ bool) bool {
+			hashes, paths = append(hashes, hash), append(paths, file.path)
+			return true
 		}
+		addBlock(id.Hash(file.version), false)
 		err := r.runStep(ctx, func(ctx context.Context) error {
-			holders, err := r.tree.Blocks.FindHolders(ctx, hashes)
-			for index := 0; index < len(holders) && err == nil; index++ {
-				if len(holders[index]) == 0 {
-					err = errkind.Unavailable.Errorf("%q: no reachable peer stores its version at @%d, which may have been collected after the ring's backup",
-						files[index].path, r.Source)
-				}
-			}
-			return err
+			return r.tree.Versions.WalkContent(ctx, file.content, version.Visitor{VisitBlock: addBlock, HandleError: func(_ id.Hash, err error) error {
+				return fmt.Errorf("%q at @%d: %w", file.path, r.Source, tree.ClassifyBlockError(err))
+			}})
 		})
+		for err == nil && (len(hashes) >= blocksPerConfirmation || len(hashes) > 0 && index == len(r.unconfirmed)-1) {
+			count := min(len(hashes), blocksPerConfirmation)
+			err = r.runStep(ctx, func(ctx context.Context) error { return r.confirmBlocks(ctx, hashes[:count], paths) })
+			hashes, paths = hashes[count:], paths[count:]
+		}
 		if err != nil {
 			return err
 		}
 	}
 	r.unconfirmed = nil
 	return nil
+}
+
+// confirmBlocks fails unless each of hashes has a holder. paths has the file of each.
+func (r *restoration) confirmBlocks(ctx context.Context, hashes []id.Hash, paths []string) error {
+	holders, err := r.tree.Blocks.FindHolders(ctx, hashes)
+	for index := 0; index < len(holders) && err == nil; index++ {
+		if len(holders[index]) == 0 {
+			err = errkind.Unavailable.Errorf("%q: no reachable peer stores its version at @%d, which may have been collected after the ring's backup",
+				paths[index], r.Source)
+		}
+	}
+	return err
 }
 
 // commitBatch commits the entries so far, and starts the next batch with the open directories.
