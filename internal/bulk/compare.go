@@ -171,15 +171,18 @@ func (b *Batch) loadLevel(ctx context.Context, snapshot *tree.Snapshot, level, p
 		}
 		entry, isFound, err := b.Namespace.Tree.Versions.LookupEntry(ctx, parent.Root.Content, b.Entries[index].Name)
 		if err != nil {
-			return err
+			return fmt.Errorf("%q: %w", b.getPath(parentIndexes[index]), tree.ClassifyBlockError(err))
 		}
 		if isFound {
 			identities, indexes = append(identities, entry.Identity), append(indexes, index)
 		}
 	}
-	nodes, err := snapshot.LoadMany(ctx, identities)
-	for position, node := range nodes {
-		existing[indexes[position]] = node
+	nodes, err := snapshot.LoadSurviving(ctx, identities)
+	for position := 0; err == nil && position < len(nodes); position++ {
+		index, node := indexes[position], nodes[position]
+		if existing[index] = node; !node.Exists() && !node.Pointer.Version.IsZero() { // Only its entry gives a lost root a placeholder.
+			existing[index], err = snapshot.Lookup(ctx, existing[parentIndexes[index]], b.Entries[index].Name)
+		}
 	}
 	return err
 }

@@ -213,6 +213,9 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 		batch.OpenDirectories = append(batch.OpenDirectories, directory)
 	}
 	result, err := batch.Commit(ctx)
+	if err == nil && result.Index == 0 { // No commit has waited for the blocks that repair an unchanged file.
+		err = batch.Upload.Wait(ctx)
+	}
 	message := encodeBatchResult(result)
 	if !batch.SkipsRefusals {
 		message.Bases = map[uint32]*localapipb.FetchBase{}

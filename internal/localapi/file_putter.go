@@ -2,10 +2,13 @@ package localapi
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/version"
 )
 
@@ -22,10 +25,11 @@ type filePutter struct {
 	isReplacedBlock     map[id.Hash]bool
 }
 
-// loadReplacedBlocks precedes the first Put. The blocks below an unreadable tree node are stored again.
+// loadReplacedBlocks precedes the first Put. The blocks below an unreadable tree node are stored again, and so is all of a file
+// of which a block has no holder.
 func (p *filePutter) loadReplacedBlocks(ctx context.Context) error {
 	p.isReplacedBlock = map[id.Hash]bool{}
-	return p.batch.Namespace.Tree.Versions.WalkContent(ctx, p.replaced, version.Visitor{
+	err := p.batch.Namespace.Tree.Versions.WalkContent(ctx, p.replaced, version.Visitor{
 		VisitBlock: func(hash id.Hash, _ bool) bool {
 			isNew := !p.isReplacedBlock[hash]
 			p.isReplacedBlock[hash] = true
@@ -36,6 +40,11 @@ func (p *filePutter) loadReplacedBlocks(ctx context.Context) error {
 			return ctx.Err()
 		},
 	})
+	if err == nil && p.skipsReplacedBlocks && len(p.isReplacedBlock) > 0 {
+		holders, findErr := p.batch.Namespace.Tree.Blocks.FindHolders(ctx, slices.Collect(maps.Keys(p.isReplacedBlock)))
+		p.skipsReplacedBlocks = findErr == nil && !slices.ContainsFunc(holders, func(found []overlay.Contact) bool { return len(found) == 0 })
+	}
+	return err
 }
 
 // Put implements version.Putter.
