@@ -73,8 +73,10 @@ type localDirectory struct {
 	// exportedNames are those of olderNames that this export has, and earlierRecord is the record that preceded it.
 	exportedNames map[string]bool
 	earlierRecord *localapipb.FetchRecord
-	mu            sync.Mutex
-	keptNames     []string
+	// nameFilter has all names of this export.
+	nameFilter localapipb.NameFilter
+	mu         sync.Mutex
+	keptNames  []string
 }
 
 // addProblem notes that the entry name was left out.
@@ -88,7 +90,10 @@ func (d *localDirectory) addProblem(name string) {
 
 // addExportedName accepts a nil directory. Only the goroutine that reads the events calls it.
 func (d *localDirectory) addExportedName(name string) {
-	if d != nil && d.olderNames[name] {
+	if d == nil {
+		return
+	}
+	if d.nameFilter.AddName(name); d.olderNames[name] {
 		d.exportedNames[name] = true
 	}
 }
@@ -124,6 +129,7 @@ func (x *Extractor) finishFetch(ctx context.Context, d *localDirectory) error {
 	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
 		record.FinishFetch(d.event.Base, d.keptNames)
 		record.SetDeletedNames(deletedNames)
+		record.ExportedNames = d.nameFilter[:]
 		if record.OnlyFetchedUnixNano = 0; len(d.exportedNames)+len(deletedNames) == len(d.olderNames) {
 			record.OnlyFetchedUnixNano = time.Now().UnixNano()
 		}
@@ -148,10 +154,10 @@ func (x *Extractor) findDeletedNames(ctx context.Context, d *localDirectory) (de
 		if !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) { // A renamed directory had another path.
 			return fetchedNames[name]
 		}
-		// A file that was moved or copied in keeps its modification time, but not its change time.
+		// `cp -a` and chmod advance the change time of a fetched file. Only the name tells it from an older file that was moved in.
 		var status unix.Stat_t
 		return unix.Fstatat(d.descriptor, name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT != unix.S_IFDIR &&
-			status.Ctim.Nano() <= record.OnlyFetchedUnixNano
+			record.OnlyFetchedUnixNano != 0 && min(status.Mtim.Nano(), status.Ctim.Nano()) <= record.OnlyFetchedUnixNano && record.MayHaveExported(name)
 	}
 	for name := range d.olderNames {
 		if !d.exportedNames[name] && wasFetched(name) {

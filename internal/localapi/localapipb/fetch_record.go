@@ -156,6 +156,32 @@ func (r *FetchRecord) HasDeletedName(name string) bool {
 	return isFound
 }
 
+// NameFilter is a Bloom filter of the names of a directory. The zero value is empty.
+type NameFilter [128]byte
+
+func getFilterBits(name string) [2]uint64 {
+	const bitCount = 8 * uint64(len(NameFilter{}))
+	hash := hashText(name)
+	return [2]uint64{hash >> 16 % bitCount, hash >> 32 % bitCount}
+}
+
+// AddName adds name to f.
+func (f *NameFilter) AddName(name string) {
+	for _, bit := range getFilterBits(name) {
+		f[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+// MayHaveExported is false only for a name that the last export lacked.
+func (r *FetchRecord) MayHaveExported(name string) bool {
+	for _, bit := range getFilterBits(name) {
+		if len(r.ExportedNames) == len(NameFilter{}) && r.ExportedNames[bit/8]&(1<<(bit%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // AddFetchedAttributes records the permissions and the group of a copy that differ from those of its version.
 func (r *FetchRecord) AddFetchedAttributes(mode, group *FetchedAttribute) {
 	if mode.TreeValue != mode.LocalValue {

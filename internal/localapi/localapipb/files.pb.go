@@ -953,7 +953,8 @@ type FetchRecord struct {
 	OnlyFetchedUnixNano   int64                  `protobuf:"varint,10,opt,name=only_fetched_unix_nano,json=onlyFetchedUnixNano,proto3" json:"only_fetched_unix_nano,omitempty"`    // the local time at the end of the last export, if it left no other name that it lacked
 	FetchedModes          []*FetchedAttribute    `protobuf:"bytes,11,rep,name=fetched_modes,json=fetchedModes,proto3" json:"fetched_modes,omitempty"`                              // for the files whose base has been merged
 	FetchedGroups         []*FetchedAttribute    `protobuf:"bytes,12,rep,name=fetched_groups,json=fetchedGroups,proto3" json:"fetched_groups,omitempty"`
-	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"` // other than root
+	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"`                                      // other than root
+	ExportedNames         []byte                 `protobuf:"bytes,14,opt,name=exported_names,json=exportedNames,proto3" json:"exported_names,omitempty"` // a Bloom filter of the names that the last export had
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1075,6 +1076,13 @@ func (x *FetchRecord) GetFetchedGroups() []*FetchedAttribute {
 func (x *FetchRecord) GetUsers() []*FetchingUser {
 	if x != nil {
 		return x.Users
+	}
+	return nil
+}
+
+func (x *FetchRecord) GetExportedNames() []byte {
+	if x != nil {
+		return x.ExportedNames
 	}
 	return nil
 }
@@ -2072,7 +2080,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"localValue\"2\n" +
 	"\fFetchingUser\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\x8a\x05\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xb1\x05\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
@@ -2088,7 +2096,8 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	" \x01(\x03R\x13onlyFetchedUnixNano\x12F\n" +
 	"\rfetched_modes\x18\v \x03(\v2!.pumalo.localapi.FetchedAttributeR\ffetchedModes\x12H\n" +
 	"\x0efetched_groups\x18\f \x03(\v2!.pumalo.localapi.FetchedAttributeR\rfetchedGroups\x123\n" +
-	"\x05users\x18\r \x03(\v2\x1d.pumalo.localapi.FetchingUserR\x05users\"o\n" +
+	"\x05users\x18\r \x03(\v2\x1d.pumalo.localapi.FetchingUserR\x05users\x12%\n" +
+	"\x0eexported_names\x18\x0e \x01(\fR\rexportedNames\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
