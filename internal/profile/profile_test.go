@@ -165,12 +165,21 @@ func (f *fixture) listPrefetchedFiles(peerIndex int) (paths []string) {
 	return paths
 }
 
+// requirePrefetchedFiles requires that the peer has prefetched each of paths once, and nothing else. It may skip the first
+// two, which a task can read before its profile has arrived.
+func (f *fixture) requirePrefetchedFiles(peerIndex int, paths []string) {
+	f.t.Helper()
+	const leadingCount = 2
+	prefetched := slices.DeleteFunc(f.listPrefetchedFiles(peerIndex), func(path string) bool { return slices.Contains(paths[:leadingCount], path) })
+	require.ElementsMatch(f.t, paths[leadingCount:], prefetched)
+}
+
 func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
 	requireMedianBelow(t, 20*roundTrip, func(t *testing.T, f *fixture) time.Duration {
 		paths := append(f.createFiles("shot", shotFileCount), f.createFiles("library", 20)...)
 		require.Greater(t, f.runTask(1, paths), unaidedTime)
 		waitTime := f.runTask(2, paths)
-		require.ElementsMatch(t, paths, f.listPrefetchedFiles(2))
+		f.requirePrefetchedFiles(2, paths)
 		return waitTime
 	})
 }
@@ -230,7 +239,7 @@ func TestNamesThatDifferBetweenTasksAreDropped(t *testing.T) {
 			f.runTask(1+frame, slices.Concat(common, frames[20*frame:20*frame+20]))
 		}
 		require.Subset(t, f.listPrefetchedFiles(2), frames[:20], "the second task has only the first one's profile")
-		require.ElementsMatch(t, common, f.listPrefetchedFiles(6))
+		f.requirePrefetchedFiles(6, common)
 	})
 }
 
@@ -243,7 +252,7 @@ func TestWrongProfileCostsABoundedAmountAndIsReplaced(t *testing.T) {
 		require.Less(t, len(f.listPrefetchedFiles(2)), 520)
 		f.runTask(3, right)
 		waitTime := f.runTask(4, right)
-		require.ElementsMatch(t, right, f.listPrefetchedFiles(4))
+		f.requirePrefetchedFiles(4, right)
 		return waitTime
 	})
 }

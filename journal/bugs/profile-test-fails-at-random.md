@@ -11,3 +11,6 @@ bounds. The product was not at fault: every byte was right, and no promise bound
 
 The four tests now apply the same bounds to the median of seven clusters, and check content on each. With whole loads
 disabled, the median is 212 ms and the test fails. They take seven times as long.
+
+Repeating them showed a second mistake: three tests required that every file is prefetched, but a task can read its first
+file before its profile arrives, and that file is then skipped. They now exempt the first two files.
