@@ -19,6 +19,7 @@ var knownIssues = map[string]string{
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",
 	"purges/purge_removes_the_conflict_of_a_renamed_file_whose_name_an_older_file_took": "purge-keeps-the-conflict-of-a-renamed-file",
 	"ring_recovery/half_of_the_peers_that_missed_a_restore_see_later_commits":           "restore-is-unknown-to-most-peers",
+	"trial_rings/purge_erases_content_that_a_trial_ring_has_stored_too":                 "purge-keeps-blocks-of-another-ring",
 	"waiting_changes/call_in_progress_gets_enotconn_when_its_peer_is_killed":            "waiting-call-gets-econnaborted",
 	"workflows/usage_stays_with_the_author_after_a_chmod":                               "du-charges-the-last-chmod",
 	"writes/bind_mounted_file_is_current_right_after_its_reader_has_read_it":            "bind-mounted-file-is-outdated",

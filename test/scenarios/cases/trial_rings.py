@@ -1,6 +1,9 @@
-"""Garbage collection while the peers of one overlay use two rings."""
-from harness import expect_equal, wait_until
-from operations import count_intact_files, import_files, list_names, run_ring_command
+"""Garbage collection on peers that use two rings, or have used another."""
+import os
+
+from blocks import list_segments, put_file, wait_for_placement
+from harness import expect, expect_equal, wait_until
+from operations import count_intact_files, import_files, list_names, run_ring_command, stop_nodes
 from ring_recovery import contact_ring, run_ring_from_backup, wait_for_saved_neighbors
 
 PURGE_COUNT = 6  # Each cycle assigns its four partitions to random peers.
@@ -22,3 +25,27 @@ def test_purge_keeps_current_files_beside_a_peer_on_a_trial_ring(cluster):
             cluster.run_command("purge", f"/unrelated/file{index}", "--yes", "--accept-data-loss")  # A refusal is correct.
         wait_until(lambda: count_intact_files(cluster, contents) == len(contents), 30)
         expect_equal(count_intact_files(cluster, contents), len(contents))
+
+
+def check_purge_after_a_trial(cluster, is_saved_during_trial):
+    backup_path, peers, content = cluster.directory / "backup", list_names(cluster, "peer"), os.urandom(100_000)
+    wait_for_placement(cluster)
+    run_ring_command(cluster, "backup", backup_path)
+    with run_ring_from_backup(cluster, backup_path):
+        put_file(cluster, "/leaked", content if is_saved_during_trial else b"other")
+        stop_nodes(cluster, *peers)
+    for name in peers:
+        (cluster.directory / name / "credentials/addresses.json").unlink(missing_ok=True)
+    cluster.manage("up")
+    put_file(cluster, "/leaked", content)
+    result = cluster.run_command("purge", "/leaked", "--yes", "--accept-data-loss")
+    holders = [name for name in peers if any(content[:64] in path.read_bytes() for path in list_segments(cluster, name))]
+    expect(not holders, f"purge exited {result.returncode} with {result.stderr!r}, and {holders} still store the bytes")
+
+
+def test_purge_erases_content_that_a_trial_ring_has_stored_too(cluster):
+    check_purge_after_a_trial(cluster, True)
+
+
+def control_purge_erases_content_that_is_new_after_a_trial(cluster):
+    check_purge_after_a_trial(cluster, False)
