@@ -116,6 +116,7 @@ In a contended directory each of those GETATTRs needs the ring, which was not me
 The cost is that `stat` and `access` of a directory can now be answered without a request. Their timeout ends before the lease, so
 a paused daemon is safe. Kernel timeouts stop during a suspend, however, so if the kernel runs for less than 170 ms between freezing
 and thawing its processes, such an answer can be stale for the rest of that time. Lookups and listings verify their path after a pause.
+A machine that can suspend [therefore went back to the second row](bugs/directory-attributes-outlast-a-suspend.md).
 
 ## Serving the last known tree
 

@@ -3,6 +3,8 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -19,7 +21,8 @@ import (
 
 // The kernel checks permissions itself, because it opens FIFOs, adds inotify watches and follows symlinks without a
 // request. For that it needs the attributes of each directory on a path. It keeps them under the peer's read lease: their
-// timeout ends before the lease does, and they are dropped before a revocation is acknowledged.
+// timeout ends before the lease does, and they are dropped before a revocation is acknowledged. That timeout stops
+// during a suspend, so on a machine that can suspend it is zero.
 //
 // Only a GETATTR gives them a timeout. The kernel ignores a reply that an invalidation has overtaken only if the inode
 // already exists, which a LOOKUP does not prove.
@@ -61,7 +64,7 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		if err != nil {
 			return err
 		}
-		if hasCurrentParent && !hasDeferredErrors && !fs.changes.hasDetached(r.inode) {
+		if hasCurrentParent && !hasDeferredErrors && !fs.canSuspend && !fs.changes.hasDetached(r.inode) {
 			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
 		}
 	}
@@ -84,6 +87,12 @@ func (r *request) readsOutdatedRoot() bool {
 // newUnknownDirectoryAttributes lets users search a directory whose mode is unknown, but not read, watch or change it.
 func newUnknownDirectoryAttributes(inodeNumber uint64) fuse.Attr {
 	return fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o111, Nlink: 1}
+}
+
+// hasSleepStates reports whether the file at path lists any. A kernel without power management has no such file.
+func hasSleepStates(path string) bool {
+	states, err := os.ReadFile(path)
+	return strings.TrimSpace(string(states)) != "" || (err != nil && !errors.Is(err, os.ErrNotExist))
 }
 
 // leaseAttributes returns how long the kernel may keep the attributes of node as those of directory.

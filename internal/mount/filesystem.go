@@ -60,6 +60,7 @@ type fileSystem struct {
 
 	watches         watchState
 	exitMonitorOnce sync.Once
+	canSuspend      bool
 }
 
 func newFileSystem(config Config) *fileSystem {
@@ -70,6 +71,7 @@ func newFileSystem(config Config) *fileSystem {
 		renameMoves:        otter.Must(&otter.Options[uint32, *inode]{MaximumSize: maxCachedThreads}),
 		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: maxCachedThreads}),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
+		canSuspend:         hasSleepStates(config.SleepStatesPath),
 	}
 	fs.lifetime, fs.endLifetime = context.WithCancel(context.Background())
 	root := &inode{kind: currentDirectory, identity: id.RootIdentity}

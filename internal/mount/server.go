@@ -69,6 +69,8 @@ type Config struct {
 	IsRestored bool
 	// Timeout is how long a call waits through a failover. The default is namespace.DefaultTimeout.
 	Timeout time.Duration
+	// SleepStatesPath lists the ways in which the machine can suspend. The default is /sys/power/state.
+	SleepStatesPath string
 
 	Activity *activity.Recorder
 	Logger   *slog.Logger
@@ -77,6 +79,7 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.Timeout, c.Logger = cmp.Or(c.Timeout, namespace.DefaultTimeout), cmp.Or(c.Logger, slog.Default())
+	c.SleepStatesPath = cmp.Or(c.SleepStatesPath, "/sys/power/state")
 }
 
 // Server is a mounted file system.

@@ -1,8 +1,6 @@
 package mount_test
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -30,26 +28,22 @@ func TestDirectoryAttributesAreCurrentAfterASuspend(t *testing.T) {
 	peer := cluster.Namespaces[0]
 	profiles := profile.New(profile.Config{Transport: peer.Transport, Overlay: peer.Overlay, Tree: peer.Tree})
 	defer profiles.Close()
+	sleepStatesPath := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.WriteFile(sleepStatesPath, []byte("freeze mem disk\n"), 0o644))
 	server, err := mount.Mount(mount.Config{
 		Directory: directory, Namespace: peer, Profiles: profiles, SocketPath: filepath.Join(t.TempDir(), "peer.sock"), Logger: slog.New(slog.DiscardHandler),
-		WatchPointer: func(id.Identity, id.Version, uint64, func()) time.Duration { return time.Hour },
+		WatchPointer: func(id.Identity, id.Version, uint64, func()) time.Duration { return time.Hour }, SleepStatesPath: sleepStatesPath,
 	})
 	require.NoError(t, err)
 	defer func() {
 		assert.NoError(t, server.Close())
 		assert.NoError(t, mount.Detach(directory))
 	}()
-	testenv.ExpectFailure(t, "directory-attributes-outlast-a-suspend", 2*time.Minute, func(ctx context.Context) error {
-		for _, mode := range []uint32{0o755, 0o700} {
-			if _, err := cluster.Namespaces[1].EditAttributes(ctx, namespace.NewCredentials(0, 0, nil), id.RootIdentity, namespace.Attributes{Mode: &mode}.Apply); err != nil {
-				return err
-			}
-			if info, err := os.Stat(directory); err != nil {
-				return err
-			} else if info.Mode().Perm() != os.FileMode(mode) {
-				return fmt.Errorf("stat gives mode %o, expected %o", info.Mode().Perm(), mode)
-			}
-		}
-		return nil
-	})
+	for _, mode := range []uint32{0o755, 0o700} {
+		_, err := cluster.Namespaces[1].EditAttributes(t.Context(), namespace.NewCredentials(0, 0, nil), id.RootIdentity, namespace.Attributes{Mode: &mode}.Apply)
+		require.NoError(t, err)
+		info, err := os.Stat(directory)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(mode), info.Mode().Perm())
+	}
 }
