@@ -236,6 +236,11 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 		if w.previous.isFollowed && !current.identity.IsZero() {
 			w.pending = tree.Node{} // It is from when the path named another directory, and has never been there.
 		}
+		if !current.identity.IsZero() && current.parent == w.previous.parent && w.pending.Exists() {
+			if err := w.runStep(ctx, w.dropForeignPending); err != nil {
+				return err
+			}
+		}
 		if err := w.flushPending(ctx); err != nil {
 			return err
 		}
@@ -268,6 +273,20 @@ func (w *logWalker) visitBinding(ctx context.Context, current binding, index id.
 		hasMore = len(nodes) == historyPageSize
 	}
 	return nil
+}
+
+// dropForeignPending drops the pending version if the one that took the name may have expired, and a retained tree has the pending one
+// under another name.
+func (w *logWalker) dropForeignPending(ctx context.Context) error {
+	since := w.previous.since.Index
+	if isRetained, err := w.hasRetainedIndex(ctx, since, since); isRetained || err != nil || w.pending.Pointer.Index >= since {
+		return err
+	}
+	isForeign, err := w.hasRetainedIndex(ctx, w.pending.Pointer.Index, since-1)
+	if isForeign {
+		w.pending = tree.Node{}
+	}
+	return err
 }
 
 // flushPending skips a version of a directory that the caller may not list, then or today. It would show the activity there.
