@@ -39,6 +39,7 @@ type comparer struct {
 	Policy
 	Comparison
 	parentIndexes []int
+	currentIndex  id.CommitIndex
 	// baseDirectories has, with BaseIndex, the directory that the name of each entry had in that tree.
 	baseDirectories []tree.Node
 	pastDirectories map[pastKey]pastDirectory
@@ -60,7 +61,7 @@ func (b *Batch) Compare(ctx context.Context, snapshot *tree.Snapshot, policy Pol
 	count := len(b.Entries)
 	c := &comparer{Batch: b, Policy: policy, parentIndexes: parentIndexes, isForeign: map[id.CommitIndex]bool{}, baseDirectories: make([]tree.Node, count),
 		Comparison:      Comparison{Result{Refusals: map[int]error{}}, make([]tree.Node, count), make([]id.Identity, count), map[int]bool{}},
-		pastDirectories: map[pastKey]pastDirectory{}}
+		pastDirectories: map[pastKey]pastDirectory{}, currentIndex: snapshot.GetIndex()}
 	c.Existing[0], c.Directories[0] = target.node, target.directory.Identity
 	if err := cmp.Or(b.compareEntry(&b.Entries[0], target.directory, target.node), c.resolveBaseDirectory(ctx)); err != nil {
 		return Comparison{}, fmt.Errorf("%q: %w", b.getPath(0), err)

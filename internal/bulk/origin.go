@@ -61,6 +61,10 @@ func (o Origin) listSeenIndexes(ownCommitCount int) []uint64 {
 // of this one that have lower indexes. A lost index of the first ring continues this one's history, and so stays.
 func (c *comparer) dropForeignFetchIndex(ctx context.Context, origin *Origin) error {
 	ring, index := c.Namespace.Tree.Ring, origin.FetchIndex
+	if index > c.currentIndex { // It is from a trial of a backup, or from another cluster.
+		origin.FetchIndex = 0
+		return nil
+	}
 	if ring.GetRestoredIndex() == 0 || index < pointer.RestoreIndexGap {
 		return nil
 	}
