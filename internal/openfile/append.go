@@ -225,10 +225,13 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 		return err
 	}
 	guards, _ := h.findGuards(writer, byteRange{})
-	if h.rule == namespace.RuleLog { // A job that has lost a lock can still log that.
-		guards = nil
-	} else if _, err := t.findLockSession(writer, nil); err != nil {
-		return err
+	if h.rule == namespace.RuleLog { // A job that has lost a lock can still report that in a log which it opened earlier.
+		guards = slices.DeleteFunc(guards, func(guard *heldLock) bool { return !slices.Contains(h.logGuards, guard) })
+	}
+	if h.rule != namespace.RuleLog || len(guards) > 0 {
+		if _, err := t.findLockSession(writer, nil); err != nil {
+			return err
+		}
 	}
 	t.mu.Lock()
 	isTotalExceeded := t.appendBytes > maxTotalAppendBytes

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
@@ -148,6 +149,11 @@ func (o *opening) checkBase(ctx context.Context, name Name) error {
 	o.rule = rules.Classify(name.Name)
 	o.isLog = o.rule == namespace.RuleLog && (!o.intent.Reads || o.intent.Truncates) // A database does not truncate its log at open.
 	o.isUnchecked = o.intent.Appends && !o.intent.Truncates
+	if o.rule == namespace.RuleLog {
+		t.mu.Lock()
+		o.logGuards = slices.DeleteFunc(o.opener.listLocksLocked(), func(lock *heldLock) bool { return len(lock.exclusive) == 0 || lock.isOfSQLiteLocked() })
+		t.mu.Unlock()
+	}
 	switch {
 	case !o.current.Exists() && o.retry == nil:
 		// The file was replaced since the lookup. A second attempt that finds it again has not used a name.

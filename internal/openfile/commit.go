@@ -38,7 +38,7 @@ func (s save) isReplacing() bool { return s.changes != nil && s.changes.isReplac
 // held, and advances the bases of the processes for which the author acts. previous is as in UpdateContent.
 func (f *File) commit(ctx context.Context, s save) (saved, previous tree.Node, err error) {
 	t, credentials := f.table, *s.author.credentials
-	if !s.isAppend || s.handle.rule != namespace.RuleLog {
+	if !s.isAppend || s.handle.rule != namespace.RuleLog || len(s.guards) > 0 {
 		if credentials.LockSession, err = t.findLockSession(s.author.process, s.guards); err != nil {
 			return saved, previous, err
 		}

@@ -61,16 +61,30 @@ type heldLock struct {
 	hasFailedWALSave atomic.Bool
 }
 
-// fencesChildren is false for shared record locks, which an editor holds on its database for days.
-func (l *heldLock) fencesChildren() bool { return l.owner.isFlock || len(l.exclusive) > 0 }
+// guardsChildren is false for shared record locks, with which the holder's children share no unsaved writes or bases.
+func (l *heldLock) guardsChildren() bool { return l.owner.isFlock || len(l.exclusive) > 0 }
+
+// fencesChildren is false for SQLite's shared locks, which guard only a database that an editor keeps open for days.
+func (l *heldLock) fencesChildren() bool { return l.guardsChildren() || !l.isOfSQLiteLocked() }
+
+// mayBeOfConnectionLocked reports whether the lock may be a database connection's. That locks single ranges of a file with content.
+func (l *heldLock) mayBeOfConnectionLocked() bool {
+	locked := l.handle.file
+	return !l.owner.isFlock && (l.isOfSQLiteLocked() || (!l.locked.contains(0, endOfFile) && locked.openState != nil && locked.state.Size > 0))
+}
 
 func (l *heldLock) isLost() bool { return l.wasLost || (!l.isEnded && l.session.IsLost()) }
 
 // listLocksLocked returns the locks that guard the changes of p.
-func (p *process) listLocksLocked() (locks []*heldLock) {
+func (p *process) listLocksLocked() []*heldLock {
+	return p.selectLocksLocked((*heldLock).guardsChildren)
+}
+
+// selectLocksLocked returns the locks of p, and those of its ancestors that match.
+func (p *process) selectLocksLocked(matches func(*heldLock) bool) (locks []*heldLock) {
 	for holder := p; holder != nil; holder = holder.parent {
 		for _, lock := range holder.locks {
-			if holder == p || lock.fencesChildren() {
+			if holder == p || matches(lock) {
 				locks = appendMissing(locks, lock)
 			}
 		}
@@ -151,7 +165,7 @@ func getLockedFiles(locks []*heldLock, excluded id.Identity) (files []id.Identit
 }
 
 // findGuards records a write of writer to the range affected, and returns the locks that guard it. Unless the range is in an
-// exclusive one, it also returns the other files on which writer itself has record locks, as a database connection does.
+// exclusive one, it also returns the other files on which writer itself has the locks of a database connection.
 func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*heldLock, sharedLocks []id.Identity) {
 	f := h.file
 	f.table.mu.Lock()
@@ -165,7 +179,7 @@ func (h *Handle) findGuards(writer *process, affected byteRange) (guards []*held
 	}) {
 		return guards, nil
 	}
-	recordLocks := slices.DeleteFunc(slices.Clone(writer.locks), func(lock *heldLock) bool { return lock.owner.isFlock })
+	recordLocks := slices.DeleteFunc(slices.Clone(writer.locks), func(lock *heldLock) bool { return !lock.mayBeOfConnectionLocked() })
 	return guards, getLockedFiles(recordLocks, f.GetIdentity())
 }
 
@@ -177,7 +191,7 @@ func (t *Table) findLockSession(p *process, guards []*heldLock) (session *filelo
 	if slices.ContainsFunc(guards, (*heldLock).isLost) || p.hasOrphanedLockLocked() {
 		return nil, filelock.ErrSessionLost
 	}
-	for _, lock := range p.listLocksLocked() {
+	for _, lock := range p.selectLocksLocked((*heldLock).fencesChildren) {
 		if lock.isLost() {
 			return nil, filelock.ErrSessionLost
 		}
@@ -219,7 +233,7 @@ func (t *Table) waitForLostLocks(p *process) {
 	var handles []*Handle
 	t.mu.Lock()
 	t.endOrphanedLocksLocked(p)
-	for _, lock := range p.listLocksLocked() {
+	for _, lock := range p.selectLocksLocked((*heldLock).fencesChildren) {
 		if lock.isLost() && !lock.handle.isKnownOpenLocked() {
 			handles = append(handles, lock.handle)
 		}

@@ -66,6 +66,8 @@ type Handle struct {
 	// openIndex is the newest commit that the peer knew when it opened the file at openPath.
 	openIndex id.CommitIndex
 	openPath  string
+	// logGuards are the exclusive locks under which a log was opened. No other lock fences its appends.
+	logGuards []*heldLock
 	// initialBase is the opener's base for the name, from before the open read the current version.
 	initialBase base
 	// hasReachedEnd reports a read up to the end that has bypassed the page cache.

@@ -35,7 +35,7 @@ var plantedFaults = []plantedFault{
 		{"fence.go", "(session *filelock.Session, err error) {", "$0 if $planted { return nil, nil }"},
 	}},
 	{"a lock guards only its own file", "publication after a lost lock", 49, []patch{
-		{"commit.go", "if !s.isAppend || s.handle.rule != namespace.RuleLog {", "if $planted && len(f.group.locks) == 0 {} else $0"},
+		{"commit.go", "if !s.isAppend || s.handle.rule != namespace.RuleLog || len(s.guards) > 0 {", "if $planted && len(f.group.locks) == 0 {} else $0"},
 	}},
 	{"a lock advances the bases of other processes", "silent overwrite", 426, []patch{
 		{"refresh.go", "if other == h || other.opener == r.locker {", "if $planted || other == h || other.opener == r.locker {"},

@@ -169,6 +169,12 @@ func isSQLiteSideFile(name Name) bool {
 	return strings.HasSuffix(name.Name, "-journal") || strings.HasSuffix(name.Name, "-wal") || strings.HasSuffix(name.Name, "-shm")
 }
 
+// isOfSQLiteLocked reports a lock on a database, or on the index of its log.
+func (l *heldLock) isOfSQLiteLocked() bool {
+	return (len(l.locked) > 0 && l.locked[0].start >= sqlitePendingByte && l.locked[0].start < sqlitePendingByte+sqliteLockByteCount) ||
+		strings.HasSuffix(l.handle.openPath, "-shm")
+}
+
 // hasRecordLock reports whether locks has one of fcntl, as an SQLite connection does during a transaction.
 func hasRecordLock(locks []*heldLock) bool {
 	return slices.ContainsFunc(locks, func(lock *heldLock) bool { return !lock.owner.isFlock })

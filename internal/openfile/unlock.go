@@ -134,7 +134,7 @@ func (f *File) saveAppendsUnderLock(ctx context.Context, held *heldLock, process
 	}
 	switch err := f.acknowledgeAppends(ctx); {
 	case !slices.Contains(pending.guards, held):
-		return nil // No lock fences a log, and its own descriptors report a failure.
+		return nil // The lock does not fence them, and their own descriptors report a failure.
 	case f.appends != nil:
 		return f.failAppends(ctx, err, tree.Node{}) // A later attempt would commit inside the next holder's lock.
 	default:

@@ -1,13 +1,15 @@
-# Local processes that hold `fcntl` locks on the same file publish each other's unfinished writes to other files
+# Local processes that held `fcntl` locks on the same lock file published each other's unfinished writes to other files
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Found by:** an independent tester (a model)
 - **Test:** `TestScenarios/lock_limits/sync_publishes_no_write_of_another_holder_of_a_record_lock`
 
-Two processes hold a shared `lockf` on `data.lock`. One has written half of an update to `data`, and the other's `fsync` of its own read-write descriptor publishes that half.
+Two processes held a shared `lockf` on `data.lock`. One had written half of an update to `data`, and the other's `fsync` of its own read-write descriptor published that half.
 
-Such processes share one set of unsaved writes, because a database's connections [rely on each other's syncs](mapped-writes-have-no-author.md). On a local disk that `fsync` makes the same bytes durable.
+All such processes shared one set of unsaved writes, because a database's connections rely on each other's syncs. That now takes the lock of a connection: SQLite's, or one on a part of a file with content, such as
+LMDB's table of readers. A lock on a whole file or on an empty one is a mere mutex, as an `flock` is. What looks like a connection [still shares](mapped-writes-have-no-author.md).
 
-Limiting the rule to SQLite's locks was built. It passed the test and the five LMDB scenarios. It was not kept, because it came too late for the SQLite suites and an independent check,
-and any other database whose one process syncs for the rest would silently lose commits at a kill.
+A first attempt kept the rule only for SQLite. LMDB needs it too, if one process syncs what another has committed (`sync_of_an_lmdb_process_saves_the_unsynced_commit_of_another`).
+
+Cost: programs with such a mutex must each sync or close their own writes.

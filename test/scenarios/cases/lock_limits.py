@@ -24,10 +24,10 @@ def control_mapping_of_a_writable_descriptor_keeps_its_version(cluster):
     check_mapping_beside_a_lock(cluster, False)
 
 
-def check_change_after_an_expiry(cluster, lock_type, name, code):
+def check_change_after_an_expiry(cluster, lock_type, name, code, first_code="pass"):
     save_file(cluster.a / name, "base")
     holder = cluster.start_process(cluster.a / name)
-    holder.require(f"import subprocess; {LOCK.format(lock_type)}")
+    holder.require(f"import subprocess; {first_code}; {LOCK.format(lock_type)}")
     with cluster.pause_nodes("peer1"):
         cluster.start_process(cluster.b / name).require(LOCK.format("LOCK_EX"))
     holder.call(code)
@@ -40,6 +40,28 @@ def test_expired_shared_record_lock_fences_a_child(cluster):
 
 def test_expired_lock_fences_an_append_to_a_log(cluster):
     check_change_after_an_expiry(cluster, "LOCK_EX", "job.log", "with open(path, 'a') as log: log.write('late')")
+
+
+def test_expired_lock_fences_an_append_to_an_open_log(cluster):
+    check_change_after_an_expiry(cluster, "LOCK_EX", "job.log", "log.write('late'); log.close()", "log = open(path, 'a')")
+
+
+def test_expired_lock_of_an_idle_database_fences_no_child(cluster):
+    editor = cluster.start_process(cluster.a / "database")
+    editor.require("import subprocess; connection = sqlite3.connect(path); connection.executescript('PRAGMA journal_mode=WAL; CREATE TABLE shots (name)')")
+    with cluster.pause_nodes("peer1"):
+        cluster.start_process(cluster.b / "database").require("fcntl.lockf(os.open(path, os.O_RDWR), fcntl.LOCK_EX)")
+    editor.require("subprocess.run(['dd', f'of={path}.built'], input=b'built', stderr=subprocess.DEVNULL, check=True)")
+
+
+def test_sync_of_an_lmdb_process_saves_the_unsynced_commit_of_another(cluster):
+    first, second = (cluster.start_process(cluster.a / "database") for _ in range(2))
+    for process in first, second:
+        process.require("import lmdb; environment = lmdb.open(path, sync=False)")
+    first.require("with environment.begin(write=True) as transaction: transaction.put(b'key', b'value')")
+    second.require("environment.sync(True)")
+    reader = cluster.start_process(cluster.b / "database")
+    expect_equal(reader.call("import lmdb; assert lmdb.open(path, readonly=True, lock=False).begin().get(b'key') == b'value'"), "ok")
 
 
 def check_sync_beside_an_unfinished_write(cluster, shares_lock):
