@@ -104,11 +104,17 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		return err
 	}
 	file := inodes.get(out.NodeId).file
-	if !file.ReplaceKernelOwner(out.Uid, out.Gid) {
-		return nil
-	}
-	if !r.mayUseCachedOwner(name, child) {
+	isOutdated := file.ReplaceKernelOwner(out.Uid, out.Gid)
+	if isOutdated && !r.mayUseCachedOwner(name, child) {
 		file.ReplaceKernelOwner(unknownOwnerID, unknownOwnerID) // The kernel may discard this reply's attributes.
+		isOutdated = false
+	}
+	if file.ReplaceKernelMode(out.Mode) && !isOutdated {
+		if isOutdated = r.isLinkSource(name); !isOutdated {
+			file.ForgetKernelMode()
+		}
+	}
+	if !isOutdated {
 		return nil
 	}
 	r.fs.Forget(out.NodeId, 1)
@@ -124,6 +130,12 @@ func (r *request) mayUseCachedOwner(name string, child tree.Node) bool {
 		return path.Base(call.Paths[len(call.Paths)-1].Text) != name
 	}
 	return (!call.IsStat && !process.IsReadingCall(systemCall)) || child.Root.Kind == version.KindSymlink
+}
+
+// isLinkSource reports whether the caller's system call links the file that it has found under name.
+func (r *request) isLinkSource(name string) bool {
+	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	return call.IsCreation && len(call.Paths) == 2 && (path.Base(call.Paths[0].Text) == name || path.Base(call.Paths[1].Text) != name)
 }
 
 // isAbsentAtBatcher reports whether the directory is contended and its batcher confirms that name is unused.

@@ -35,6 +35,7 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 		}
 		if r.replyWithAttributes(state, out); r.inode.kind == currentFile {
 			r.inode.file.ReplaceKernelOwner(out.Uid, out.Gid)
+			r.inode.file.ReplaceKernelMode(out.Mode)
 		}
 		if state.HasProvisionalTimes {
 			out.SetTimeout(0) // The writer's fstat has to reach the peer.

@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,22 @@ func readOtherFiles(table *Table, caller Caller, count int) {
 		identity := id.NewIdentity()
 		bases.set(newRootName(identity.String()), base{Base: namespace.Base{Identity: identity, ContentSequence: 1}}, false)
 	}
+}
+
+func TestCallKeepsItsSymlinkBesideThoseOfOtherThreads(t *testing.T) {
+	t.Parallel()
+	runOnTables(t, func(t *testing.T, tables []*Table) {
+		table := tables[0]
+		symlink := createNode(t, table.Namespace, "symlink", newFile)
+		table.RecordFollowedSymlink(rootCaller, symlink, "/current", "/v1")
+		for index := range uint32(100) {
+			other := rootCaller
+			other.ThreadID += 1 + index%20
+			table.RecordFollowedSymlink(other, symlink, fmt.Sprint("/other", index), "/v2")
+		}
+		keys := table.findProcess(rootCaller, false).bases.listPathKeys(Name{Path: "/v1/scene"})
+		require.Contains(t, keys, hashKey('p', id.Identity{}, "/current/scene"))
+	})
 }
 
 func TestBaseTableIsBoundedAndKeepsScenes(t *testing.T) {

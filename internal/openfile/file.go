@@ -67,6 +67,7 @@ type File struct {
 	inodeNumber               uint64
 	cache                     cacheState
 	kernelOwner               fileOwner
+	kernelSetIDBits           uint32
 	// isReserved marks a File that was made for one thread's truncating open or rename.
 	isReserved bool
 

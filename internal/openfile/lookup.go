@@ -3,7 +3,9 @@ package openfile
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
@@ -92,6 +94,30 @@ func (f *File) ReplaceKernelOwner(uid, gid uint32) (hasChanged bool) {
 	return previous != f.kernelOwner
 }
 
+// ReplaceKernelMode is ReplaceKernelOwner for the set-ID bits of mode, which a link checks without a refresh.
+func (f *File) ReplaceKernelMode(mode uint32) (hasChanged bool) {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	previous := f.kernelSetIDBits
+	f.kernelSetIDBits = getSetIDBits(mode)
+	return previous != f.kernelSetIDBits
+}
+
+// ForgetKernelMode makes the next ReplaceKernelMode report a change.
+func (f *File) ForgetKernelMode() {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	f.kernelSetIDBits = math.MaxUint32
+}
+
+// getSetIDBits leaves out the set-group-ID bit of a file that its group cannot execute, as fs.protected_hardlinks does.
+func getSetIDBits(mode uint32) uint32 {
+	if mode&syscall.S_IXGRP == 0 {
+		return mode & syscall.S_ISUID
+	}
+	return mode & (syscall.S_ISUID | syscall.S_ISGID)
+}
+
 // findFile returns a referenced File for node. If it would have to add one beside an outdated File and mayAdd is false,
 // it returns that one instead.
 func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, outdated *File) {
@@ -169,6 +195,7 @@ func deleteValue[Value comparable](values []Value, deleted Value) []Value {
 func (t *Table) addFileLocked(group *fileGroup, node tree.Node) *File {
 	t.lastFileID++
 	file := &File{ID: fileIDBit | t.lastFileID, table: t, group: group, kernelOwner: fileOwner{node.Root.UID, node.Root.GID}}
+	file.kernelSetIDBits = getSetIDBits(node.Root.Mode)
 	file.setVersionLocked(node)
 	file.chooseInodeNumberLocked()
 	group.files = append(group.files, file)

@@ -12,8 +12,11 @@ import (
 // The kernel resolves symlinks itself, so a request names only the target. A base is therefore also kept under each path
 // that leads to its name through the symlinks which its system call has followed, and still applies after one is retargeted.
 
-// maxFollowedSymlinks bounds the symlinks of a process's calls in progress.
-const maxFollowedSymlinks = 8
+// These bound the symlinks of calls in progress, and of those that have ended without a use of bases.
+const (
+	maxSymlinksPerThread  = 8
+	maxSymlinksPerProcess = 2048
+)
 
 // followedSymlink has two paths in the tree. target may contain further symlinks.
 type followedSymlink struct {
@@ -28,8 +31,17 @@ func (t *Table) RecordFollowedSymlink(caller Caller, symlink tree.Node, path, ta
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	others := slices.DeleteFunc(follower.bases.symlinks, func(other followedSymlink) bool { return other == followed })
+	isOwn, ownCount := func(other followedSymlink) bool { return other.threadID == caller.ThreadID }, 0
+	for _, other := range others {
+		if isOwn(other) {
+			ownCount++
+		}
+	}
+	if oldest := slices.IndexFunc(others, isOwn); ownCount >= maxSymlinksPerThread {
+		others = slices.Delete(others, oldest, oldest+1)
+	}
 	others = append(others, followed)
-	follower.bases.symlinks = others[max(len(others)-maxFollowedSymlinks, 0):]
+	follower.bases.symlinks = others[max(len(others)-maxSymlinksPerProcess, 0):]
 }
 
 // forgetFollowedSymlinks ends a call of caller that has used bases, so that its symlinks apply to no later name.

@@ -496,3 +496,16 @@ def test_get_keeps_the_group_of_an_existing_file(cluster):
 
 def control_get_keeps_the_group_of_an_existing_file(cluster):
     check_get_keeps_group(cluster, "cp f $LOCAL/copy")
+
+
+def test_link_checks_the_set_id_bits_of_a_remote_chmod(cluster):
+    """The kernel refuses the link only with fs.protected_hardlinks."""
+    with open("/proc/sys/fs/protected_hardlinks") as setting:
+        refusal = "EPERM" if int(setting.read()) else "ok"
+    cluster.run_script("mkdir -m 777 tools links; echo tool >tools/file; chmod 666 tools/file")
+    linker = cluster.start_process(cluster.b, 2002)
+    linker.require("os.chdir(path); os.stat('tools/file')")
+    for index, (mode, expected) in enumerate((("4666", refusal), ("666", "ok"), ("2676", refusal), ("2666", "ok")) * 2):
+        cluster.run_script(f"chmod {mode} tools/file; mkdir -m 777 links/{index}")
+        target = f"links/{index}/{'file' if index >= 4 else 'link'}"
+        expect_equal((mode, linker.call(f"os.link('tools/file', {target!r})"), (cluster.a / target).exists()), (mode, expected, expected == "ok"))
