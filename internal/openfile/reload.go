@@ -91,7 +91,7 @@ func (o *opening) beginReloadLocked(known base, node tree.Node) base {
 }
 
 // recordLockedReadLocked advances the bases of the locker and of the handle's opener to node. A lock lets them change parts
-// of that version, and the opener must still read it to replace it unlisted.
+// of that version, and the opener must still read it to replace it.
 func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 	h, next := r.handle, base{Base: namespace.GetBase(node)}
 	if r.locker != h.opener && r.locker.bases.getContent(node.Identity).isKnown() {
@@ -113,6 +113,10 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 		}
 		h.reload, r.mustDropPages = locked, true
 	}
+	// A descriptor that cannot write may have been opened only for its lock, by a process that has read no version.
+	next.isAssumed = known.isAssumed
+	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !known.isAssumed && len(h.reload.read) == 0 &&
+		(known.isUnread || (known.Base != next.Base && !h.file.table.isOwnVersion(h.credentials, node)))
 	h.opener.bases.setContent(next)
 }
 
@@ -238,7 +242,7 @@ func (h *Handle) listOverwrite(ctx context.Context, changes *changeSet) error {
 	if err != nil || changes.base.Check(current.node) != nil || !t.mayOverwriteUnread(h.credentials, known, h.rule, current.node) {
 		return err
 	}
-	if known.isUnread && changes.truncatedSize < size {
+	if known.isUnread && isRewrite {
 		return namespace.NewStaleError(current.node)
 	}
 	if err := t.recordOverwrite(ctx, h.credentials, h.getName(), current); err != nil {

@@ -53,13 +53,6 @@ content = read_file(A + "/f")
 save_file(B + "/f", b"colleague")
 subprocess.run(["rm", A + "/f"], check=True)
 assert_errno(errno.ESTALE, write_file, A + "/f", content)`},
-		"old content under a lock": {"uncertain-stale-save-is-not-refused", `
-content = read_file(A + "/f")
-save_file(B + "/f", b"colleague")
-d = os.open(A + "/f", os.O_RDWR)
-fcntl.flock(d, fcntl.LOCK_EX)
-with contextlib.suppress(OSError): os.ftruncate(d, 0); os.write(d, content); os.close(d)
-assert_content(B + "/f", b"colleague")`},
 		"output before that of a killed helper": {"output-before-a-killed-helper-is-not-saved", `
 subprocess.run(["bash", "-c", "{ echo header; bash -c 'echo helper; kill $$'; true; } >$A/f"], check=True)
 assert_content(B + "/f", b"header\nhelper\n")`},

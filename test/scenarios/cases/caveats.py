@@ -27,6 +27,22 @@ def test_stale_save_after_a_lock_without_a_read_is_not_silent(cluster):
     expect_refused_or_listed(cluster, "shots.json")
 
 
+def test_stale_rewrite_under_a_lock_is_refused_until_a_read(cluster):
+    for index, rewrite in enumerate(("os.ftruncate(fd, 0); os.write(fd, b'stale')", "os.write(fd, b'stale and longer')")):
+        name, save = f"shots{index}", f"fcntl.flock(fd, fcntl.LOCK_EX); {rewrite}; os.close(fd)"
+        reader = start_stale_reader(cluster, name)
+        expect_equal((reader.call(f"fd = os.open(path, os.O_RDWR); {save}"), read_file(cluster.c / name)), ("ESTALE", "colleague"))
+        reader.require(f"fd = os.open(path, os.O_RDWR); os.pread(fd, 99, 0); {save}")
+
+
+def control_lock_holders_that_never_read_rewrite_a_file_in_turn(cluster):
+    for index, (mode, rewrite) in enumerate((("r+", "lock.truncate(); lock.write('pid')"), ("r", "open(path, 'w').write('pid')"))):
+        save_file(cluster.a / f"pid{index}", "none")
+        holders = [cluster.start_process(mount / f"pid{index}") for mount in (cluster.a, cluster.b)]
+        for holder in holders * 3:
+            holder.require(f"with open(path, {mode!r}) as lock: fcntl.flock(lock, fcntl.LOCK_EX); {rewrite}")
+
+
 def control_stale_save_without_a_lock(cluster):
     reader = start_stale_reader(cluster, "shots.json")
     reader.call(f"fd = os.open(path, os.O_RDWR); {REWRITE}")
