@@ -273,7 +273,6 @@ func (f *File) finishChanges(ctx context.Context, changes *changeSet, source ver
 	for _, lock := range f.findWriterLocks(changes) {
 		lock.content = saved.Root.Content
 	}
-	changes.handle.hasSavedSQLiteCommit = changes.handle.hasSavedSQLiteCommit || changes.sqlite.hasHeader
 	f.followSavedChanges(ctx, changes.newSave(), source, saved)
 	f.removeChangeSet(changes)
 	follows := isViewSaved

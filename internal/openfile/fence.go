@@ -56,7 +56,8 @@ type heldLock struct {
 	// isEnded reports that the file was unlocked or closed, and wasLost that the session was lost before.
 	isEnded, wasLost bool
 	isWALConnection  bool
-	sqlite           sqliteLockState
+	// hasSQLiteJournal is set, under Table.mu alone, from a write to the journal file until the end of its transaction.
+	hasSQLiteJournal bool
 	// hasFailedWALSave is set, under Table.mu alone, by failWALConnections.
 	hasFailedWALSave atomic.Bool
 }

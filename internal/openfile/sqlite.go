@@ -149,7 +149,7 @@ func (h *Handle) saveSQLiteCommit(ctx context.Context, writer *process) error {
 		return err
 	}
 	t.mu.Lock()
-	locks[index].sqlite.hasJournal = false
+	locks[index].hasSQLiteJournal = false
 	t.mu.Unlock()
 	return h.saveUnlessReleased(ctx, writer)
 }

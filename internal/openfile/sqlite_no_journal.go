@@ -10,7 +10,7 @@ import (
 )
 
 // With journal_mode MEMORY or OFF, synchronous=OFF and locking_mode=EXCLUSIVE, a commit is only writes to the database. So the
-// writes of a killed connection are published, as on a local disk, unless they are known not to end with a commit.
+// writes of a killed connection are published, as on a local disk, if a commit among them has ended and they may end with one.
 // A commit writes its pages in ascending order. The first one under a lock begins with the header, which SQLite never
 // writes earlier in a transaction. Everything in this file needs fileGroup.editMu.
 
@@ -22,12 +22,6 @@ const (
 	// maxSQLiteWriteInterval is the time without a write after which a commit has ended.
 	maxSQLiteWriteInterval = time.Second
 )
-
-// sqliteLockState is what a connection has written since it took its exclusive lock. It needs only Table.mu.
-type sqliteLockState struct {
-	// hasJournal is set from a write to the journal file until the commit that voids it.
-	hasJournal, hasWrittenHeader bool
-}
 
 // sqliteWrites describes the writes of a change set that a connection has made without a journal file.
 type sqliteWrites struct {
@@ -50,27 +44,25 @@ func (h *Handle) recordSQLiteWrite(changes *changeSet, guards []*heldLock, offse
 		switch database, writes := lock.handle, &changes.sqlite; {
 		case lock.owner.isFlock || len(lock.exclusive) == 0:
 		case h.directory == database.directory && path.Base(h.openPath) == path.Base(database.openPath)+"-journal":
-			lock.sqlite.hasJournal = true
-		case database.file == h.file && lock.isExclusiveSQLiteLockLocked():
-			if lock.sqlite.hasWrittenHeader = lock.sqlite.hasWrittenHeader || offset == 0; !lock.sqlite.hasJournal {
-				writes.hasFinishedCommit = writes.hasFinishedCommit || (writes.hasHeader && offset <= writes.lastOffset)
-				writes.hasHeader, writes.lastOffset, writes.lastTime = writes.hasHeader || offset == 0, offset, time.Now()
-			}
+			lock.hasSQLiteJournal = true
+		case database.file == h.file && lock.isExclusiveSQLiteLockLocked() && !lock.hasSQLiteJournal:
+			writes.hasFinishedCommit = writes.hasFinishedCommit || (writes.hasHeader && offset <= writes.lastOffset)
+			writes.hasHeader, writes.lastOffset, writes.lastTime = writes.hasHeader || offset == 0, offset, time.Now()
 		}
 	}
 }
 
-// mayEndWithSQLiteCommit reports whether the changes are those of a connection without a journal file, which may have been
-// idle. If its last such commit was synced or unlocked, this one would have been too, unless a pragma has changed that.
+// mayEndWithSQLiteCommit reports whether the changes are those of a connection without a journal file that has finished a
+// commit with no sync and no unlock. Until then, it may be an ordinary connection within its commit.
 func (c *changeSet) mayEndWithSQLiteCommit(ctx context.Context) bool {
 	f, writes := c.handle.file, c.sqlite
 	f.table.mu.Lock()
-	hasBegunCommit := slices.ContainsFunc(c.guards, func(lock *heldLock) bool {
-		return lock.handle.file == f && !lock.isEnded && lock.sqlite == sqliteLockState{hasWrittenHeader: true}
+	hasNoJournal := slices.ContainsFunc(c.guards, func(lock *heldLock) bool {
+		return lock.handle.file == f && !lock.isEnded && lock.isExclusiveSQLiteLockLocked() && !lock.hasSQLiteJournal
 	})
 	f.table.mu.Unlock()
 	hasFinishedCommit := writes.hasFinishedCommit || (writes.hasHeader && time.Since(writes.lastTime) >= maxSQLiteWriteInterval)
-	return hasBegunCommit && (hasFinishedCommit || !c.handle.hasSavedSQLiteCommit) && c.matchesSQLitePageCount(ctx)
+	return hasNoJournal && hasFinishedCommit && c.matchesSQLitePageCount(ctx)
 }
 
 // matchesSQLitePageCount reports whether the file has every page that its header counts, and no write lies beyond those. An

@@ -256,7 +256,7 @@ func (h *Handle) Unlock(ctx context.Context, caller Caller, lock filelock.Lock) 
 		return cmp.Or(err, filelock.ErrSessionLost) // The record stays, and fences its holders until they close the file.
 	}
 	if held.exclusive.remove(start, end); len(held.exclusive) == 0 {
-		held.guardedFiles, held.sqlite = nil, sqliteLockState{}
+		held.guardedFiles, held.hasSQLiteJournal = nil, false
 	}
 	if held.locked.remove(start, end); len(held.locked) == 0 {
 		f.removeLockLocked(held)

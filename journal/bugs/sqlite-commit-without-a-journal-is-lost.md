@@ -1,30 +1,14 @@
-# A kill lost the unsynced commits of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`
+# A kill within a second of its only unsynced commit loses that of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
-- **Test:** `TestScenarios/lock_limits/sqlite_commit_without_a_journal_file_survives_a_kill`, `TestKilledSQLiteConnectionWithoutAJournalFile` in test/applications
+- **Test:** `TestScenarios/lock_limits/sqlite_commit_without_a_journal_file_survives_a_kill`
 
-With `locking_mode=EXCLUSIVE` and `synchronous=OFF`, the rows that a killed process had committed were gone. A local disk keeps them.
+With `locking_mode=EXCLUSIVE` and `synchronous=OFF`, a process commits once and is killed at once. The row is gone, and the bytes are in `pumalo conflicts`. A local disk keeps it.
+[Several commits, or one that is a second old](sqlite-commits-without-a-journal-are-withheld.md), are kept. If the connection changes these pragmas under its lock, that holds only from the next commit that writes the header, as one that adds a page does.
 
-Such a commit is only writes to the database: no sync, no unlock, and no [journal that is emptied](sqlite-commit-is-undone-by-a-kill.md). A killed writer's writes were withheld.
+Such a commit is only writes. The peer gets the same requests from an ordinary connection with `journal_mode=MEMORY` that is killed within its commit, before the sync.
 
-They are now published, unless the peer sees that they do not end with a commit (internal/openfile/sqlite_no_journal.go):
-
-- The transaction has a journal file.
-- The header was not written under this lock. The first commit begins with it.
-- The file does not match the header's page count.
-- The connection's last commit without a journal was synced or unlocked, and since then no second commit has begun and no second has passed without a write.
-  This protects the other modes. It misjudges a connection that changes its pragmas, commits once and is killed within a second.
-
-A first attempt published the writes of every killed holder of SQLite's locks. That includes half a transaction whose journal is withheld.
-
-Cost: with these three pragmas, a kill *within* a transaction can leave a torn database, as SQLite documents, or else the last saved version. That version stays in history.
-These are 30 kills each at a random moment, with transactions that change two tables and an index:
-
-| Connection | Local disk: torn | Mount: torn | Mount: older version |
-|---|---|---|---|
-| The three pragmas, 5 ms between commits | 0 | 0 | 0 |
-| The same, committing without a pause | 5 | 17 | 4 |
-| Normal locking, without a pause | 4 | 0 | 0 |
-| With syncs, or with a journal file, without a pause | 0 | 0 | 0 |
+Publishing in this case too was built, landed, and passed the test. It was undone: an independent tester (a model) got a torn database from 20 of 20 such ordinary connections, where the older version had stayed whole.
+Not tried: reading from `/proc` whether the kill has interrupted a write.

@@ -12,6 +12,7 @@ var knownIssues = map[string]string{
 	"kernel_caches/writes_survive_beside_a_mapper_of_their_page":                        "mapping-undoes-a-write-to-its-page",
 	"lock_limits/expired_lock_fences_an_append_to_an_open_log":                          "some-changes-outlive-a-lost-lock",
 	"lock_limits/mapping_of_a_writable_descriptor_mixes_no_versions_after_a_lock":       "writable-mapping-mixes-versions",
+	"lock_limits/sqlite_commit_without_a_journal_file_survives_a_kill":                  "sqlite-commit-without-a-journal-is-lost",
 	"lock_threads/unlock_saves_the_write_of_a_worker":                                   "unlock-by-threads-saves-no-other-file",
 	"mappings/killed_mapper_publishes_nothing_without_a_pidfd":                          "killed-mapper-on-older-kernels",
 	"mappings/killed_mapper_publishes_nothing_without_an_exit_status":                   "killed-mapper-on-older-kernels",

@@ -35,7 +35,7 @@ def test_stale_rewrite_under_a_lock_is_refused_until_a_read(cluster):
         reader.require(f"fd = os.open(path, os.O_RDWR); os.pread(fd, 99, 0); {save}")
 
 
-def control_lock_holders_that_never_read_rewrite_a_file_in_turn(cluster):
+def test_lock_holders_that_never_read_rewrite_a_file_in_turn(cluster):
     for index, (mode, rewrite) in enumerate((("r+", "lock.truncate(); lock.write('pid')"), ("r", "open(path, 'w').write('pid')"))):
         save_file(cluster.a / f"pid{index}", "none")
         holders = [cluster.start_process(mount / f"pid{index}") for mount in (cluster.a, cluster.b)]
