@@ -7,36 +7,32 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 1 | [A kill loses the unsynced commits of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
-| 1 | [The next holder of a lock reads an old file if a worker thread or a goroutine wrote it, and has not closed or synced it 2 s after the unlock](unlock-by-threads-saves-no-other-file.md) |
+| 1 | [A kill within a second of its only unsynced commit loses that of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
 | 2 | [A bind mount of one file can show a size and time that are a second old](bind-mounted-file-is-outdated.md) |
-| 2 | [After a suspend, `stat` of a directory can be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
 | 2 | [A reader that opened a file before it began to grow can read zeros in place of an append, if it is preempted within that read](early-reader-can-copy-a-padded-page.md) |
 | 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if it opened that first and the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
 | 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published by a peer in a container, or before 6.6 by one that is not root](killed-mapper-on-older-kernels.md) |
-| 2 | [A process that maps a file up to the size from `fstat` can get `SIGBUS` while a local writer extends it](mapper-gets-sigbus-beside-a-writer.md) |
 | 2 | [A local process that writes through a mapping can undo another's `pwrite` to the same page](mapping-undoes-a-write-to-its-page.md) |
 | 2 | [Just after a `chmod` on another workstation has opened a directory that other programs are walking, a call can still get `EACCES`](opened-directory-briefly-refuses.md) |
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
-| 2 | [Local processes that hold `fcntl` locks on the same file publish each other's unfinished writes to other files](record-lock-holders-publish-each-others-writes.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
-| 2 | [Appends to a log, and the changes of a shared `fcntl` holder's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
+| 2 | [An unlock does not save a file that a worker thread or a goroutine wrote, so the next holder's `open` fails until it is closed or synced](unlock-by-threads-saves-no-other-file.md) |
+| 2 | [A member with a restore that was never used replaces the working ring, if it starts while no member of that ring answers](unused-restore-that-starts-first-replaces-the-ring.md) |
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
-| 3 | [In one simulated run, a block got no fragments within five minutes after the cluster had grown to six peers](block-stays-unarchived-after-growth.md) |
-| 3 | [A `chmod` reaches `stat` under `.pumalo/at/`, and the files of a very large task, up to 30 s late](chmod-reaches-cached-past-entries-late.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
+| 3 | [Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
 | 3 | [`du` lists a file's bytes under the user who last changed its attributes or name](du-charges-the-last-chmod.md) |
-| 3 | [After a ring restore, `fsck` reports a collected old version whose root block the peers have cached](fsck-reports-a-cached-collected-version.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
 | 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
 | 3 | [`linkat` of a descriptor can get `ENOENT` after a local rename over the file has raced with another workstation's `link`](link-through-descriptor-misses-a-name.md) |
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner](long-publish-starves.md) |
-| 3 | [Repair does not replace a peer whose `address` leads nowhere, while it still listens at its former one](repair-counts-a-peer-at-its-former-address.md) |
+| 3 | [A purge exits 1 and leaves the blocks that its peers have also stored for a trial ring or an earlier cluster](purge-keeps-blocks-of-another-ring.md) |
+| 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
 | 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED` instead of `ENOTCONN`](waiting-call-gets-econnaborted.md) |
@@ -60,7 +56,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 3 | [Appends that follow their descriptor's first truncation are not committed until the close](appends-after-a-truncation-wait.md) |
 | 3 | [After a power cut, a bare majority of the ring refuses writes until one more member starts](bare-majority-waits-after-power-cut.md) |
-| 3 | [Tokens and the authority's key cannot be withdrawn, `sync` saves no open file, and a quota keeps no refused bytes](documented-limits-that-break-no-promise.md) |
 | 3 | [A lock on an outdated descriptor and a local reader of the old version cannot both succeed](lock-and-reader-share-pages.md) |
 | 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
 | 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
@@ -84,6 +79,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [After one damaged segment header, every restart of a ring member deleted its live Raft log](damaged-segment-header-deletes-live-log.md) |
 | 1 | [Writes to `result.out` landed at the wrong offset, and its saves were not whole](data-files-are-taken-for-logs.md) |
 | 1 | [An unlock or a rename published old bytes, `cp` copied zeros, and `futimens` was undone, while a mapping had dirty pages](dirty-mapped-pages-are-missed.md) |
+| 1 | [A purge by a peer of 0.3.0 on a trial ring deleted the original ring's current files from upgraded peers](earlier-release-collects-for-a-trial-ring.md) |
 | 1 | [Two `O_EXCL` opens of one name both succeeded](exclusive-create-has-two-winners.md) |
 | 1 | [A running peer whose disk had failed or filled still counted as a copy, and `status` said "No problems."](failed-disk-counts-as-a-copy.md) |
 | 1 | [A failed save could corrupt an SQLite database in WAL mode](failed-save-corrupts-sqlite-wal.md) |
@@ -94,9 +90,11 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [Two workstations held one exclusive lock, or a lock outlived its `close`](late-release-ends-a-newer-lock.md) |
 | 1 | [Every local user could get a copy of the whole program with `CAP_SYS_ADMIN`](launcher-has-too-much-privilege.md) |
 | 1 | [A lock ended before the writes that it guarded were saved](lock-ends-before-guarded-writes.md) |
+| 1 | [A log was not committed until its close after `copy_file_range` had written to it](log-stops-committing-after-a-copy.md) |
 | 1 | [`msync` succeeded and saved nothing, and LMDB lost commits, when several processes had a file open](mapped-writes-go-to-the-wrong-owner.md) |
 | 1 | [A new file lost its mode if another workstation created its name, and its content if one removed its directory](new-file-loses-mode-or-content.md) |
 | 1 | [A program with threads that unlocked and then closed its file lost the race with the next holder on another workstation](next-holder-overtakes-a-close-after-the-unlock.md) |
+| 1 | [The next holder of a lock read an old file if a worker thread or a goroutine had written it, and had not closed or synced it 2 s after the unlock](next-holder-reads-a-file-with-unsaved-writes.md) |
 | 1 | [A ring backup that was older than the retention period restored a tree whose root directory was gone](old-backup-names-collected-versions.md) |
 | 1 | [One member with a restored or foreign state took peers away from a healthy majority](one-member-splits-the-ring.md) |
 | 1 | [One peer with another `bucket_bits` made garbage collection delete current files on every peer](other-bucket-bits-delete-current-files.md) |
@@ -105,6 +103,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A confirmed purge, `quota` and a path through `/proc` still acted on another directory](path-still-leads-elsewhere.md) |
 | 1 | [A pinned mount exited 0 although its tree had just expired, and then gave `EIO` for good](pinned-mount-is-never-pinned.md) |
 | 1 | [A write to a preallocated `*.log` landed at the end of the file](preallocated-log-written-at-end.md) |
+| 1 | [`publish` of an export from a trial of a backup silently replaced later saves](publish-trusts-a-trial-rings-export.md) |
 | 1 | [`publish` and `import --overwrite` reverted a colleague's save when the local copy had no matching record](publish-without-record-reverts-saves.md) |
 | 1 | [A purge could fail an unrelated save that was in progress on a paused workstation whose disk was over 90% full](purge-beside-a-nearly-full-disk.md) |
 | 1 | [Purging a directory destroyed the snapshots of files outside it that were once linked inside](purge-destroys-history-of-linked-files.md) |
@@ -123,6 +122,8 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A lock file that another workstation had removed still showed one link](removed-lock-file-keeps-a-link.md) |
 | 1 | [Two workstations both succeeded in renaming one source to one target](rename-has-two-winners.md) |
 | 1 | [The Go client's `Rename` replaced an unread save, if a new file of its own user had the name](rename-misses-a-save-behind-a-new-file.md) |
+| 1 | [The Go client's `Rename` replaced an unread file after a swap of directories, or once the read had left retention](rename-misses-a-swapped-directory.md) |
+| 1 | [gdbm lost confirmed stores on one workstation, because a non-blocking lock outlasted the holder that replaced the file](repeated-attempt-locks-a-replaced-file.md) |
 | 1 | [Restoring an older ring backup destroyed the files of every newer backup](restore-destroys-newer-backups.md) |
 | 1 | [After a ring restore, `@INDEX` of a lost commit showed another tree, and a second restore reused indexes](restore-reuses-commit-indexes.md) |
 | 1 | [Retired peers counted as switched off, which stopped repair and left the archive short while `status` showed it complete](retired-peers-count-as-absent.md) |
@@ -130,6 +131,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A saved append was erased by an earlier truncating open, if another truncation came between](second-truncation-revives-the-first.md) |
 | 1 | [One slow `unlink` deleted two files, and a slow `rename` or `chmod` committed and then failed](slow-change-is-applied-twice.md) |
 | 1 | [SQLite rolled back a committed transaction after its process was killed](sqlite-commit-is-undone-by-a-kill.md) |
+| 1 | [A kill lost the unsynced commits of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commits-without-a-journal-are-withheld.md) |
 | 1 | [After a ring restore, a stale save silently overwrote a colleague's new save](stale-save-after-ring-restore.md) |
 | 1 | [A stale save by exchange, under a lock, through a replaced directory or across a restart overwrote a colleague's with no trace](stale-save-is-silent.md) |
 | 1 | [A writer of over 262,144 separate ranges overwrote another process's bytes between them, and many writers took memory without a limit](strided-writes-overwrite-gaps.md) |
@@ -150,10 +152,13 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [After a pause of the ring, `--at TIME` showed saves that began after TIME](commit-time-lags-after-pause.md) |
 | 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
 | 2 | [`cp -p` and `tar -xp` by an ordinary user lost set-user-ID and set-group-ID bits](copy-loses-set-id-bits.md) |
+| 2 | [After a suspend, `stat` of a directory could be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
 | 2 | [`stat` showed invented attributes for a directory that was being removed, and old ones for the root](directory-shows-invented-attributes.md) |
 | 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
 | 2 | [Exact space figures and metrics showed whether a saved guess equals another user's file](exact-space-confirms-a-guess.md) |
 | 2 | [Exit code 4 said that nothing was changed after `rm`, `mv`, `mkdir` or `restore` had changed something](exit-4-after-a-change.md) |
+| 2 | [The children of a shared `fcntl` holder, and appends to a log that was opened under a lock, committed after that lock had expired](expired-lock-misses-children-and-new-logs.md) |
+| 2 | [A checkout that had timed out deleted the one that its repetition had acknowledged](failed-checkout-undoes-its-repetition.md) |
 | 2 | [After a failed disk sync and a restart, a peer could lose a copy of a block that it had confirmed](failed-deletion-removes-a-later-copy.md) |
 | 2 | [A local follower read zeros in place of appends, if their writer had set `O_APPEND` after its open](follower-of-a-cached-append-reads-zeros.md) |
 | 2 | [`tail -f` and `cat` of a growing file read zeros in place of appended lines, if another process used it too](follower-reads-zeros-beside-another-reader.md) |
@@ -163,17 +168,23 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [In a task, `pumalo get` read today's file through a symlink in a `--write` directory](get-in-a-task-leaves-its-tree.md) |
 | 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
 | 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
+| 2 | [`import --overwrite` of a good copy left a file with a lost block unreadable, or stopped at it](import-does-not-repair-a-damaged-file.md) |
 | 2 | [`import` made a hard link to another user's private file](import-links-private-file.md) |
 | 2 | [An import finished a read-only directory too early, and a later publish undid a `chmod` of an unfinished one](incomplete-directory-mark.md) |
 | 2 | [A waiting `mkdir` or `chmod` returned `EINTR`, and its change committed](interrupted-change-commits.md) |
 | 2 | [A killed process's partial writes to a mapping were published if its parent collected it at once](killed-mapper-is-published.md) |
 | 2 | [Without a ring majority, a peer showed a snapshot that it had seen deleted](lagging-minority-shows-deleted-snapshot.md) |
+| 2 | [After its peer restarted, `last-known` returned an older version than a program had read or saved](last-known-goes-back-after-a-restart.md) |
 | 2 | [`last-known` brought back a file that the same peer had removed from a contended directory](last-known-shows-removed-file.md) |
+| 2 | [`link` checked `fs.protected_hardlinks` against the mode from before another workstation's `chmod`, and a slow one could commit and return `EPERM`](link-checks-outdated-set-id-bits.md) |
 | 2 | [Hard links and renamed parents defeated checkouts and quotas](links-defeat-checkouts-and-quotas.md) |
 | 2 | [On one workstation, appends were reordered, and a process did not see its own write by path](local-writes-hide-in-an-older-inode.md) |
 | 2 | [A reader got half of each version after another local process took a lock](lock-mixes-versions-for-a-reader.md) |
+| 2 | [Once history had expired, `log` of a replaced directory listed a version that its successor had under another name](log-lists-another-directory-after-expiry.md) |
 | 2 | [`log` gave a commit index that restored another version, and past retention a version of another name](log-lists-wrong-commit-or-version.md) |
 | 2 | [`log` of a directory that had replaced another listed a row whose commit selected the other one](log-of-a-replaced-directory-selects-the-old-one.md) |
+| 2 | [A process that mapped a file up to the size from `fstat` got `SIGBUS` while a writer extended it](mapper-gets-sigbus-beside-a-writer.md) |
+| 2 | [A follower that mapped a log read zeros, or got `SIGBUS`, in a short pause of the ring](mapping-of-a-log-reads-zeros.md) |
 | 2 | [A rewrite silently replaced a colleague's locked write, after the process's own locked save had been merged with it](merged-save-counts-as-a-read.md) |
 | 2 | [The metrics port named directories inside private ones](metrics-name-private-directories.md) |
 | 2 | [`open` of an existing path failed with `ESTALE` after another workstation had moved a directory of it](moved-directory-gives-estale.md) |
@@ -201,11 +212,14 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A purge that raced with encoding left plaintext, and did not name an editor's deleted swap file](purge-leaves-blocks-in-flight.md) |
 | 2 | [`1,5T` was read as 15 TB](quantities-are-misread.md) |
 | 2 | [`df` ignored quotas, a deleted file could not be restored under one, and one user's snapshots blocked root's](quota-and-limits-block-the-wrong-calls.md) |
+| 2 | [A save that a quota refused was listed without its bytes](quota-drops-refused-bytes.md) |
 | 2 | [Other workstations' saves, a crash or a directory that moved in could exceed a quota](quota-exceeded-by-lag.md) |
 | 2 | [A holder that was paused, or on the other side of a partition, said that acknowledged versions do not exist](reachable-holder-denies-missed-saves.md) |
 | 2 | [A process did not read its own write while other local processes read and wrote the same page](read-misses-own-write-beside-other-writers.md) |
+| 2 | [Local processes that held `fcntl` locks on the same lock file published each other's unfinished writes to other files](record-lock-holders-publish-each-others-writes.md) |
 | 2 | [Refusals and reports revealed paths and sizes in private directories](refusals-reveal-private-paths.md) |
 | 2 | [An append that a checkout or quota refused failed other users' calls, and was committed after the check-in](refused-append-fails-other-users.md) |
+| 2 | [A new reader of a log got appends that were then refused, although another had just read the file](refused-append-reaches-a-new-reader.md) |
 | 2 | [Open files that a full cluster had refused made every write on their workstation fail, also after space was freed](refused-files-fail-other-writes.md) |
 | 2 | [The Go client's `Rename` replaced a colleague's save that its caller had not read](rename-replaces-unread-version.md) |
 | 2 | [A program that had read a file under an earlier name replaced a colleague's later save, unrefused and unlisted](renamed-file-is-saved-unchecked.md) |
@@ -219,9 +233,12 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [After a ring restore, `ring revoke NAME` exited 0 and the machine kept its access](revoke-misses-key-after-restore.md) |
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
+| 2 | [A save through `r+`, or the rest of a synced one, landed in a colleague's `sed -i.bak` backup, unrefused and unlisted](save-in-place-lands-in-a-backup.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
 | 2 | [A save in place succeeded, and went into the backup that a colleague's save had just made](save-lands-in-a-colleagues-backup.md) |
 | 2 | [A slow `rename` committed and returned `ENOENT`, if a local `rmdir` removed the directory that it had emptied](slow-rename-commits-and-reports-enoent.md) |
+| 2 | [A listing of `.pumalo/at/` repeated or skipped a snapshot while another was created or deleted](snapshot-listing-skips-a-name.md) |
+| 2 | [A process that had read an older version could rewrite a colleague's under a lock, without a read, and was only listed](stale-rewrite-under-a-lock-is-only-listed.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
 | 2 | [A stale save through a symlink that a colleague had retargeted replaced the new target, unrefused and unlisted](stale-save-through-a-retargeted-symlink.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
@@ -235,6 +252,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An unsaved write to an empty file survived the same user's later truncation](truncation-of-an-empty-file-keeps-a-write.md) |
 | 2 | [Truncations by several local processes of one user could lose bytes, or keep bytes that a local disk drops](truncations-of-several-local-writers-differ.md) |
 | 2 | [A peer whose `address` leads nowhere said "No problems."](unreachable-address-is-not-reported.md) |
+| 2 | [A restore that had never been started replaced the working ring at a reboot, although a member of that ring answered](unused-restore-replaces-a-ring-without-a-leader.md) |
 | 2 | [`stat`, `ls` and `log` showed the version ID of an unreadable file, which confirms a guess of its content](version-id-confirms-guess.md) |
 | 2 | [A known version ID opened a hard link in a private directory, if 0.2.0 had made it and `pumalo du` had not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
@@ -244,13 +262,17 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Shrinking the ring to one voter could hang `ring backup`](backup-hangs-after-shrinking-to-one-voter.md) |
 | 3 | [Saves that shared a batch failed after 30 s of an outage, although `timeout` was longer](batch-ignores-long-timeout.md) |
 | 3 | [One bind mount of a file, or of a renamed directory, kept every task from starting](bind-mount-stops-tasks.md) |
+| 3 | [Blocks that a leaving member had missed were not archived, and `status` did not count them](block-stays-unarchived-after-growth.md) |
 | 3 | [A blocking lock got `EIO` a few seconds into an outage of the ring](blocking-lock-fails-in-a-short-outage.md) |
 | 3 | [Blocking shared locks starved a waiting writer](blocking-readers-starve-a-writer.md) |
+| 3 | [After a disk was full for a second, a small cluster archived nothing for five minutes, and some blocks for hours](brief-full-disk-stops-archiving.md) |
 | 3 | [A checkout blocked a private subdirectory, and files whose link had been removed](checkout-blocks-too-much.md) |
+| 3 | [A `chmod` reached `stat` under `.pumalo/at/` up to 30 s late](chmod-reaches-cached-past-entries-late.md) |
 | 3 | [The client lost its open files and transfers at a restart of the peer, and leaked handles of canceled calls](client-loses-or-leaks-handles.md) |
 | 3 | [A disk image of a running peer that kept its `address` went unnoticed](clone-with-the-same-address-goes-unnoticed.md) |
 | 3 | [Two running peers with one key went unnoticed](cloned-peer-goes-unnoticed.md) |
 | 3 | [The commands did not follow a symlink into `.pumalo/at/`](commands-miss-symlink-into-the-past.md) |
+| 3 | [The loser of two concurrent deletions of a snapshot exited with code 3 instead of 5](concurrent-snapshot-deletion-exits-3.md) |
 | 3 | [`conflicts PATH` missed conflicts when either path had a symlink](conflicts-path-through-symlink.md) |
 | 3 | [A bucket that was placed while a zone was absent kept its copies in fewer zones](copies-stay-in-too-few-zones.md) |
 | 3 | [A copy from an open file under `.pumalo/at/` failed at the target's `close` once that tree had expired](copy-from-an-expiring-tree-fails.md) |
@@ -262,6 +284,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [The fault test reported the error of a call that its own stop signal had interrupted](fault-test-interrupts-its-own-calls.md) |
 | 3 | [The fault test reported a client's save over its own late save as not linearizable](fault-test-takes-own-put-for-a-colleagues.md) |
 | 3 | [A change in a directory that several workstations use failed with `EIO` in a short outage of the ring](forwarded-change-fails-in-a-short-outage.md) |
+| 3 | [After a ring restore, `fsck` reported a collected old version whose root block the peers had cached](fsck-reports-a-cached-collected-version.md) |
 | 3 | [When the always-on peers filled up, a bucket could lose both of its copies there while others kept two](full-always-on-peers-drop-last-copies.md) |
 | 3 | [A full local disk damaged the fetch record, and later exports were refused](full-disk-damages-fetch-record.md) |
 | 3 | [A ring member exited when its disk filled during a write of Pebble's manifest, and panicked on other errors of that write](full-disk-ends-ring-member.md) |
@@ -272,6 +295,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [An `init --backup` that was killed could not be repeated](interrupted-restore-cannot-be-repeated.md) |
 | 3 | [A large publish over slow links between ring members stopped all commits until it gave up](large-entry-delays-heartbeats.md) |
 | 3 | [A second publish of over about 5,450 files with few changes always failed](large-publish-exceeds-request-limit.md) |
+| 3 | [LevelDB could not reopen a database after another workstation had tried to open it](leveldb-cannot-unlock.md) |
 | 3 | [Opening an LMDB database failed with `ESTALE` while another local user committed](lmdb-open-is-stale.md) |
 | 3 | [A non-blocking lock spun for 30 s and failed beside a busy appender](lock-spins-beside-an-appender.md) |
 | 3 | [A file with lost blocks could not be deleted](lost-file-cannot-be-deleted.md) |
@@ -288,8 +312,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [An ordinary user's listing or `restore` of thousands of files that one commit removed took a minute](past-listing-of-removed-files-is-slow.md) |
 | 3 | [A 22 s pause of a majority that included the leader expired healthy workstations' locks](paused-leader-expires-locks.md) |
 | 3 | [`TestPlansOfTwoPartitionsMerge` failed 9 of 260 runs](plan-merge-test-fails-at-random.md) |
+| 3 | [A test of prefetching failed now and then, which made CI refuse other fixes](profile-test-fails-at-random.md) |
 | 3 | [`publish` refused the directory's own link or `chmod`, and any file after about 60 `get`s](publish-refuses-its-own-saves.md) |
 | 3 | [A large publish timed out beside a program that kept touching its directory or setting its extended attributes](publish-starves-beside-touch.md) |
+| 3 | [A purge made commands and Go calls in an unrelated, contended directory exit with code 4 or 6](purge-fails-commands-in-a-busy-directory.md) |
 | 3 | [`purge` never returned while one peer's disk failed its writes](purge-waits-for-a-failing-disk.md) |
 | 3 | [`tar` and `publish` failed with "file changed" on a log that nobody wrote to meanwhile](read-changes-the-times-of-a-log.md) |
 | 3 | [Right after most peers had failed, a read could be unavailable although one holder was up](read-fails-after-most-peers-die.md) |
@@ -302,8 +328,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [After other programs had filled the peers' file systems, `rm` got `ENOSPC` although each store kept space for that](removal-fails-beside-the-ballast.md) |
 | 3 | [A ring member that was removed while it fetched the state added itself again](removed-member-joins-again.md) |
 | 3 | [A ring member on a nearly full disk leaked two descriptors a second](reopening-leaks-a-descriptor.md) |
+| 3 | [Repair did not replace a peer whose `address` leads nowhere, while it still listened at its former one](repair-counts-a-peer-at-its-former-address.md) |
 | 3 | [A restore of fewer than 25,000 changes took two transactions](restore-counts-directories.md) |
 | 3 | [After a ring restore, `fsck` and `purge` failed until the history that was collected since the backup had expired again](restore-lists-collected-history.md) |
+| 3 | [A restore through a symlink that had been deleted created a private directory under the symlink's name](restore-replaces-a-deleted-symlink.md) |
 | 3 | [`init --backup` accepted the name of a lost member, whose key then could not be revoked](restore-reuses-a-lost-members-name.md) |
 | 3 | [`ring restore`, `ring recover` and `init` spun on a full disk](restore-spins-on-full-disk.md) |
 | 3 | [A peer whose link was saturated recruited new holders](saturated-link-starts-repair.md) |
@@ -319,5 +347,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
 | 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |
+| 3 | [An unlock, the `close` of a locked file and `F_GETLK` got `EIO` in a short outage of the ring](unlock-fails-in-a-short-outage.md) |
 | 3 | [Fault tests passed without their faults, and two had been loosened](weakened-fault-tests.md) |
 | 3 | [Witnesses that returned at new addresses did not unblock a running majority](witnesses-at-new-addresses-block-ring.md) |
