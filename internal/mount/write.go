@@ -65,8 +65,7 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 		if length <= 0 {
 			return nil
 		}
-		if source.HasUnsavedContent || source.ChecksEachRead || length <= version.MaxInlineSize || (input.OffIn-input.OffOut)%version.BlockSize != 0 ||
-			fs.files.get(input.FhOut).IsLog() {
+		if source.HasUnsavedContent || source.ChecksEachRead || length <= version.MaxInlineSize || (input.OffIn-input.OffOut)%version.BlockSize != 0 {
 			return errkind.Unsupported
 		}
 		sourceIndex, err := r.findSourceIndex(source)

@@ -113,6 +113,8 @@ type Handle struct {
 	// logOffset is the descriptor's offset after its last append to a log, or -1 once it has made another change
 	// or any handle has written at an offset of its choice.
 	logOffset int64
+	// copyEnd is the offset after a copy that has continued a log, until the next write. Otherwise it is zero.
+	copyEnd int64
 	// hasAppended reports a write that has gone to the File's appendBuffer.
 	hasAppended bool
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.

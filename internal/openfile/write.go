@@ -113,16 +113,13 @@ func (h *Handle) Allocate(ctx context.Context, caller Caller, offset, length int
 	})
 }
 
-// IsLog reports that the handle's sequential writes are appends. CopyRange would end that.
-func (h *Handle) IsLog() bool {
-	h.file.table.mu.Lock()
-	defer h.file.table.mu.Unlock()
-	return h.isLog
-}
-
 // CopyRange writes a range of source, which was current at sourceIndex, to offset. Aligned blocks are shared.
 func (h *Handle) CopyRange(ctx context.Context, caller Caller, source tree.Node, sourceIndex id.CommitIndex, sourceOffset, offset, length int64) error {
 	writer := h.beginWrite(caller)
+	isSequential := h.isLog && (offset == h.logOffset || (h.copyEnd > 0 && offset == h.copyEnd))
+	if h.copyEnd = 0; isSequential {
+		h.copyEnd = offset + length
+	}
 	err := h.modify(ctx, edit{
 		writer: writer, affected: byteRange{offset, offset + length}, byteCount: length,
 		apply: func(editor *version.FileEditor) error {

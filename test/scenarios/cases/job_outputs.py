@@ -195,3 +195,18 @@ def test_log_is_committed_after_copy_file_range(cluster):
 
 def control_log_is_committed_after_sendfile(cluster):
     check_log_that_begins_with_a_copy(cluster, "os.sendfile(log, source, 0, 1 << 20)")
+
+
+def test_overlapping_copies_onto_a_log_leave_one_whole_copy(cluster):
+    """The calls of two cp, of which the second starts before the first has copied."""
+    contents, copiers = {"first": b"1" * 100_000, "second": b"2" * 100_000}, []
+    save_file(cluster.a / "job.log", "old")
+    for name, content in contents.items():
+        (cluster.a / name).write_bytes(content)
+        copiers.append(cluster.start_process(cluster.a))
+        copiers[-1].require(f"os.chdir(path); source = os.open('{name}', os.O_RDONLY); log = os.open('job.log', os.O_WRONLY | os.O_TRUNC)")
+    for code in "os.copy_file_range(source, log, 1 << 20)", "os.close(log)":
+        for copier in copiers:
+            copier.call(code)
+    saved = (cluster.b / "job.log").read_bytes()
+    expect(saved in contents.values(), f"the log has {len(saved)} bytes, which are not one source")
