@@ -200,7 +200,7 @@ func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
 }
 
 func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
-	requireMedianBelow(t, unaidedTime/3, func(t *testing.T, f *fixture) time.Duration {
+	requireMedianBelow(t, unaidedTime/3, func(_ *testing.T, f *fixture) time.Duration {
 		paths := f.createFiles("shot", shotFileCount)
 		f.offset = readOffset - 4*readLength
 		f.runTask(1, paths)
