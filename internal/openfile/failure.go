@@ -33,6 +33,7 @@ type unsavedContent struct {
 	winner      tree.Node
 
 	sourceIdentities []id.Identity
+	hasMappedWrites  bool
 }
 
 // classifyFailure returns the error that a handle reports from now on.
@@ -86,7 +87,7 @@ func (f *File) keepChanges(ctx context.Context, changes *changeSet, reason names
 	changes.failWALConnections()
 	cause = f.keepContent(ctx, unsavedContent{
 		handle: changes.handle, author: changes.author, editor: cmp.Or(changes.editor, f.editor), reason: reason, winner: winner,
-		written: changes.written, sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities,
+		written: changes.written, sourceIndex: changes.sourceIndex, sourceIdentities: changes.sourceIdentities, hasMappedWrites: changes.hasMappedWrites,
 	}, cause)
 	for _, handle := range f.getHandles() {
 		if handle.changes == changes || (changes.hasMappedWrites && !changes.isAbandoned && handle.isReadWrite() && handle.failure == nil) {
@@ -114,6 +115,11 @@ func (f *File) keepContent(ctx context.Context, unsaved unsavedContent, cause er
 		return cause // Nobody has asked for a save, and no byte is lost.
 	}
 	defer f.group.editMu.shareAfter(0)()
+	// No quota has bounded the writes of a mapping, so they are kept only while it refuses no write at once.
+	if unsaved.hasMappedWrites && unsaved.reason == namespace.ConflictQuota &&
+		t.Namespace.Policy.CheckWrite(ctx, unsaved.author.credentials, unsaved.handle.directory, 0) != nil {
+		source = nil
+	}
 	if source != nil {
 		flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 		defer cancel()

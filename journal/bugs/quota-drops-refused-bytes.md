@@ -11,4 +11,4 @@ The peer dropped those bytes on purpose, because conflicts count toward no quota
 The exception is gone. The conflict has what the writer's successful calls wrote.
 
 Cost: those blocks now stay for the retention period, or until a purge of the path, instead of until a collection. A long write still fails once it exceeds what remains of the quota, and a loop
-of them is still refused at once after eight, so such a conflict is no larger than what remained. Writes through a mapping are checked only at their commit.
+of them is still refused at once after eight, so such a conflict is no larger than what remained. Writes through a mapping are checked only at their commit, so [a loop of those](quota-drops-a-looping-mappers-bytes.md) keeps only its first saves.
