@@ -71,16 +71,26 @@ func (o *opening) waitForUnsavedFile(ctx context.Context, caller Caller) error {
 	t.mu.Unlock()
 	deadline := time.Now().Add(unsavedFileTimeout)
 	for _, locked := range lockedFiles {
-		for isMarked := slices.Contains(heldFiles, locked); isMarked; {
-			var err error
-			if isMarked, err = t.Namespace.Locks.HasMarker(ctx, locked, marker); err != nil {
+		if slices.Contains(heldFiles, locked) {
+			if err := o.waitForMarker(ctx, locked, marker, deadline); err != nil {
 				return err
-			} else if isMarked && time.Now().After(deadline) {
-				return errkind.WouldBlock.Errorf("the previous holder of a lock has not closed or synced %q within %s", o.openPath, unsavedFileTimeout)
-			} else if isMarked && !goroutine.Sleep(ctx, unsavedFilePollInterval) {
-				return ctx.Err()
 			}
 		}
 	}
 	return nil
+}
+
+// waitForMarker waits until the table of locked lacks marker. Only ctx limits its wait through an outage.
+func (o *opening) waitForMarker(ctx context.Context, locked id.Identity, marker filelock.Marker, deadline time.Time) error {
+	for {
+		isMarked, err := o.file.table.Namespace.Locks.HasMarker(ctx, locked, marker)
+		switch {
+		case !isMarked && !isTransient(err):
+			return err
+		case isMarked && time.Now().After(deadline):
+			return errkind.WouldBlock.Errorf("the previous holder of a lock has not closed or synced %q within %s", o.openPath, unsavedFileTimeout)
+		case !goroutine.Sleep(ctx, unsavedFilePollInterval):
+			return ctx.Err()
+		}
+	}
 }

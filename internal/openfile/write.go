@@ -192,7 +192,9 @@ func (h *Handle) modify(ctx context.Context, change edit) error {
 	changes.guards = appendMissing(changes.guards, guards...)
 	changes.sharedLocks = appendMissing(changes.sharedLocks, sharedLocks...)
 	if change.writer != nil || change.isMapped {
-		changes.markers = changes.markers.recordWrite(guards)
+		if changes.markers = changes.markers.recordWrite(guards); change.isMapped {
+			changes.markers.removeExcept(nil) // The page may have been written before the lock, or belong to a table that is never synced.
+		}
 		changes.retention.recordWrite(guards, change.writer != nil && !slices.Contains(changes.writerIDs, change.writer.id))
 	}
 	if change.writer != nil {

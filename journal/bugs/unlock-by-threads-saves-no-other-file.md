@@ -21,5 +21,5 @@ from both. If it publishes the write, the second program's next holder reads hal
 The first program is the open test, and the second is `next_holder_gets_the_lock_and_no_unfinished_file_of_a_worker`. A whole version outranks the other.
 
 The old version is still seen, with no error, by `stat`, by a descriptor that is open already, by a reader without the lock, and by a peer of release 0.3.0 or earlier. So is the absence of a [new file](../../docs/posix.md#new-files).
-The same holds for a descriptor whose unsaved writes began before the lock, or go on after it: until its save, it cannot be told from a render's output.
+The same holds for a descriptor whose unsaved writes came through a mapping, began before the lock, or go on after it: until its save, it cannot be told from a render's output.
 Two tasks of one process that each rewrite the file, unlock and then close can also still overtake each other.

@@ -289,6 +289,25 @@ def test_next_holder_waits_for_a_late_close(cluster):
     expect(result == "ok" or (result == "EAGAIN" and time.monotonic() - start_time >= 10), f"the next holder's read gave {result}")
 
 
+def test_next_holder_opens_a_saved_file_in_a_ring_pause(cluster):
+    writer, successor = start_unsaved_writer(cluster, "flock", round_count=2)
+    writer.require("os.close(descriptor)")
+    cluster.run_script(f"flock -s {cluster.c}/counter.lock cat {cluster.c}/counter")  # This waits until the ring has no marker.
+    with cluster.pause_nodes("ring1", "ring2"):
+        successor.require("import concurrent.futures; read = concurrent.futures.ThreadPoolExecutor(1).submit(lambda: open(path).read())")
+        time.sleep(8)
+    expect_equal(successor.call("assert read.result() == '11'"), "ok")
+
+
+def test_next_holder_opens_a_file_with_unsaved_mapped_pages(cluster):
+    """LMDB never syncs its mapped table of readers, and the end of any lock writes those pages back."""
+    save_file(cluster.a / "readers", "0")
+    mapper, successor = cluster.start_process(cluster.a / "readers"), cluster.start_process(cluster.b / "readers")
+    mapper.require(f"{START_POOL}; import mmap; mapping = mmap.mmap(os.open(path, os.O_RDWR), 1); mapping[0] = 49")
+    mapper.require(f"{LOCK.format('lockf')}; fcntl.lockf(lock, fcntl.LOCK_UN)")
+    expect_equal(successor.call(f"{LOCK.format('lockf')}; open(path).close()"), "ok")
+
+
 def test_next_holder_reads_the_old_file_after_the_writer_is_killed(cluster):
     writer, successor = start_unsaved_writer(cluster, "flock")
     writer.popen.kill()
