@@ -87,7 +87,11 @@ func (h *Handle) limitToSavedSize(ctx context.Context, offset int64, length int)
 		return length
 	}
 	if state.HasUnsavedContent && offset+int64(length) > state.Node.Root.Content.Size {
-		f.lockForReading(ctx)()
+		unlock := f.lockForReading(ctx)
+		wasRead := f.appends != nil && f.appends.wasRead.Load()
+		if unlock(); wasRead { // Their order is fixed, and a second read must not return less than the first.
+			return length
+		}
 	}
 	state, view := f.getView()
 	if view != viewClean {

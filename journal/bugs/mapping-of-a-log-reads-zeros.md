@@ -9,4 +9,7 @@ A follower's read [ends before appends whose commit is slow](follower-reads-zero
 
 Only reads that bypass the page cache are shortened now. A mapping gets the waiting appends, as a new reader does.
 
-A follower that read exactly up to the size from `fstat` was not recognized, got those appends, and so stopped its workstation's followers. A read up to the end now counts like one beyond it. No cost.
+A follower that read exactly up to the size from `fstat` was not recognized, got those appends, and so stopped its workstation's followers. A read up to the end now counts like one beyond it.
+
+An independent tester (a model) showed that a second `pread` of the whole log could then return less than the first. No read is shortened once any has returned the waiting appends
+(`TestScenarios/kernel_caches/second_read_up_to_the_size_of_a_log_is_not_shorter_in_a_ring_pause`). No cost.

@@ -328,3 +328,25 @@ def test_mapping_follower_reads_no_zeros_in_a_ring_pause(cluster):
 
 def control_mapping_follower_reads_no_zeros(cluster):
     check_mapping_follower(cluster, [])
+
+
+def check_repeated_read_of_a_log(cluster, length, paused_nodes):
+    path = cluster.a / "job.log"
+    save_file(path, "first,")
+    reader, appender = cluster.start_process(path), cluster.start_process(path)
+    reader.require("descriptor = os.open(path, os.O_RDONLY)")
+    appender.require("descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    cluster.run_script("printf remote, >>$B/job.log")
+    expect(wait_until(lambda: reader.call("assert os.fstat(descriptor).st_size == 13") == "ok", 60), "the reader does not see the remote append")
+    with cluster.pause_nodes(*paused_nodes):
+        appender.require("os.write(descriptor, b'local,')")
+        reader.require(f"first, second = (os.pread(descriptor, {length}, 0) for _ in range(2))")
+    expect_equal(reader.call("assert second.startswith(first), (first, second)"), "ok")
+
+
+def test_second_read_up_to_the_size_of_a_log_is_not_shorter_in_a_ring_pause(cluster):
+    check_repeated_read_of_a_log(cluster, 19, ["ring1", "ring2", "ring3"])
+
+
+def control_second_read_of_a_log_is_not_shorter(cluster):
+    check_repeated_read_of_a_log(cluster, 19, [])
