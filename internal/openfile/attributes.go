@@ -31,7 +31,12 @@ func (f *File) EditAttributes(ctx context.Context, caller Caller, edit namespace
 	if err != nil && errkind.Of(err) != errkind.NotFound {
 		return State{}, err
 	}
-	t.observe(current)
+	for _, changed := range t.observe(current) {
+		// The kernel learns of the edit only for f, and discards a lookup's attributes that overlap another request.
+		if changed != f {
+			t.Kernel.InvalidateAttributes(changed.ID)
+		}
+	}
 	state, err := f.Advance(ctx, current)
 	if err != nil || (current.Exists() && current.Root.ContentSequence <= state.Node.Root.ContentSequence) {
 		return state, err
@@ -48,17 +53,19 @@ func (f *File) EditAttributes(ctx context.Context, caller Caller, edit namespace
 	return state, nil
 }
 
-// observe gives the open Files of node's identity the attributes that this mount has just committed.
-func (t *Table) observe(node tree.Node) {
+// observe gives the open Files of node's identity the attributes that this mount has just committed, and returns those that
+// took them.
+func (t *Table) observe(node tree.Node) (changed []*File) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if group := t.groups[node.Identity]; group != nil && node.Exists() {
 		for _, file := range group.files {
-			if file.openState != nil {
-				file.adoptAttributesLocked(node)
+			if file.openState != nil && file.adoptAttributesLocked(node) {
+				changed = append(changed, file)
 			}
 		}
 	}
+	return changed
 }
 
 // SetAttributes is EditAttributes for mode, owner and times. Times that a writer sets on its unsaved writes commit with
