@@ -12,4 +12,6 @@ taking over the size, which would truncate the reader's pages. An `open` fails w
 
 `stat` can still be answered from the kernel's cache, for 10 ms after the file's own path was used, or 1 s while the file is open. Those attributes were cached by another call, which does not show that a bind mount exists.
 
-Zero timeouts for all files were built, and dropped because every program would pay. In three alternating runs, a `stat` took 296 to 389 µs instead of 27 to 34, and a cached 4 KiB read 21 to 26 µs instead of 4 to 5.
+**Attempt.** Zero timeouts for all files pass the test and test/posix. But they made an in-place save change the inode number: a reader's second `fstat` then counts as the sign of a follower.
+Counting only calls that are a second apart repaired that. In three runs each on a busy machine, a `stat` then took 36 to 50 µs instead of 19 to 27, and a cached 4 KiB read 13 to 20 µs instead of about 1.
+That version is not included. It changes every `read` and `stat` on the mount, and there was no time to run the suites on it or to have it tested independently.

@@ -9,5 +9,6 @@ One process maps a file read-write and takes no lock. A colleague saves it, and 
 
 The lock moves the pages that [both share](lock-and-reader-share-pages.md), and it waits only for read-only descriptors that have never locked. A `read` [fails instead](lock-mixes-versions-for-a-reader.md), but a mapping and `sendfile` make no request.
 
-Making the lock wait for every mapper that has never locked was built, and passed the test by holding up that lock. It was not kept: workers that map a file before their first lock, as with `numpy.memmap`, would make each other's locks fail after 10 s.
-It covers neither `sendfile` nor a process that has locked before.
+Making the lock wait for every mapper that has never locked was built twice, and passed the test by holding up that lock. It breaks programs that lock correctly: of two workers that had mapped the file,
+the first to lock it after a colleague's save got `ESTALE` after 10 s, instead of the lock after 0.03 s. The peer cannot tell a mapper that will lock before it reads, as with `numpy.memmap`, from one that never will.
+The attempt also covers neither `sendfile` nor a process that has locked before, so it was dropped.

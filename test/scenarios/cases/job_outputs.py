@@ -210,3 +210,23 @@ def test_overlapping_copies_onto_a_log_leave_one_whole_copy(cluster):
             copier.call(code)
     saved = (cluster.b / "job.log").read_bytes()
     expect(saved in contents.values(), f"the log has {len(saved)} bytes, which are not one source")
+
+
+def test_log_of_a_child_is_committed_after_the_copy_of_its_parent(cluster):
+    cluster.run_script("seq 20000 >previous.log")
+    expected = read_file(cluster.a / "previous.log") + "step\n"
+    wrapper = cluster.start_process(cluster.a)
+    wrapper.require("os.chdir(path); source = os.open('previous.log', os.O_RDONLY); log = os.open('job.log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC)")
+    wrapper.require("import subprocess; os.copy_file_range(source, log, 1 << 20)")
+    wrapper.require("job = subprocess.Popen(['sh', '-c', 'echo step; read line'], stdin=subprocess.PIPE, stdout=log)")
+    wait_until(lambda: read_file(cluster.b / "job.log") == expected, 30)
+    expect_equal(len(read_file(cluster.b / "job.log")), len(expected))
+
+
+def test_copies_from_two_workstations_leave_a_log_whole(cluster):
+    """It needs a race, and may pass."""
+    cluster.run_script("head -c 100000 /dev/urandom >source")
+    for index in range(60):
+        save_file(cluster.a / f"{index}.log", "old")
+        cluster.run_script(f"cp source {index}.log & (sleep 0.0{index % 30:02}; cp $B/source $B/{index}.log) & wait")
+        expect_equal((cluster.c / f"{index}.log").stat().st_size, 100_000)

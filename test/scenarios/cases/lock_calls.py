@@ -1,6 +1,8 @@
-"""The results of lock calls in a short outage, and beside other files that are replaced."""
+"""The results of lock calls in a short outage, beside other files that are replaced, and beside readers."""
 import concurrent.futures
 import signal
+import subprocess
+import time
 
 from harness import expect, expect_equal, save_file, wait_until
 
@@ -57,3 +59,41 @@ def test_unlock_succeeds_after_the_diagnostic_log_was_removed(cluster):
 
 def control_unlock_succeeds_after_the_diagnostic_log_was_renamed(cluster):
     check_unlock_beside_a_diagnostic_log(cluster, 1)
+
+
+READER_SOURCE = """
+import fcntl, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+if sys.argv[2] == "True":
+    fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 100)
+while True:
+    fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 0)
+    print(flush=True)
+    time.sleep(0.9)
+    fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 0)
+"""
+
+
+def check_writer_beside_range_readers(cluster, holds_other_range):
+    save_file(cluster.a / "records", "x")
+    readers = []
+    try:
+        for _ in range(3):
+            readers.append(subprocess.Popen(["/usr/bin/python3", "-c", READER_SOURCE, cluster.a / "records", str(holds_other_range)], stdout=subprocess.PIPE))
+            readers[-1].stdout.readline()
+            time.sleep(0.3)
+        writer = cluster.start_process(cluster.b / "records")
+        writer.require("import signal; signal.signal(signal.SIGALRM, lambda *_: os._exit(1)); signal.alarm(30)")
+        expect(writer.call("fcntl.lockf(os.open(path, os.O_RDWR), fcntl.LOCK_EX, 1, 0)") == "ok", "the writer has waited for 30 s")
+    finally:
+        for reader in readers:
+            reader.kill()
+            reader.wait()
+
+
+def test_readers_that_hold_another_range_do_not_starve_a_writer(cluster):
+    check_writer_beside_range_readers(cluster, True)
+
+
+def control_readers_of_one_range_do_not_starve_a_writer(cluster):
+    check_writer_beside_range_readers(cluster, False)
