@@ -2,6 +2,7 @@ package openfile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -114,8 +115,10 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 		h.reload, r.mustDropPages = locked, true
 	}
 	// A descriptor that cannot write may have been opened only for its lock, by a process that has read no version.
+	// A child may read through another File, whose pages need no request.
+	hasOtherFile := slices.ContainsFunc(h.file.group.files, func(file *File) bool { return file != h.file && file.openState != nil })
 	next.isAssumed = known.isAssumed
-	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !known.isAssumed && len(h.reload.read) == 0 &&
+	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !hasOtherFile && !known.isAssumed && len(h.reload.read) == 0 &&
 		(known.isUnread || (known.Base != next.Base && !h.file.table.isOwnVersion(h.credentials, node)))
 	h.opener.bases.setContent(next)
 }

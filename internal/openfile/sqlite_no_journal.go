@@ -6,30 +6,27 @@ import (
 	"encoding/binary"
 	"path"
 	"slices"
-	"time"
 )
 
 // With journal_mode MEMORY or OFF, synchronous=OFF and locking_mode=EXCLUSIVE, a commit is only writes to the database. So the
 // writes of a killed connection are published, as on a local disk, if a commit among them has ended and they may end with one.
-// A commit writes its pages in ascending order. The first one under a lock begins with the header, which SQLite never
-// writes earlier in a transaction. Everything in this file needs fileGroup.editMu.
+// A commit writes its pages in ascending order. The first one under a lock begins with the header, unless its
+// transaction has outgrown the cache. Everything in this file needs fileGroup.editMu.
 
 const (
 	// sqliteLockByteCount is the length of an exclusive lock, from sqlitePendingByte on.
 	sqliteLockByteCount   = 512
 	sqlitePageSizeOffset  = 16
 	sqlitePageCountOffset = 28
-	// maxSQLiteWriteInterval is the time without a write after which a commit has ended.
-	maxSQLiteWriteInterval = time.Second
 )
 
 // sqliteWrites describes the writes of a change set that a connection has made without a journal file.
 type sqliteWrites struct {
-	hasHeader bool
+	// beginsWithHeader tells a commit from a rollback, which follows other writes and has any order.
+	hasWrite, beginsWithHeader bool
 	// hasFinishedCommit reports that the offset has decreased since the write of the header.
 	hasFinishedCommit bool
 	lastOffset        int64
-	lastTime          time.Time
 }
 
 func (l *heldLock) isExclusiveSQLiteLockLocked() bool {
@@ -46,8 +43,9 @@ func (h *Handle) recordSQLiteWrite(changes *changeSet, guards []*heldLock, offse
 		case h.directory == database.directory && path.Base(h.openPath) == path.Base(database.openPath)+"-journal":
 			lock.hasSQLiteJournal = true
 		case database.file == h.file && lock.isExclusiveSQLiteLockLocked() && !lock.hasSQLiteJournal:
-			writes.hasFinishedCommit = writes.hasFinishedCommit || (writes.hasHeader && offset <= writes.lastOffset)
-			writes.hasHeader, writes.lastOffset, writes.lastTime = writes.hasHeader || offset == 0, offset, time.Now()
+			writes.hasFinishedCommit = writes.hasFinishedCommit || (writes.beginsWithHeader && offset <= writes.lastOffset)
+			writes.beginsWithHeader = writes.beginsWithHeader || (!writes.hasWrite && offset == 0)
+			writes.hasWrite, writes.lastOffset = true, offset
 		}
 	}
 }
@@ -55,14 +53,13 @@ func (h *Handle) recordSQLiteWrite(changes *changeSet, guards []*heldLock, offse
 // mayEndWithSQLiteCommit reports whether the changes are those of a connection without a journal file that has finished a
 // commit with no sync and no unlock. Until then, it may be an ordinary connection within its commit.
 func (c *changeSet) mayEndWithSQLiteCommit(ctx context.Context) bool {
-	f, writes := c.handle.file, c.sqlite
+	f := c.handle.file
 	f.table.mu.Lock()
 	hasNoJournal := slices.ContainsFunc(c.guards, func(lock *heldLock) bool {
 		return lock.handle.file == f && !lock.isEnded && lock.isExclusiveSQLiteLockLocked() && !lock.hasSQLiteJournal
 	})
 	f.table.mu.Unlock()
-	hasFinishedCommit := writes.hasFinishedCommit || (writes.hasHeader && time.Since(writes.lastTime) >= maxSQLiteWriteInterval)
-	return hasNoJournal && hasFinishedCommit && c.matchesSQLitePageCount(ctx)
+	return hasNoJournal && c.sqlite.hasFinishedCommit && c.matchesSQLitePageCount(ctx)
 }
 
 // matchesSQLitePageCount reports whether the file has every page that its header counts, and no write lies beyond those. An

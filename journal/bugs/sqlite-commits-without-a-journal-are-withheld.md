@@ -12,13 +12,14 @@ Such a commit is only writes to the database: no sync, no unlock, and no [journa
 They are now published if all of this holds (internal/openfile/sqlite_no_journal.go):
 
 - The connection has SQLite's exclusive lock, and its transaction has no journal file.
-- A commit has ended with no sync and no unlock. A commit writes in ascending order, so that shows as a write of the header, and then a lower or equal offset or a second without a write.
+- A commit has ended with no sync and no unlock. A commit writes in ascending order, so that shows as unsaved writes that begin with the header, and later go back to a lower or equal offset.
 - The file matches the header's page count.
 
-[One commit just before the kill](sqlite-commit-without-a-journal-is-lost.md) is still withheld.
+[A single commit](sqlite-commit-without-a-journal-is-lost.md) is still withheld.
 
 A first attempt published the writes of every killed holder of SQLite's locks. That includes half a transaction whose journal is withheld.
 The second did not require the end of a commit. An independent tester (a model) killed ordinary connections with `journal_mode=MEMORY` within their first one, and got 20 torn databases out of 20.
+The third also took a second without a write for that end, and a write of the header at any position. It tore the databases of connections that were stopped within a commit, or killed within a rollback.
 
 Cost: with these three pragmas, a kill *within* a transaction can leave a torn database, as SQLite documents, or else the last saved version. That version stays in history.
 These are 30 kills each, with the second attempt, at a random moment, with transactions that change two tables and an index:

@@ -132,9 +132,8 @@ func TestKilledSQLiteConnectionWithoutAJournalFile(t *testing.T) {
 			expectedRowCount        int
 		}{
 			"keeps a new database":                  {noJournal + exclusive + create + insert, "true", 2},
-			"keeps its only commit":                 {create + noJournal + exclusive + insert, "sleep 1", 2},
+			"withholds what may be half a commit":   {create + noJournal + exclusive + insert, "sleep 1", 1},
 			"keeps commits after unlocked ones":     {noJournal + create + exclusive + insert + insert, "true", 3},
-			"keeps one commit after unlocked ones":  {noJournal + create + exclusive + insert, "sleep 1", 2},
 			"keeps a commit after journaled ones":   {exclusive + create + "PRAGMA journal_mode=off; CREATE TABLE u(value);" + insert, "true", 2},
 			"keeps a commit beside another lock":    {"ATTACH '$A/db' AS other; PRAGMA locking_mode=exclusive;" + noJournal + exclusive + create + insert, "true", 2},
 			"withholds its first transaction":       {create + noJournal + exclusive + overwrite, "true", 1},

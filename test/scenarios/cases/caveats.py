@@ -35,6 +35,17 @@ def test_stale_rewrite_under_a_lock_is_refused_until_a_read(cluster):
         reader.require(f"fd = os.open(path, os.O_RDWR); os.pread(fd, 99, 0); {save}")
 
 
+def test_rewrite_under_a_lock_succeeds_after_a_childs_read_of_other_pages(cluster):
+    """The second process opens the newer version while the first has the older one open, so they have different pages."""
+    save_file(cluster.a / "counter", "1")
+    first, second = (cluster.start_process(cluster.a / "counter") for _ in range(2))
+    first.require("import subprocess; open(path).read(); fd = os.open(path, os.O_RDWR)")
+    save_file(cluster.b / "counter", "2")
+    second.require("fd = os.open(path, os.O_RDWR); os.read(fd, 1)")
+    first.require("fcntl.flock(fd, fcntl.LOCK_EX); value = int(subprocess.check_output(['cat', path]))")
+    expect_equal((first.call("os.pwrite(fd, b'%d' % (value + 1), 0); os.close(fd)"), read_file(cluster.b / "counter")), ("ok", "3"))
+
+
 def test_lock_holders_that_never_read_rewrite_a_file_in_turn(cluster):
     for index, (mode, rewrite) in enumerate((("r+", "lock.truncate(); lock.write('pid')"), ("r", "open(path, 'w').write('pid')"))):
         save_file(cluster.a / f"pid{index}", "none")

@@ -1,7 +1,5 @@
 """What a lock does not guard, and what it publishes or mixes for other processes."""
-import time
-
-from harness import expect, expect_equal, read_file, save_file
+from harness import expect_equal, read_file, save_file
 
 LOCK = "lock = os.open(path + '.lock', os.O_RDWR | os.O_CREAT); fcntl.lockf(lock, fcntl.{})"
 
@@ -105,12 +103,10 @@ def control_sqlite_commit_with_a_journal_file_survives_a_kill(cluster):
 
 
 def test_kill_within_a_first_commit_without_a_journal_file_publishes_nothing(cluster):
-    """These are the first calls of a commit. The peer takes it for finished only after a second without a write."""
+    """These are the first calls of a commit."""
     cluster.run_script("sqlite3 database 'CREATE TABLE shots (name)'")
     saved, process = (cluster.b / "database").read_bytes(), cluster.start_process(cluster.a / "database")
     process.require("descriptor = os.open(path, os.O_RDWR); fcntl.lockf(descriptor, fcntl.LOCK_EX, 512, 1 << 30); page = bytearray(os.read(descriptor, 4096)); page[27] += 1")
-    start_time = time.monotonic()
-    process.call("os.pwrite(descriptor, page, 0); os.kill(os.getpid(), 9)")
+    process.call("import time; os.pwrite(descriptor, page, 0); time.sleep(1.2); os.kill(os.getpid(), 9)")
     process.popen.wait()
-    elapsed_seconds = time.monotonic() - start_time
-    expect((cluster.b / "database").read_bytes() == saved or elapsed_seconds >= 1, "half of a commit was published")
+    expect_equal((cluster.b / "database").read_bytes(), saved)
