@@ -1,6 +1,13 @@
 package storage_test
 
-import "testing"
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/testenv"
+)
 
 func TestRepeatedImportRepairsFilesWithLostBlocks(t *testing.T) {
 	cluster, sh := startLossCluster(t)
@@ -13,4 +20,17 @@ func TestRepeatedImportRepairsFilesWithLostBlocks(t *testing.T) {
 			sh.MustRun(`pumalo import --overwrite $SOURCE /$KIND; cmp $SOURCE/f $B/$KIND/f; cmp $SOURCE/f $A/$KIND/f`)
 		})
 	}
+}
+
+func TestExportContinuesAfterAFileWithALostBlock(t *testing.T) {
+	cluster, sh := startLossCluster(t)
+	sh.MustRun(createDamaged + `mkdir $A/shot; create_damaged data $A/shot/f`)
+	loseBlocks(t, cluster)
+	result := sh.RunScript(`pumalo export /shot copy`)
+	testenv.ExpectFailure(t, "export-stops-at-a-damaged-file", time.Minute, func(context.Context) error {
+		if result.ExitCode != 1 {
+			return fmt.Errorf("export exited %d, expected 1 for an omitted file: %s", result.ExitCode, result.Stderr)
+		}
+		return nil
+	})
 }

@@ -1,5 +1,5 @@
 """Local copies that were exported from another ring."""
-from harness import expect_equal, read_file, save_file
+from harness import expect_equal, read_file, save_file, set_cluster_size, start_cluster
 from operations import list_names, run_ring_command, stop_nodes
 from ring_recovery import run_ring_from_backup
 
@@ -30,3 +30,18 @@ def test_publish_of_an_export_from_a_trial_ring_keeps_a_later_save(cluster):
 
 def control_publish_of_an_export_that_precedes_a_trial(cluster):
     check_publish_after_a_trial(cluster, False)
+
+
+@set_cluster_size(3, 1)
+def test_repeated_import_into_a_new_cluster_keeps_a_later_save(cluster):
+    """The root directory has the same identity in every cluster."""
+    export, add_commits = cluster.directory / "export", "for index in $(seq {}); do echo $index >counter; done; rm counter"
+    cluster.run_script("echo first >scene; " + add_commits.format(100))
+    cluster.run_json("export", "/", export)
+    cluster.manage("down")
+    with start_cluster(3, 1) as new_cluster:
+        new_cluster.run_json("import", export, "/", peer="peer1")
+        save_file(new_cluster.b / "scene", "colleague")
+        new_cluster.run_script(add_commits.format(300))
+        new_cluster.run_command("import", export, "/", "--overwrite", peer="peer1")
+        expect_equal(read_file(new_cluster.b / "scene"), "colleague")
