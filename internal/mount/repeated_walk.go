@@ -84,7 +84,12 @@ func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool
 		// A path that ends at the directory causes no GETATTR of it. An error here would detach its entry.
 		_ = change.wait(r)
 	}
-	return true, r.replyWithPreviousEntry(changedEntry{entry, child}, out)
+	err = r.replyWithPreviousEntry(changedEntry{entry, child}, out)
+	if child != nil && change.request.operation == linkOperation && child == change.entries[0].child {
+		// An unlink of the new name may come first and lower the kernel's count. At zero the kernel fails the link with ENOENT.
+		out.Nlink++
+	}
+	return true, err
 }
 
 // checkRepeatedPermissions follows a GETATTR of a directory. It fails if the kernel could now refuse the caller a walk whose

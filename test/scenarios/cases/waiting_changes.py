@@ -1,6 +1,8 @@
 """Changes that wait through an outage: repeated system calls, and the spool."""
 import json
+import os
 import signal
+import subprocess
 import threading
 import time
 
@@ -49,6 +51,40 @@ def test_slow_link_succeeds_beside_a_lookup_of_another_name(cluster):
         wait_for_lookup = start_call(reader, "os.stat(path)")
         time.sleep(1)
     expect_equal((wait_for_link(), wait_for_lookup(), read_file(cluster.b / "third/f")), ("ok", "ok", "content\n"))
+
+
+UNLINK_LOOP_SOURCE = """
+import time
+deadline = time.monotonic() + 120
+while time.monotonic() < deadline:
+    try:
+        os.unlink(path)
+        break
+    except FileNotFoundError:
+        pass
+"""
+
+
+def test_slow_link_reports_its_commit_after_an_unlink_of_the_new_name(cluster):
+    """The linker shares a core with a busy process, so that the unlink usually precedes its repeated call."""
+    cluster.run_script("mkdir source target; echo content >source/f")
+    linker, remover = cluster.start_process(cluster.a), cluster.start_process(cluster.a / "target/f")
+    cores, busy = os.sched_getaffinity(0), subprocess.Popen(["/usr/bin/python3", "-c", "while True: pass"])
+    try:
+        with cluster.pause_nodes(*SILENT_PEERS):
+            wait_for_link = start_call(linker, "os.link(f'{path}/source/f', f'{path}/target/f')")
+            time.sleep(2)
+            for process_id in (linker.popen.pid, busy.pid):
+                os.sched_setaffinity(process_id, [max(cores)])
+            os.sched_setscheduler(linker.popen.pid, os.SCHED_IDLE, os.sched_param(0))
+            wait_for_unlink = start_call(remover, UNLINK_LOOP_SOURCE)
+            time.sleep(0.3)
+        unlink_result = wait_for_unlink()
+    finally:
+        busy.kill()
+        busy.wait()
+    os.sched_setaffinity(linker.popen.pid, cores)
+    expect_equal((wait_for_link(), unlink_result, os.listdir(cluster.b / "target"), (cluster.a / "source/f").stat().st_nlink), ("ok", "ok", [], 1))
 
 
 def check_unlinks_beside_directory_replacement(cluster, paused_names):
