@@ -14,3 +14,10 @@ disabled, the median is 212 ms and the test fails. They take seven times as long
 
 Repeating them showed a second mistake: three tests required that every file is prefetched, but a task can read its first
 file before its profile arrives, and that file is then skipped. They now exempt the first two files.
+
+An independent tester (a model) found both changes justified, but less strict: three of seven clusters may exceed a bound,
+and two files need not be prefetched.
+
+A search for other thin margins logged both sides of every numeric assertion in repeated runs of the unit tests. It found
+`TestRepairFromTheLastCopyExceedsTheRate`, which took 31 to 96 s of its 100 in 84 runs, because it included third copies,
+which rightly go at the configured rate. It now allows 50 s for the second copies, and 100 s more for the third.
