@@ -1,11 +1,15 @@
 # `make` on another workstation can keep a stale target, if the writer of its source has called `fstat` and closes much later
 
-- **Status:** no fix exists
+- **Status:** open
 - **Rank:** 3
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownLimitsOfSaves/time_that_the_writer_has_seen` in test/posix
 
-**How it shows.** A writer writes, calls `fstat` and waits. `make` elsewhere builds from the old version. The writer's `close` then saves the new one with the time that it saw, which is older than the target. [Without the `fstat`](save-is-older-than-its-commit.md) the save has the time of its commit, and only a build that starts during that commit is affected.
+A writer writes, calls `fstat` and waits. `make` elsewhere builds from the old version. The writer's `close` then saves the new one with the time that it saw, which is older than the target. [Without the `fstat`](save-is-older-than-its-commit.md) the save has the time of its commit, and only a build that starts during that commit is affected.
 
-**Why no fix exists.** On a local disk the time that `fstat` gave after the last write is final. `git` records it, and would hash each file again if it moved; `tar` failed in that way while the times of appends still moved.
-`make` needs a time after the commit, which is not known at the `fstat`, and a file has one modification time. Publishing at the `fstat` would publish a killed writer's partial file.
+On a local disk the time that `fstat` gave after the last write is final. `git` records it, and `tar` failed while the times of appends still moved. `make` needs a time after the commit, and a file has one modification time.
+
+Tried: a save got the time of its commit if that came over a second after the last write. With a wait of 1.5 s the source was then newer than the target, but its time differed from the one that its writer had seen,
+also with no other workstation involved. With no wait the test still failed. It was not kept, because it breaks the behavior of a local disk on one workstation for a part of this bug.
+
+Not tried: moving the time only if another workstation has looked the old version up. Lookups under a lease leave no record.

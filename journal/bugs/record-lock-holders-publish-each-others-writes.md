@@ -12,4 +12,4 @@ LMDB's table of readers. A lock on a whole file or on an empty one is a mere mut
 
 A first attempt kept the rule only for SQLite. LMDB needs it too, if one process syncs what another has committed (`sync_of_an_lmdb_process_saves_the_unsynced_commit_of_another`).
 
-Cost: programs with such a mutex must each sync or close their own writes.
+Cost: programs with such a mutex must each sync or close their own writes. If worker threads of two users on one workstation leave theirs unsaved after the unlock, the later `close` now gets `ESTALE`.
