@@ -217,6 +217,9 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 	t, opened := o.file.table, namespace.GetBase(node)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !o.intent.Writes {
+		o.recordReaderLocked()
+	}
 	bases, known, isScene := &o.opener.bases, o.opener.bases.get(name), o.rule == namespace.RuleScene
 	switch reads := !o.intent.Writes || o.readsFirst(); {
 	case o.intent.IsNew:

@@ -2,7 +2,6 @@ package openfile
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -115,12 +114,22 @@ func (r *LockRequest) recordLockedReadLocked(node tree.Node) {
 		h.reload, r.mustDropPages = locked, true
 	}
 	// A descriptor that cannot write may have been opened only for its lock, by a process that has read no version.
-	// A child may read through another File, whose pages need no request.
-	hasOtherFile := slices.ContainsFunc(h.file.group.files, func(file *File) bool { return file != h.file && file.openState != nil })
 	next.isAssumed = known.isAssumed
-	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !hasOtherFile && !known.isAssumed && len(h.reload.read) == 0 &&
+	next.isUnread = next.isUnconfirmed && h.isReadWrite() && !known.isAssumed && len(h.reload.read) == 0 &&
 		(known.isUnread || (known.Base != next.Base && !h.file.table.isOwnVersion(h.credentials, node)))
 	h.opener.bases.setContent(next)
+}
+
+// recordReaderLocked follows an open for reading. Its opener may read for a holder of the file's lock, as a child does, through
+// pages that need no request.
+func (o *opening) recordReaderLocked() {
+	for _, lock := range o.file.group.locks {
+		holder := lock.handle.opener
+		if known := holder.bases.getContent(lock.identity); known.isUnread && holder != o.opener {
+			known.isUnread = false
+			holder.bases.setContent(known)
+		}
+	}
 }
 
 // expectExtensionReads lets each handle record that it reads the bytes that next adds to previous.
