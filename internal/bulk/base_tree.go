@@ -23,6 +23,11 @@ func (c *comparer) resolveBaseDirectory(ctx context.Context) error {
 	return err
 }
 
+// hasSameBase reports whether only attributes have changed between two versions. All placeholders of a file have one base.
+func hasSameBase(earlier, existing tree.Node) bool {
+	return namespace.GetBase(earlier) == namespace.GetBase(existing) && (!existing.IsLost() || earlier.Pointer.Version == existing.Pointer.Version)
+}
+
 // checkBaseTree refuses the entry at index if its name was saved, created or deleted after BaseIndex.
 func (c *comparer) checkBaseTree(ctx context.Context, index int) (err error) {
 	entry, existing, parentIndex := &c.Entries[index], c.Existing[index], c.parentIndexes[index]
@@ -41,7 +46,7 @@ func (c *comparer) checkBaseTree(ctx context.Context, index int) (err error) {
 	case !existing.Exists() || existing.IsDirectory():
 		c.baseDirectories[index] = earlier
 		return nil
-	case earlier.Exists() && namespace.GetBase(earlier) == namespace.GetBase(existing):
+	case earlier.Exists() && hasSameBase(earlier, existing):
 		origin := c.FindOrigin(parentIndex, c.Existing[parentIndex].Identity, entry.Name)
 		entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.Fetched)
 		return nil

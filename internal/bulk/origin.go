@@ -100,7 +100,7 @@ func (c *comparer) checkOrigin(ctx context.Context, entryIndex int, origin Origi
 		if err != nil && !errors.Is(err, errkind.Expired) && !errors.Is(err, errkind.NotFound) {
 			return err
 		}
-		if earlier.Exists() && origin.hasSeen(earlier) && namespace.GetBase(earlier) == namespace.GetBase(existing) {
+		if earlier.Exists() && origin.hasSeen(earlier) && hasSameBase(earlier, existing) {
 			entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.Fetched)
 			if !earlier.Root.HasSameAttributes(existing.Root) {
 				c.OutdatedDirectories[c.parentIndexes[entryIndex]] = true

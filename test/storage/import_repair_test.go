@@ -34,3 +34,13 @@ func TestExportContinuesAfterAFileWithALostBlock(t *testing.T) {
 		return nil
 	})
 }
+
+func TestStalePublishIsRefusedIfBothRootBlocksAreLost(t *testing.T) {
+	cluster, sh := startLossCluster(t)
+	sh.MustRun(`mkdir $A/shot; echo $MARKER >$A/shot/f; pumalo export /shot copy; pumalo snapshot create fetched
+		echo $MARKER colleague >$B/shot/f; echo edit >copy/f`)
+	loseBlocks(t, cluster)
+	sh.AssertFailure(`pumalo publish copy /shot`, 3, "stale update")
+	sh.AssertFailure(`pumalo publish copy /shot --base fetched`, 3, "stale update")
+	sh.AssertOutput(`pumalo publish copy /shot --base now >/dev/null; cat $B/shot/f`, "edit")
+}
