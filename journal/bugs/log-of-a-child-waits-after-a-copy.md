@@ -1,10 +1,10 @@
-# A child's lines in a log are not committed until its close, if its parent has written to that descriptor with `copy_file_range`
+# A child's lines in a log were not committed until its close, if its parent had written to that descriptor with `copy_file_range`
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Found by:** an independent tester (a model)
 - **Test:** `TestScenarios/job_outputs/log_of_a_child_is_committed_after_the_copy_of_its_parent`
 
-A wrapper copies the previous log into the new one, and starts the job with that as its standard output. Other workstations see an empty file while the job runs.
+A wrapper copies the previous log into the new one, and starts the job with that as its standard output. Other workstations saw an empty file while the job ran.
 
-The next write [saves the copy](log-stops-committing-after-a-copy.md) only if the same process has made both. Dropping that condition in `Handle.write` passed the test, but came too late for an independent test.
+The next write [saved the copy](log-stops-committing-after-a-copy.md) only if the same process had made both. Any process's next sequential write through the descriptor now does. Cost: that write waits for one commit.

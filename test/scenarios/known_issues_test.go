@@ -9,7 +9,6 @@ var knownIssues = map[string]string{
 	"guarded_files/appends_after_a_first_truncation_are_committed":                             "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                              "appends-after-a-truncation-wait",
 	"job_outputs/copies_from_two_workstations_leave_a_log_whole":                               "concurrent-copies-empty-a-log",
-	"job_outputs/log_of_a_child_is_committed_after_the_copy_of_its_parent":                     "log-of-a-child-waits-after-a-copy",
 	"kernel_caches/follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender":           "follower-misreads-cached-appends",
 	"kernel_caches/followers_that_precede_a_local_appender_read_no_zeros":                      "early-reader-can-copy-a-padded-page",
 	"kernel_caches/writes_survive_beside_a_mapper_of_their_page":                               "mapping-undoes-a-write-to-its-page",
