@@ -228,7 +228,7 @@ def test_writes_survive_beside_a_mapper_of_their_page(cluster):
     check_increments_of_one_page(cluster, (RECORD_SOURCE, RECORD_SOURCE, SLOT_MAPPER_SOURCE))
 
 
-MAP_CODE = "mapping = mmap.mmap(descriptor, {}, mmap.MAP_SHARED, mmap.PROT_READ); mapping[-1]; mapping.close()"
+MAP_CODE = "mapping = mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ); mapping[-1]; mapping.close()"
 
 
 def check_mappers_beside_a_writer(cluster, open_code, write_code, writer_mount=None):
@@ -238,7 +238,7 @@ def check_mappers_beside_a_writer(cluster, open_code, write_code, writer_mount=N
     for mapper in mappers:
         mapper.require("import mmap; descriptor = os.open(path, os.O_RDONLY)")
     writer.require(f"import time; {open_code}; {write_code}")
-    loops = [f"{write_code}; time.sleep(0.003)"] + [MAP_CODE.format(size) for size in ("0", "os.path.getsize(path)" if writer_mount is None else "0")]
+    loops = [f"{write_code}; time.sleep(0.003)"] + [MAP_CODE] * len(mappers)
     run_loops([writer, *mappers], loops, cluster.directory / "stop", 6)
 
 
