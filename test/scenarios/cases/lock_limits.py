@@ -110,3 +110,25 @@ def test_kill_within_a_first_commit_without_a_journal_file_publishes_nothing(clu
     process.call("import time; os.pwrite(descriptor, page, 0); time.sleep(1.2); os.kill(os.getpid(), 9)")
     process.popen.wait()
     expect_equal((cluster.b / "database").read_bytes(), saved)
+
+
+def test_kill_within_a_later_commit_without_a_journal_file_publishes_no_part_of_it(cluster):
+    """These are the calls of one commit, and the first of another. Each sets the last byte of both pages."""
+    cluster.run_script("sqlite3 database 'CREATE TABLE shots (name)'")
+    process = cluster.start_process(cluster.a / "database")
+    process.require("descriptor = os.open(path, os.O_RDWR); fcntl.lockf(descriptor, fcntl.LOCK_EX, 512, 1 << 30); pages = os.read(descriptor, 8192)")
+    process.require("for offset, value in (0, b'1'), (4096, b'1'), (0, b'2'): os.pwrite(descriptor, pages[offset:offset + 4095] + value, offset)")
+    process.popen.kill()
+    process.popen.wait()
+    expect_equal((cluster.b / "database").read_bytes()[4095::4096], b"11")
+
+
+def test_workers_of_two_users_update_a_file_under_a_record_lock(cluster):
+    cluster.run_script("printf 0 >counter; touch counter.lock; chmod 666 counter counter.lock")
+    processes = [cluster.start_process(cluster.a / "counter", user_id) for user_id in (2001, 2002)]
+    for process in processes:
+        process.require("import concurrent.futures; pool = concurrent.futures.ThreadPoolExecutor(1); descriptor = os.open(path, os.O_RDWR)")
+    for process in processes * 2:
+        process.require(f"{LOCK.format('LOCK_EX')}; value = b'%d' % (int(os.pread(descriptor, 1, 0)) + 1)")
+        process.require("pool.submit(os.pwrite, descriptor, value, 0).result(); fcntl.lockf(lock, fcntl.LOCK_UN)")
+    expect_equal(([process.call("os.close(descriptor)") for process in processes], read_file(cluster.b / "counter")), (["ok", "ok"], "4"))
