@@ -7,34 +7,48 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 1 | [A kill within a second of its only unsynced commit loses that of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
+| 1 | [A repeated `import --overwrite` of another cluster's root directory can replace a later save of a file directly in it](export-of-another-cluster-counts-as-a-base.md) |
+| 1 | [A kill loses the only unsynced commit of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
 | 2 | [A bind mount of one file can show a size and time that are a second old](bind-mounted-file-is-outdated.md) |
+| 2 | [`cp` from two workstations at once onto one name with the log rule can leave it empty](concurrent-copies-empty-a-log.md) |
 | 2 | [A reader that opened a file before it began to grow can read zeros in place of an append, if it is preempted within that read](early-reader-can-copy-a-padded-page.md) |
 | 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if it opened that first and the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
+| 2 | [A kill within a transaction can tear the database of an exclusive SQLite connection that has no journal file and no syncs](kill-tears-a-database-without-a-journal.md) |
 | 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published by a peer in a container, or before 6.6 by one that is not root](killed-mapper-on-older-kernels.md) |
+| 2 | [`link` can get `ENOENT` for a source that exists, while a local `unlink` removes the file's only other name](link-misses-a-name-beside-an-unlink.md) |
 | 2 | [A local process that writes through a mapping can undo another's `pwrite` to the same page](mapping-undoes-a-write-to-its-page.md) |
+| 2 | [`stat` can get `ESTALE` below a directory that several workstations keep moving between parents, beside local renames](moving-directory-gives-estale.md) |
 | 2 | [Just after a `chmod` on another workstation has opened a directory that other programs are walking, a call can still get `EACCES`](opened-directory-briefly-refuses.md) |
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
+| 2 | [A save through a mapping that a quota refuses is listed without its bytes, from the eighth in a row or if the directory is above its limit](quota-drops-a-looping-mappers-bytes.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
+| 2 | [A save through an open descriptor lands in the old directory, unlisted, if a colleague has moved that aside and saved the same path in a new one](save-follows-a-directory-that-was-moved-aside.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
+| 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
 | 2 | [An unlock does not save a file that a worker thread or a goroutine wrote, so the next holder's `open` fails until it is closed or synced](unlock-by-threads-saves-no-other-file.md) |
 | 2 | [A member with a restore that was never used replaces the working ring, if it starts while no member of that ring answers](unused-restore-that-starts-first-replaces-the-ring.md) |
+| 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
 | 3 | [Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
 | 3 | [`du` lists a file's bytes under the user who last changed its attributes or name](du-charges-the-last-chmod.md) |
+| 3 | [`export` stops with exit code 4 at the first file that has a lost block, instead of naming it and copying the rest](export-stops-at-a-damaged-file.md) |
 | 3 | [Some tests check less than the manual promises, and the upgrade and long tests do not run by default](gaps-in-the-tests.md) |
 | 3 | [`getcwd` gives the old path after another workstation moves the directory, and can break during an outage](getcwd-lags-behind-a-move.md) |
 | 3 | [One append of over 128 MiB, or a large one through io_uring, can be split by another workstation's](huge-append-is-split.md) |
 | 3 | [A peer that is killed while it drops the pages of a file can fail to exit](killed-peer-cannot-exit.md) |
 | 3 | [`linkat` of a descriptor can get `ENOENT` after a local rename over the file has raced with another workstation's `link`](link-through-descriptor-misses-a-name.md) |
 | 3 | [A publish whose attempts take over 5 s can time out beside a program that keeps changing its directory's mode or owner](long-publish-starves.md) |
+| 3 | [`make` on another workstation can keep a stale target, if the writer of its source has called `fstat` and closes much later](observed-time-precedes-the-commit.md) |
+| 3 | [After the restore of a backup from before the purge of a directory, every purge exits with code 6 and erases nothing until that directory's files have expired](purge-fails-after-restoring-a-purged-directory.md) |
 | 3 | [A purge exits 1 and leaves the blocks that its peers have also stored for a trial ring or an earlier cluster](purge-keeps-blocks-of-another-ring.md) |
+| 3 | [Blocking readers that each hold another range of the file can starve a waiting writer](readers-of-another-range-starve-a-writer.md) |
 | 3 | [Appends to a log that was opened before a lock, and the changes of an idle SQLite connection's children, commit after the lock has expired](some-changes-outlive-a-lost-lock.md) |
 | 3 | [Beside two overlapping truncating saves, a third local writer's append can overwrite bytes of the save that wins](third-writer-beside-overlapping-saves.md) |
 | 3 | [One simulation run once had a retained block that no peer served, and the cause is not known](unexplained-failures.md) |
+| 3 | [Two users on one workstation whose worker threads leave writes unsaved after a whole-file `fcntl` lock get `ESTALE` at the later `close`](unsaved-writes-of-two-users-conflict.md) |
 | 3 | [A call that is in progress when its peer dies fails with `ECONNABORTED` instead of `ENOTCONN`](waiting-call-gets-econnaborted.md) |
 
 ## No fix exists
@@ -46,20 +60,18 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A program that reads a colleague's newer version and then saves its old content is not refused](read-is-taken-for-a-reload.md) |
 | 1 | [A new block is lost if its three holders fail for good within about two seconds](three-holders-fail-within-seconds.md) |
 | 2 | [Locks on a directory exclude only on one workstation](directory-locks-are-local.md) |
+| 2 | [Without a ring majority, a member that lacks the last commits lists the snapshots as they were, and resolves a reused name to its earlier tree](lagging-minority-resolves-an-old-snapshot.md) |
 | 2 | [A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease](lease-on-stopped-clock.md) |
 | 2 | [One user's programs on one workstation overwrite each other, and writes to a file that they removed are discarded](one-user-acts-as-on-a-local-disk.md) |
 | 2 | [A job's redirected output is listed and not published if its last writer was a helper that it then killed](output-before-a-killed-helper-is-not-saved.md) |
 | 2 | [A purge leaves names, open files and absent disks, and a new root directory is world-writable](purge-and-root-leave-traces.md) |
 | 2 | [While one process rewrites a file, another's save in place is published on top of the old content](save-beside-a-truncation-lands-on-old-content.md) |
 | 2 | [`cp` of an old copy replaces a colleague's save, and a name that was deleted since the read is created again](save-without-a-read-is-unchecked.md) |
-| 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
-| 2 | [An ordinary user's mount point can be a writable local directory for milliseconds of a start](user-mount-point-is-briefly-writable.md) |
 | 3 | [Appends that follow their descriptor's first truncation are not committed until the close](appends-after-a-truncation-wait.md) |
 | 3 | [After a power cut, a bare majority of the ring refuses writes until one more member starts](bare-majority-waits-after-power-cut.md) |
 | 3 | [A lock on an outdated descriptor and a local reader of the old version cannot both succeed](lock-and-reader-share-pages.md) |
 | 3 | [A running ring majority cannot commit when one in-sync member and most witnesses fail together](member-and-witnesses-block-majority.md) |
 | 3 | [Without a ring majority, current reads fail where no member can prove that it has every commit](minority-cannot-prove-current-reads.md) |
-| 3 | [`make` on another workstation can keep a stale target, if the writer of its source has called `fstat` and closes much later](observed-time-precedes-the-commit.md) |
 | 3 | [The purge of a renamed file keeps its refused save, and lists it, if another file has taken the old name](purge-keeps-the-conflict-of-a-renamed-file.md) |
 | 3 | [`go build` can fail if several workstations share one `GOCACHE` on the mount](shared-go-cache-gets-estale.md) |
 | 3 | [A commit is lost if every ring member reboots, two of its three disks were rolled back, and the third stays away](two-rolled-back-ring-disks.md) |
@@ -90,6 +102,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [Two workstations held one exclusive lock, or a lock outlived its `close`](late-release-ends-a-newer-lock.md) |
 | 1 | [Every local user could get a copy of the whole program with `CAP_SYS_ADMIN`](launcher-has-too-much-privilege.md) |
 | 1 | [A lock ended before the writes that it guarded were saved](lock-ends-before-guarded-writes.md) |
+| 1 | [A child's lines in a log were not committed until its close, if its parent had written to that descriptor with `copy_file_range`](log-of-a-child-waits-after-a-copy.md) |
 | 1 | [A log was not committed until its close after `copy_file_range` had written to it](log-stops-committing-after-a-copy.md) |
 | 1 | [`msync` succeeded and saved nothing, and LMDB lost commits, when several processes had a file open](mapped-writes-go-to-the-wrong-owner.md) |
 | 1 | [A new file lost its mode if another workstation created its name, and its content if one removed its directory](new-file-loses-mode-or-content.md) |
@@ -236,12 +249,14 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A save through `r+`, or the rest of a synced one, landed in a colleague's `sed -i.bak` backup, unrefused and unlisted](save-in-place-lands-in-a-backup.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
 | 2 | [A save in place succeeded, and went into the backup that a colleague's save had just made](save-lands-in-a-colleagues-backup.md) |
+| 2 | [A slow `link` was committed but failed with `ENOENT`, if another local process removed the new name at once](slow-link-commits-and-reports-enoent.md) |
 | 2 | [A slow `rename` committed and returned `ENOENT`, if a local `rmdir` removed the directory that it had emptied](slow-rename-commits-and-reports-enoent.md) |
 | 2 | [A listing of `.pumalo/at/` repeated or skipped a snapshot while another was created or deleted](snapshot-listing-skips-a-name.md) |
 | 2 | [A process that had read an older version could rewrite a colleague's under a lock, without a read, and was only listed](stale-rewrite-under-a-lock-is-only-listed.md) |
 | 2 | [A stale save by unlink, backup rename or an unread open overwrote a colleague's and was only listed, and vim left the file empty](stale-save-is-only-listed.md) |
 | 2 | [A stale save through a symlink that a colleague had retargeted replaced the new target, unrefused and unlisted](stale-save-through-a-retargeted-symlink.md) |
 | 2 | [A replaced directory's path gave the old files seconds later, after a lookup by a starved process](starved-lookup-caches-an-old-directory.md) |
+| 2 | [A `stat` right after a `chmod` showed the old mode, while other programs locked and saved the file](stat-misses-a-chmod-beside-a-locker.md) |
 | 2 | [`status` said "No problems." right after a revocation, so the documented procedure made files unreadable](status-counts-revoked-peers.md) |
 | 2 | [`status` forgot a block without an intact copy once its holders had restarted](status-forgets-corrupt-block.md) |
 | 2 | [The next local holder of a separate lock file could read a killed holder's unsaved bytes](successor-reads-a-killed-holders-bytes.md) |
