@@ -160,6 +160,9 @@ func (r *LockRequest) Finish(ctx context.Context) error {
 	} else if r.mustDropPages {
 		f.table.Kernel.InvalidatePages(f.ID, 0)
 	}
+	if err == nil {
+		err = f.raiseKernelSize(ctx)
+	}
 	f.lowerKernelSize(r.threadID)
 	if err == nil && r.isFirst && r.lock.Start == sqlitePendingByte && !r.lock.ExcludesOtherCaches {
 		// The journal mode of the current version may differ.

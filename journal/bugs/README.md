@@ -249,6 +249,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A save through `r+`, or the rest of a synced one, landed in a colleague's `sed -i.bak` backup, unrefused and unlisted](save-in-place-lands-in-a-backup.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
 | 2 | [A save in place succeeded, and went into the backup that a colleague's save had just made](save-lands-in-a-colleagues-backup.md) |
+| 2 | [After a lock, `SEEK_END` could give the size from before a colleague's append](seek-end-misses-a-followed-append.md) |
 | 2 | [A slow `link` was committed but failed with `ENOENT`, if another local process removed the new name at once](slow-link-commits-and-reports-enoent.md) |
 | 2 | [A slow `rename` committed and returned `ENOENT`, if a local `rmdir` removed the directory that it had emptied](slow-rename-commits-and-reports-enoent.md) |
 | 2 | [A listing of `.pumalo/at/` repeated or skipped a snapshot while another was created or deleted](snapshot-listing-skips-a-name.md) |

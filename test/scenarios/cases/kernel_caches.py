@@ -1,9 +1,11 @@
 """Readers beside appends whose O_APPEND was set by fcntl, and the file size that a lock holder gets."""
 import concurrent.futures
+import fcntl
 import json
 import os
 import subprocess
 import sys
+import time
 
 from harness import Process, expect, expect_equal, read_file, save_file, wait_until
 
@@ -167,6 +169,22 @@ def test_successor_of_a_killed_extension_writes_at_the_saved_size(cluster):
 
 def control_successor_of_a_killed_overwrite_writes_at_the_saved_size(cluster):
     check_size_for_a_successor(cluster, "os.pwrite(descriptor, b'new', 0)")
+
+
+def test_lock_gives_the_kernel_the_size_of_a_followed_append(cluster):
+    """SEEK_END uses the kernel's cached size whenever a notification overlaps its request for the attributes."""
+    save_file(cluster.a / "data", "first")
+    with open(cluster.a / "data", "rb") as locked:
+        time.sleep(1)  # A younger descriptor is not followed.
+        for index in range(1, 4):
+            os.fstat(locked.fileno())
+            with open(cluster.b / "data", "ab") as appended:
+                appended.write(b"later")
+            time.sleep(1.2)  # The peer follows the append in the background. If it is late, the lock does.
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            cached_size = subprocess.check_output(["stat", "--cached=always", "--format=%s", "-"], stdin=locked)
+            fcntl.flock(locked, fcntl.LOCK_UN)
+            expect_equal(int(cached_size), 5 * (index + 1))
 
 
 def test_simultaneous_shared_locks_give_the_size_of_a_shorter_version(cluster):
