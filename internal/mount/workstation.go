@@ -45,19 +45,19 @@ func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
 	w.fs.kernel.InodeNotifyStoreCache(fileID, offset, data)
 }
 
-// LowerSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.
-func (w workstation) LowerSize(lockerThreadID uint32, inodeNumber uint64) (isLowered bool) {
+// ConfirmSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.
+func (w workstation) ConfirmSize(lockerThreadID uint32, inodeNumber uint64) (isConfirmed bool) {
 	const maxAttemptCount = 100
 	w.fs.findCallerDescriptor(lockerThreadID, inodeNumber, true, func(descriptor process.Descriptor) (hasFailed bool) {
 		for range maxAttemptCount {
 			fetchedSize, cachedSize, err := w.fs.refreshSize(descriptor)
-			if isLowered = err == nil && cachedSize <= fetchedSize; isLowered || err != nil {
+			if isConfirmed = err == nil && cachedSize == fetchedSize; isConfirmed || err != nil {
 				break
 			}
 		}
-		return !isLowered
+		return !isConfirmed
 	})
-	return isLowered
+	return isConfirmed
 }
 
 func (w workstation) CanMapDirectHandles() bool {

@@ -226,7 +226,7 @@ func (k *fakeKernel) HoldsDescriptor(processID uint32, inodeNumber uint64, match
 
 func (*fakeKernel) HasOneThread(uint32) bool { return true }
 
-func (*fakeKernel) LowerSize(uint32, uint64) bool { return true }
+func (*fakeKernel) ConfirmSize(uint32, uint64) bool { return true }
 
 func (*fakeKernel) MultiplexesThreads(uint32) bool { return false }
 

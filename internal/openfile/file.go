@@ -102,8 +102,9 @@ type openState struct {
 	// wasMapped reports that the kernel has written back a page of a mapping.
 	wasMapped    bool
 	mappedOrigin mappedWritesOrigin
-	// shrinkCount counts the moves to a shorter view, and confirmedShrinkCount those that the kernel's size is known to follow.
-	shrinkCount, confirmedShrinkCount uint64
+	// resizeCount counts the moves to a shorter view and the followed appends, and confirmedResizeCount those that the kernel's
+	// size is known to follow.
+	resizeCount, confirmedResizeCount uint64
 	overtaken                         overtakenWrites
 	growth                            growth
 	kernelSize                        kernelSize

@@ -156,7 +156,7 @@ func (f *File) announceMove(previous State) {
 	f.table.mu.Lock()
 	f.hasOutdatedSize = f.hasOutdatedSize || previous.Size != f.state.Size
 	if f.kernelSize.writerThreadID = 0; previous.Size > f.state.Size {
-		f.shrinkCount++
+		f.resizeCount++
 	}
 	if !f.hasHandleLocked((*Handle).isReadable) {
 		f.cache = cacheOutdated

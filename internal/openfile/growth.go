@@ -15,9 +15,8 @@ type growth struct {
 	activeCount int
 	// paddingOffset is the smallest size at the start of one of them.
 	paddingOffset int64
-	// extensionCount counts the times that the open File has followed another workstation's appends, and storedExtensionCount
-	// those that the kernel's size is known to include.
-	extensionCount, storedExtensionCount uint64
+	// wasExtended reports that the open File has followed another workstation's appends.
+	wasExtended bool
 }
 
 func (h *Handle) recordWriteMode(mode WriteMode) {
@@ -34,7 +33,7 @@ func (o *opening) bypassPagesOfGrowingFile() {
 	f := o.file
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	if o.rule == namespace.RuleLog || f.growth.extensionCount > 0 || f.hasHandleLocked(func(other *Handle) bool {
+	if o.rule == namespace.RuleLog || f.growth.wasExtended || f.hasHandleLocked(func(other *Handle) bool {
 		return other.intent.Writes && (other.mayAppend() || other.isAppending || (!other.intent.Reads && !other.hasWritten))
 	}) {
 		o.Caching = BypassPages
@@ -74,28 +73,8 @@ func (f *File) DropPadding(size int64) {
 func (f *File) recordExtension() {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	f.growth.extensionCount++
-}
-
-// raiseKernelSize follows a lock that found the File already extended. The kernel discards the attributes that it fetches for
-// SEEK_END if the extension's notifications overlap that request, and then uses the old size. The caller holds no mutex.
-func (f *File) raiseKernelSize(ctx context.Context) error {
-	t := f.table
-	t.mu.Lock()
-	opened := f.openState
-	if opened == nil || opened.growth.storedExtensionCount == opened.growth.extensionCount || f.view != viewClean || f.state.HasUnsavedContent {
-		t.mu.Unlock()
-		return nil
-	}
-	extensionCount := opened.growth.extensionCount
-	t.mu.Unlock()
-	if err := f.replacePages(ctx, 0); err != nil {
-		return err
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	opened.growth.storedExtensionCount = max(opened.growth.storedExtensionCount, extensionCount)
-	return nil
+	f.growth.wasExtended = true
+	f.resizeCount++
 }
 
 // limitToSavedSize returns the length of a read. That of a follower ends before appends whose commit is slow, if another
@@ -103,7 +82,7 @@ func (f *File) raiseKernelSize(ctx context.Context) error {
 func (h *Handle) limitToSavedSize(ctx context.Context, offset int64, length int) int {
 	f := h.file
 	f.table.mu.Lock()
-	isLimited, state := !h.intent.Writes && h.hasReachedEnd.Load() && f.growth.extensionCount > 0 && f.view == viewClean, f.state
+	isLimited, state := !h.intent.Writes && h.hasReachedEnd.Load() && f.growth.wasExtended && f.view == viewClean, f.state
 	f.table.mu.Unlock()
 	if !isLimited {
 		return length

@@ -51,7 +51,7 @@ func (*passiveWorkstation) CanMapDirectHandles() bool        { return true }
 func (*passiveWorkstation) WasKilled(uint32) bool            { return false }
 func (*passiveWorkstation) HasOneThread(uint32) bool         { return true }
 
-func (*passiveWorkstation) LowerSize(uint32, uint64) bool { return true }
+func (*passiveWorkstation) ConfirmSize(uint32, uint64) bool { return true }
 
 func (*passiveWorkstation) MultiplexesThreads(uint32) bool { return false }
 

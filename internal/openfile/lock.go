@@ -160,10 +160,7 @@ func (r *LockRequest) Finish(ctx context.Context) error {
 	} else if r.mustDropPages {
 		f.table.Kernel.InvalidatePages(f.ID, 0)
 	}
-	if err == nil {
-		err = f.raiseKernelSize(ctx)
-	}
-	f.lowerKernelSize(r.threadID)
+	f.refreshKernelSize(r.threadID)
 	if err == nil && r.isFirst && r.lock.Start == sqlitePendingByte && !r.lock.ExcludesOtherCaches {
 		// The journal mode of the current version may differ.
 		if r.lock.ExcludesOtherCaches, err = f.isWALDatabase(ctx); r.lock.ExcludesOtherCaches {

@@ -128,21 +128,22 @@ func (f *File) replacePages(ctx context.Context, offset int64) error {
 	return err
 }
 
-// lowerKernelSize follows a lock. No notification lowers the kernel's size after a move to a shorter view, and each makes it
-// discard the attributes that it is fetching, so that SEEK_END would use the old size. The caller holds no mutex.
-func (f *File) lowerKernelSize(lockerThreadID uint32) {
+// refreshKernelSize follows a lock. No notification sets the kernel's size after a move to a shorter view or a followed
+// append, and each makes it discard the attributes that it is fetching, so that SEEK_END would use the old size.
+// The caller holds no mutex.
+func (f *File) refreshKernelSize(lockerThreadID uint32) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	opened, inodeNumber := f.openState, f.inodeNumber
-	if opened == nil || opened.confirmedShrinkCount == opened.shrinkCount {
+	if opened == nil || opened.confirmedResizeCount == opened.resizeCount {
 		return
 	}
-	shrinkCount := opened.shrinkCount
+	resizeCount := opened.resizeCount
 	t.mu.Unlock()
-	isLowered := t.Kernel.LowerSize(lockerThreadID, inodeNumber)
-	if t.mu.Lock(); isLowered {
-		opened.confirmedShrinkCount = max(opened.confirmedShrinkCount, shrinkCount)
+	isConfirmed := t.Kernel.ConfirmSize(lockerThreadID, inodeNumber)
+	if t.mu.Lock(); isConfirmed {
+		opened.confirmedResizeCount = max(opened.confirmedResizeCount, resizeCount)
 	}
 }
 

@@ -63,7 +63,7 @@ func (t *Table) discardAbandonedWrites(ctx context.Context, identity id.Identity
 			t.Kernel.StorePages(file.ID, size-1, lastByte)
 		}
 		t.Kernel.InvalidatePages(file.ID, 0) // A release that came first does not wait for this.
-		file.lowerKernelSize(lockerThreadID)
+		file.refreshKernelSize(lockerThreadID)
 		t.mu.Lock()
 		if t.abandonedGuards[file] = slices.DeleteFunc(t.abandonedGuards[file], isHandled); len(t.abandonedGuards[file]) == 0 {
 			delete(t.abandonedGuards, file)

@@ -38,9 +38,9 @@ type Kernel interface {
 	ResetPages(fileID uint64, size int64)
 	// StorePages puts data into the pages, and raises the kernel's size to its end.
 	StorePages(fileID uint64, offset int64, data []byte)
-	// LowerSize makes the kernel take over a smaller size of the Files with inodeNumber that the locking thread has open, and reports
+	// ConfirmSize makes the kernel take over the size of the Files with inodeNumber that the locking thread has open, and reports
 	// whether it has. The caller holds no lock.
-	LowerSize(lockerThreadID uint32, inodeNumber uint64) bool
+	ConfirmSize(lockerThreadID uint32, inodeNumber uint64) bool
 	// NotifyWatches reports a save to the inotify watches of a File. The caller holds a reference to it, and no lock.
 	NotifyWatches(fileID uint64)
 	// CanMapDirectHandles reports whether a handle that bypasses the page cache supports shared mappings.

@@ -11,7 +11,7 @@ Without any kill, six processes that took a shared lock together after a colleag
 A notification can raise the kernel's size, but only a reply with attributes lowers it. The kernel discards such a reply if any notification for that inode overlaps it, and `lseek` then uses the old size without asking again.
 The overlapping ones dropped pages: in the background after the killed holder's bytes were removed, and for each of the other shared locks.
 
-After a file has become shorter, the next lock now stats the locker's descriptor through `/proc` until the kernel has kept the answer (`lowerKernelSize` in internal/openfile/refresh.go). A lock that finds another one's move in progress also
+After a file has become shorter, the next lock now stats the locker's descriptor through `/proc` until the kernel has kept the answer (`refreshKernelSize` in internal/openfile/refresh.go). A lock that finds another one's move in progress also
 replaces the pages itself, instead of returning before they are gone. No call was wrong in 320 files and 2,400 locks.
 
 Cost: such a lock makes one more request. The first version also listed its process's descriptors, which an independent tester (a model) found 14 times slower with 15,000 of them.

@@ -187,6 +187,17 @@ def test_lock_gives_the_kernel_the_size_of_a_followed_append(cluster):
             expect_equal(int(cached_size), 5 * (index + 1))
 
 
+def test_lock_keeps_a_mapped_write_after_a_followed_append(cluster):
+    save_file(cluster.a / "data", "first")
+    reader, mapper = cluster.start_process(cluster.a / "data"), cluster.start_process(cluster.a / "data")
+    reader.require("import time; descriptor = os.open(path, os.O_RDONLY); time.sleep(1); os.fstat(descriptor)")
+    cluster.run_script("printf later >>$B/data")
+    expect(wait_until(lambda: reader.call("assert os.fstat(descriptor).st_size == 10") == "ok", 60), "the reader did not follow the append")
+    mapper.require("import mmap; descriptor = os.open(path, os.O_RDWR); mapping = mmap.mmap(descriptor, 0); mapping[:] = b'X' * 10")
+    mapper.require("fcntl.lockf(descriptor, fcntl.LOCK_EX); mapping.flush(); mapping.close(); os.close(descriptor)")
+    expect_equal(read_file(cluster.b / "data"), "X" * 10)
+
+
 def test_simultaneous_shared_locks_give_the_size_of_a_shorter_version(cluster):
     save_file(cluster.a / "data", "first")
     readers = [cluster.start_process(cluster.a / "data") for _ in range(6)]
