@@ -143,7 +143,7 @@ func (h *Handle) write(ctx context.Context, writer *process, data []byte, offset
 	followsCopy := h.copyEnd > 0 && offset == h.copyEnd
 	h.copyEnd = 0
 	// A logger's truncation, allocation or copy must not turn its later appends into unsaved writes.
-	if changes := h.changes; changes != nil && (followsCopy || (mode == WriteAppending && slices.Contains(changes.writerIDs, writer.id))) && h.isLive(writer) {
+	if changes := h.changes; changes != nil && ((followsCopy && !changes.isAbandoned) || (mode == WriteAppending && slices.Contains(changes.writerIDs, writer.id))) && h.isLive(writer) {
 		if err := f.saveUnlessAbandoned(ctx, changes); err != nil {
 			return offset, err
 		}

@@ -13,8 +13,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`cp` from two workstations at once onto one name with the log rule can leave it empty](concurrent-copies-empty-a-log.md) |
 | 2 | [A reader that opened a file before it began to grow can read zeros in place of an append, if it is preempted within that read](early-reader-can-copy-a-padded-page.md) |
 | 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if it opened that first and the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
+| 2 | [`fstat` can give a smaller size than the preceding `stat`, beside a local writer that set `O_APPEND` after its open](fstat-lags-behind-stat-beside-a-cached-appender.md) |
 | 2 | [A kill within a transaction can tear the database of an exclusive SQLite connection that has no journal file and no syncs](kill-tears-a-database-without-a-journal.md) |
 | 2 | [Before Linux 6.15, a killed process's writes to a mapping can be published by a peer in a container, or before 6.6 by one that is not root](killed-mapper-on-older-kernels.md) |
+| 2 | [Without a ring majority, a member that lacks the last commits lists the snapshots as they were, and resolves a reused name to its earlier tree](lagging-minority-resolves-an-old-snapshot.md) |
 | 2 | [`link` can get `ENOENT` for a source that exists, while a local `unlink` removes the file's only other name](link-misses-a-name-beside-an-unlink.md) |
 | 2 | [A local process that writes through a mapping can undo another's `pwrite` to the same page](mapping-undoes-a-write-to-its-page.md) |
 | 2 | [`stat` can get `ESTALE` below a directory that several workstations keep moving between parents, beside local renames](moving-directory-gives-estale.md) |
@@ -60,7 +62,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [A program that reads a colleague's newer version and then saves its old content is not refused](read-is-taken-for-a-reload.md) |
 | 1 | [A new block is lost if its three holders fail for good within about two seconds](three-holders-fail-within-seconds.md) |
 | 2 | [Locks on a directory exclude only on one workstation](directory-locks-are-local.md) |
-| 2 | [Without a ring majority, a member that lacks the last commits lists the snapshots as they were, and resolves a reused name to its earlier tree](lagging-minority-resolves-an-old-snapshot.md) |
 | 2 | [A virtual machine whose clock stops while it is paused can read an outdated version under an expired lease](lease-on-stopped-clock.md) |
 | 2 | [One user's programs on one workstation overwrite each other, and writes to a file that they removed are discarded](one-user-acts-as-on-a-local-disk.md) |
 | 2 | [A job's redirected output is listed and not published if its last writer was a helper that it then killed](output-before-a-killed-helper-is-not-saved.md) |

@@ -18,5 +18,4 @@ A `stat` by a process that has the file open now waits until the kernel has the 
 
 Cost: the first `stat` after each extension reads `/proc`, unless it is the writer's own. It waits for the extending call, for at most 5 s; a mapping can still end beyond the size of a call that takes longer.
 
-The cases map the size from `fstat`. Beside an appender whose `O_APPEND` was set after its open, a `stat` by path gave a larger size than the following `fstat` in 1 of 9 runs, with no `SIGBUS`.
-The cause was not traced; the name may have led to a newer version than the descriptor's.
+Beside an appender whose `O_APPEND` was set after its open, the case maps only the size from `fstat`, because [that of the path can be larger](fstat-lags-behind-stat-beside-a-cached-appender.md).

@@ -11,6 +11,7 @@ var knownIssues = map[string]string{
 	"job_outputs/copies_from_two_workstations_leave_a_log_whole":                               "concurrent-copies-empty-a-log",
 	"kernel_caches/follower_reads_the_saved_lines_of_a_cached_and_a_remote_appender":           "follower-misreads-cached-appends",
 	"kernel_caches/followers_that_precede_a_local_appender_read_no_zeros":                      "early-reader-can-copy-a-padded-page",
+	"kernel_caches/fstat_reaches_the_size_of_the_path_beside_a_cached_appender":                "fstat-lags-behind-stat-beside-a-cached-appender",
 	"kernel_caches/writes_survive_beside_a_mapper_of_their_page":                               "mapping-undoes-a-write-to-its-page",
 	"lagging_snapshots/lagging_minority_does_not_resolve_a_recreated_snapshot_to_its_old_tree": "lagging-minority-resolves-an-old-snapshot",
 	"lock_calls/readers_that_hold_another_range_do_not_starve_a_writer":                        "readers-of-another-range-starve-a-writer",

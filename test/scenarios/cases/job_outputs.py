@@ -230,3 +230,10 @@ def test_copies_from_two_workstations_leave_a_log_whole(cluster):
         save_file(cluster.a / f"{index}.log", "old")
         cluster.run_script(f"cp source {index}.log & (sleep 0.0{index % 30:02}; cp $B/source $B/{index}.log) & wait")
         expect_equal((cluster.c / f"{index}.log").stat().st_size, 100_000)
+
+
+def test_log_keeps_the_line_after_a_killed_copier(cluster):
+    cluster.run_script("seq 200000 >previous")
+    copier = "import os; os.copy_file_range(os.open('previous', os.O_RDONLY), 1, 1 << 19); os.kill(os.getpid(), 9)"
+    result = cluster.run_script(f'{{ /usr/bin/python3 -c "{copier}" || true; echo ended; }} >job.log', check=False)
+    expect_equal((result.returncode, read_file(cluster.b / "job.log")[-6:]), (0, "ended\n"))

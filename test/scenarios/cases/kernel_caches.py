@@ -257,17 +257,17 @@ def test_writes_survive_beside_a_mapper_of_their_page(cluster):
     check_increments_of_one_page(cluster, (RECORD_SOURCE, RECORD_SOURCE, SLOT_MAPPER_SOURCE))
 
 
-MAP_CODE = "mapping = mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ); mapping[-1]; mapping.close()"
+MAP_CODE = "mapping = mmap.mmap(descriptor, {}, mmap.MAP_SHARED, mmap.PROT_READ); mapping[-1]; mapping.close()"
 
 
-def check_mappers_beside_a_writer(cluster, open_code, write_code, writer_mount=None):
+def check_mappers_beside_a_writer(cluster, open_code, write_code, writer_mount=None, maps_size_of_path=True):
     """The file never shrinks, so each mapping lies within it. A mapper that has died of SIGBUS returns no result."""
     save_file(cluster.a / "results", "x")
     writer, *mappers = [cluster.start_process(mount / "results") for mount in (writer_mount or cluster.a, cluster.a, cluster.a)]
     for mapper in mappers:
         mapper.require("import mmap; descriptor = os.open(path, os.O_RDONLY)")
     writer.require(f"import time; {open_code}; {write_code}")
-    loops = [f"{write_code}; time.sleep(0.003)"] + [MAP_CODE] * len(mappers)
+    loops = [f"{write_code}; time.sleep(0.003)"] + [MAP_CODE.format(size) for size in ("0", "os.path.getsize(path)" if maps_size_of_path and writer_mount is None else "0")]
     run_loops([writer, *mappers], loops, cluster.directory / "stop", 6)
 
 
@@ -285,7 +285,17 @@ def test_mapper_gets_no_sigbus_beside_an_appender(cluster):
 
 
 def test_mapper_gets_no_sigbus_beside_a_cached_appender(cluster):
-    check_mappers_beside_a_writer(cluster, SET_APPEND.format(os.O_WRONLY), WRITE_CODE)
+    check_mappers_beside_a_writer(cluster, SET_APPEND.format(os.O_WRONLY), WRITE_CODE, maps_size_of_path=False)
+
+
+def test_fstat_reaches_the_size_of_the_path_beside_a_cached_appender(cluster):
+    save_file(cluster.a / "results", "x")
+    writer, *readers = [cluster.start_process(cluster.a / "results") for _ in range(4)]
+    for reader in readers:
+        reader.require("descriptor = os.open(path, os.O_RDONLY)")
+    writer.require(f"import time; {SET_APPEND.format(os.O_WRONLY)}")
+    loops = ["os.write(descriptor, b'x' * 5000); time.sleep(0.003)"] + ["assert os.path.getsize(path) <= os.fstat(descriptor).st_size"] * len(readers)
+    run_loops([writer, *readers], loops, cluster.directory / "stop", 20)
 
 
 def test_mapper_gets_no_sigbus_beside_a_remote_appender(cluster):
