@@ -329,3 +329,16 @@ A lock's holder whose later change or unlock succeeded may now overlap no other 
 With those rules, ten default runs and ten without faults were clean. One of the first ten lock expiries found a [false `EIO` from `link`](bugs/slow-change-is-applied-twice.md).
 A 15-minute run had 597,982 calls and no violation, but only 12 faults: with over ten runnable threads for each core, one `fsck --read-data` took 141 s. The run before it had exceeded the three minutes for a
 recovery at the same fault of the same seed, probably for that reason.
+
+## An independent record on d902925
+
+The load script and checker of an independent tester (a model) recorded 276,756 calls under faults of the ring and the peers. No save was lost, no
+file read was outdated, and `fsck` was clean. The checker reported these, which were judged from the record and not repeated:
+
+| Report | Judgement |
+|---|---|
+| 6 listings of a deleted snapshot | [A known issue](bugs/lagging-minority-resolves-an-old-snapshot.md) |
+| One checkout is missing after its repetition | The repetition had exit code 3, and no attempt was acknowledged |
+| 6 edits under a lock got `ESTALE` | Probably the [refusal of a rewrite without a read](bugs/stale-rewrite-under-a-lock-is-only-listed.md), which the checker predates |
+| 5 appends and their closes got `EIO` in short outages | Their directory's quota was being exceeded. A tester traced such errors to a quota that refuses the retry of an unknown outcome |
+| One `get` of a version exited 4 instead of 5 | The version was last known to be current 60 s earlier, under a retention of 40 s, so it was probably being collected |

@@ -56,7 +56,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 // requireMedianBelow calls measure on sampleCount clusters, since a load's time depends on the random placement of its
-// blocks.
+// blocks, and on the order in which goroutines run.
 func requireMedianBelow(t *testing.T, limit time.Duration, measure func(*testing.T, *fixture) time.Duration) {
 	t.Parallel()
 	var samples []time.Duration
@@ -200,7 +200,8 @@ func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
 }
 
 func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
-	requireMedianBelow(t, unaidedTime/3, func(_ *testing.T, f *fixture) time.Duration {
+	// Each wait for a range admits about three whole files. A reader that always overtakes their loads takes about 85 ms.
+	requireMedianBelow(t, unaidedTime/2, func(_ *testing.T, f *fixture) time.Duration {
 		paths := f.createFiles("shot", shotFileCount)
 		f.offset = readOffset - 4*readLength
 		f.runTask(1, paths)

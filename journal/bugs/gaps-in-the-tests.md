@@ -14,6 +14,6 @@ These remain:
 - Its lock rule accepts two holders from 15 s into a fault of a holder's peer or of a ring majority, although a session lasts 20 s, because the last renewal can be 5 s old. The first holder must then be fenced.
 - It accepts `ENOENT` from the rename of a new file whose `close` has failed, since that file was never committed. test/tasks accepts [`ECONNABORTED`](waiting-call-gets-econnaborted.md) where `ENOTCONN` is promised.
 - The simulation gives a substitute 350 ms to archive a block before that holder leaves, so it does not check an earlier loss. A planted skip of the Raft log's sync shows on only 3 of 200 seeds; the default run has 8 seeds and plants no bug.
-- The runs of 1,000 simulation seeds in one piece, and of real power loss, predate the archive, the witnesses and deferred creates.
+- The runs of real power loss predate the archive, the witnesses and deferred creates.
 - The upgrade tests need an earlier program, and the long runs a flag. Linux 6.1 is not in CI.
-- Two fault runs of 15 minutes, on an overloaded machine, both failed. The first had 50 faults and 652,169 calls, and found [a pause of the archive](brief-full-disk-stops-archiving.md). The second had 61 faults and 1,062,267 calls, and found [an old mode](stat-misses-a-chmod-beside-a-locker.md) and [a wrong error of `link`](slow-link-commits-and-reports-enoent.md). All three are fixed, but no such run has been made since.
+- Three fault runs of 15 minutes, on an overloaded machine, all failed. The first had 50 faults and 652,169 calls, and found [a pause of the archive](brief-full-disk-stops-archiving.md). The second had 61 faults and 1,062,267 calls, and found [an old mode](stat-misses-a-chmod-beside-a-locker.md) and [a wrong error of `link`](slow-link-commits-and-reports-enoent.md). Those are fixed. The third had 995,599 calls, and found [one overwrite](save-in-place-passes-beside-a-slow-rename.md), which is open.

@@ -5,18 +5,19 @@
 - **Found by:** CI
 - **Test:** `TestSmallFilesAreLoadedWholeOnceTheRangesDiffer` in internal/profile
 
-The test bounded the simulated time of one load by 80 ms. That time depends on the random placement of blocks and on
-the random overlay: 40 runs gave 39 to 84 ms, with a median of 46. Three neighbouring tests came within 3 ms of their
-bounds. The product was not at fault: every byte was right, and no promise bounds this time.
+The test bounded the simulated time of one load by 80 ms, and runs take 39 to 85 ms. The product was not at fault: every
+byte was right, and no promise bounds this time. Three neighbouring tests came within 3 ms of their bounds.
 
-The four tests now apply the same bounds to the median of seven clusters, and check content on each. With whole loads
-disabled, the median is 212 ms and the test fails. They take seven times as long.
+The first repair took the random placement of blocks for the cause, and applied the same bounds to the median of seven
+clusters. That settled the neighbours, but this test failed again, with a median of 80 ms. Its time also depends on whether the
+reader's goroutine overtakes the prefetching one, and so on the machine's load. By the code, one that always does waits
+once for about every third file, which makes about 85 ms. The bound is now 120 ms. With whole loads disabled, runs take 192 to 244 ms and the test fails.
 
-Repeating them showed a second mistake: three tests required that every file is prefetched, but a task can read its first
-file before its profile arrives, and that file is then skipped. They now exempt the first two files.
+Three tests also required that every file is prefetched, but a task can read its first file before its profile arrives, and
+that file is then skipped. They now exempt the first two files.
 
-An independent tester (a model) found both changes justified, but less strict: three of seven clusters may exceed a bound,
-and two files need not be prefetched.
+These tests are less strict than before, and take seven times as long. An independent tester (a model) found the median and the
+exemption justified; nobody else has checked the bound of 120 ms.
 
 A search for other thin margins logged both sides of every numeric assertion in repeated runs of the unit tests. It found
 `TestRepairFromTheLastCopyExceedsTheRate`, which took 31 to 96 s of its 100 in 84 runs, because it included third copies,
