@@ -35,6 +35,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
+| 3 | [A read of history can fail with an internal error when a ring member's disk is corrupted while it runs](damaged-member-fails-a-read.md) |
 | 3 | [Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
 | 3 | [`du` lists a file's bytes under the user who last changed its attributes or name](du-charges-the-last-chmod.md) |
 | 3 | [`export` stops with exit code 4 at the first file that has a lost block, instead of naming it and copying the rest](export-stops-at-a-damaged-file.md) |
