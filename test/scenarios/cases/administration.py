@@ -148,6 +148,8 @@ def control_rebooted_member_returns_after_three_others_have_moved(cluster):
 
 
 def check_fsck_after_loss(cluster, is_content_shared):
+    """Needs enough peers that some data block has other holders than every directory. Five can have only four sets of holders."""
+    wait_for_placement(cluster)
     source, directories = cluster.directory / "source", ("shot1", "shot2", "shot3")
     for index in range(60):
         shared_content = os.urandom(20_000)
@@ -175,10 +177,12 @@ def check_fsck_after_loss(cluster, is_content_shared):
     expect(unreadable_paths <= listed_paths, f"fsck omits {len(unreadable_paths - listed_paths)} of {len(unreadable_paths)} unreadable files")
 
 
+@set_cluster_size(9, 3)
 def test_fsck_lists_every_file_that_contains_a_lost_block(cluster):
     check_fsck_after_loss(cluster, True)
 
 
+@set_cluster_size(9, 3)
 def control_fsck_lists_files_that_share_no_block(cluster):
     check_fsck_after_loss(cluster, False)
 
