@@ -34,6 +34,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A known version ID opens a file in a private directory, if 0.1.0 gave the file its name](version-id-of-a-first-release-file-skips-directories.md) |
 | 2 | [A mapping or `sendfile` of a descriptor that can write, or has locked before, can mix two versions after another local process's lock](writable-mapping-mixes-versions.md) |
 | 3 | [On more than 93 peers, archived files very likely survive the failure of 30% of them, but not certainly](archive-survival-is-a-probability.md) |
+| 3 | [In one test run, a bucket was still not proven complete ten minutes after all of its holders had returned](bucket-stays-unproven-after-holders-return.md) |
 | 3 | [A peer that is cut off for a whole retention period loses its open and pinned old versions](cut-off-peer-loses-open-versions.md) |
 | 3 | [A read of history can fail with an internal error when a ring member's disk is corrupted while it runs](damaged-member-fails-a-read.md) |
 | 3 | [Tokens and the authority's key cannot be withdrawn, disks are not encrypted, and `sync` saves no open file](documented-limits-that-break-no-promise.md) |
@@ -317,6 +318,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [LevelDB could not reopen a database after another workstation had tried to open it](leveldb-cannot-unlock.md) |
 | 3 | [Opening an LMDB database failed with `ESTALE` while another local user committed](lmdb-open-is-stale.md) |
 | 3 | [A non-blocking lock spun for 30 s and failed beside a busy appender](lock-spins-beside-an-appender.md) |
+| 3 | [The set-up of a scenario for `fsck` failed now and then](lost-block-scenario-fails-at-random.md) |
 | 3 | [A file with lost blocks could not be deleted](lost-file-cannot-be-deleted.md) |
 | 3 | [After an orderly shutdown, four of five members could neither read nor write](majority-waits-after-a-shutdown.md) |
 | 3 | [Pages of the manual contradicted each other](manual-contradicts-itself.md) |
