@@ -1,0 +1,134 @@
+# Where the time goes at full size
+
+## 62e90e5 on 495 machines
+
+This is an independent measurement of 62e90e5, by a tester (a model) who did not write it, with a load generator of its own. We have not repeated it.
+Every figure is a single run. A list of four is median/p90/p99/slowest, so the long tail lies between its second and its last number.
+The loads compared every byte and found none wrong. Nothing changed the shots, and nobody read saves or frames back, so staleness was not tested.
+
+### Set-up
+
+| | |
+|---|---|
+| Machines | 495 peers with two cores, and five ring members with eight. The studio has 600, but 500 were the most on offer |
+| Network | A peer sends at most 500 Mbit/s, or 59.6 MiB/s. A round trip takes 3 ms or more. The tunnel between the machines runs on their own cores, and above 256 machines it delays the first packet to a new address |
+| Noise | The hosts steal CPU time, from a few machines as much as half |
+| Shot | 1 GiB in about 100 directories: 1,000 layers of 4-32 KiB, textures for half of the bytes, and caches. Four threads read them in that order |
+| Crowd | All machines read one new shot whole, starting together. A tenth of them also save twice a second |
+| Farm | Every 15 s each machine starts a task on one of eight shots. It reads the layers, each texture's header and eight tiles, and a quarter of the caches. Then it saves a frame of 2 MiB |
+| Peak | The farm, and 30,000 saves of 4 KiB a second |
+
+### Time and limit
+
+A load's limit is its bytes divided by the link's rate. For a sparse task it adds 2,400 dependent tile reads, at 3 ms each on four threads. A save's limit is two round trips and two syncs.
+
+| Seconds | Limit | First crowd | Second crowd | Farm | Peak |
+|---|---|---|---|---|---|
+| Until the layers are read | 0.2 | 6.8/7.6/14.5/20.8 | 3.5/4.0/5.0/9.0 | 1.0/2.2/5.4/11.5 | 1.5/2.8/6.7/12.5 |
+| Until the textures are read | 8.6; sparse 2.0 | 25.3/25.5/40.9/51.0 | 22.6/22.8/23.3/30.0 | 4.9/7.7/13.3/29.7 | 7.2/10.6/21.1/42.1 |
+| **The whole load** | **17.2; sparse 4.1** | **47.0/47.8/60.8/66.7** | **43.6/44.5/47.8/54.2** | **7.1/10.2/17.7/33.0** | **9.5/14.1/26.8/51.4** |
+| The frame afterwards | 0.1 | | | 4.3/19.6/30.6/37.9 | 28.9/40.9/53.1/57.9 |
+| One save meanwhile | 0.01 | 0.33/1.1/2.3/4.5 | 0.16/0.92/2.4/6.8 | | 19.7/24.4/31.0/52.9 |
+| Tasks | | 494 | 494 | 1,485 | 990 |
+
+- The peak's figures are lower bounds. They leave out 241 tasks that had not ended after 70 s, and the 30% of the saves that were still due. **74 tasks got `EIO`** at their frame, although no machine had failed.
+- The farm's limit is that of a task with cold caches. Its three rounds had medians of 9.0, 6.5 and 5.9 s.
+- The same machines moved the crowd's bytes over plain TCP in 18.0/18.6/21.5/22.1 s. libtorrent 2.0 took 29.5/29.8/32.9/37.1 s, for one unencrypted file from three seeds.
+
+### What the first 90% of the machines did
+
+| Percent | First crowd | Second crowd | Farm | Peak |
+|---|---|---|---|---|
+| Of the cores: the peer | 28 | 24 | 14 | 22 |
+| The task | 6 | 3 | 4 | 4 |
+| The tunnel and the kernel | 32 | 32 | 17 | 25 |
+| Stolen by the host | 9 | 9 | 6 | 6 |
+| Idle while a read waits | 20 | 27 | 13 | 7 |
+| Otherwise idle | 4 | 4 | 47 | 36 |
+| Of the link: receiving; sending | 43; 47 | 47; 52 | 23; 23 | 14; 14 |
+| Of the disk | 1 | 1 | 1 | 6 |
+| Of the task's threads: in `read`; in path calls | 85; 8 | 89; 5 | 75; 14 | 76; 17 |
+
+**They waited for each other, so the coordination has to change.** The crowd's median peer sent 1.3 GiB. Its busiest sent 2.3-2.5 GiB, which is 39-43 s of that link, and the readers
+advance in lockstep behind it. The median reader received 1.17 times the shot. With plain TCP these ratios are 1.21 and 1.03. In the farm the caches arrive at the link's rate,
+but 40 MiB of tiles take 3.9 s.
+
+**The last 1% were slower machines.** They had about the same work, and lost 40-50% of their CPU time to their hosts, where the first 90% lost 5-9%. Only less CPU time for each byte and message helps them.
+
+### Other loads
+
+| Load on 495 peers | Result | Limit |
+|---|---|---|
+| 30,000 saves a second, alone | 29,000 a second, in at least 1.2/2.5/3.4/9.9 s. Beside the farm, 20,900. The leader used 1.7 of its eight cores | 0.01 s |
+| Every peer saves frames into one directory | 42 a second, in 11.7/13.6/16.5/18.2 s. 32 peers reach 69, and 245 reach 120 | 12,000 a second, if a frame is four changes of 10 ms |
+| One peer writes a shot | It sends 3.0 GiB. On 245 machines with limited links and other traffic, 5.6-6.2 GiB | 1 GiB |
+| All peers are killed and restarted within 70 s | Each is ready after 5-8 s | |
+
+The peers logged thousands of files as not saved, though no call had failed for them. The generator exited in the middle of saves, which is the likely cause, but the logs' reasons were not kept.
+
+### Suspects
+
+A temporary build could switch four mechanisms off. It ran on 245 machines of the same kind, with half the saves, one run after another on one cluster. Small differences therefore mean nothing.
+
+| Suspect | On 495 machines, for each peer | Without it, on 245 | Conclusion |
+|---|---|---|---|
+| Uneven senders | Above | With the swarm of 26137bb the crowd fell from 42.1 s to 26.9 and 24.3, and its p99 from 44.7 to 30.4 and 27.4 | Probably most of the crowd's loss, though that build differs in other ways. Its farm took 7.7/12.6/26.6/39.1 s, and 24 of 723 tasks got `EIO` |
+| After 1 s a read searches the cluster and the archive | For 10,000 fetches: 4,000 calls of `archive.Fetch`, 5,500-7,000 of `overlay.Multicast` and 3,000-3,500 of `overlay.Probe`, on up to 1,950 connections | With 6 s instead: crowd 38.3 and 40.8 s; the peer's CPU time from 20.6 s to 14.5 and 18.2; a save's p99 from 2.3 s to 0.6 and 0.8 | 3-9% of the time, and 12-30% of the CPU time |
+| The prefetch of subtrees leases other writers' files | 2,600 fetches for 915 saves; in all, 90,000 revocations a second of files that nobody read | With all four off, a save's median/p99 fell from 138/1,797 and 185/2,712 ms to 82/438. In the peak, saves fell from 2.9/23 s to 0.13/11, and loads from 13.0/38.7 to 12.1/37.3 | Probably most of a save's median. The tails stay |
+| A peer has only two batches of commits in flight | A commit call takes 134-256 ms | With 32: 243/2,899 ms | No gain by itself |
+| After 1 s a writer competes with the directory's batcher | 17 commit attempts at the writer for a frame, where one would do | With 20 s and all four: frames fell from 120 to 95 a second. In the peak a frame's median fell from 14.1 to 5.6 s | Not shown. The batcher itself needs 0.6 s for a change, which nobody traced |
+| The archive's messages | 3 calls for each save, or 4.5 with relays. The save itself makes 3.3. With a backlog, on 245: 10 | Not tried | |
+
+With the swarm, the caches load at the link's rate. The 7-10 s that remain are in the layers (2.4-3.6 s) and the textures (13-15 s, against 8.4).
+
+On 245 peers with warm caches, six peers and the leader were killed and six peers paused. No task on another machine failed. Loads took 6.3/10.9/19.0/28.9 s, and frames 2.7/16.4/28.6/32.4 s.
+
+On one machine with 128 mounts, frames level off at 355 a second. Each costs about 160 calls, among them 14 linearizable reads with two probes each, 10 summaries, 43 fetches and 24 stores.
+
+### What smaller clusters show
+
+| 32 peers with four cores; seconds, median/p99 | Plain TCP | libtorrent | Crowd | One reader | The peer's CPU time for a GiB |
+|---|---|---|---|---|---|
+| 1 Gbit/s | 10.4/11.2 | 12.0/15.8 | 18.9/19.7 and 18.3/18.9 | 11.9 | 13.6-13.9; libtorrent 13.5 |
+| Unlimited links | 5.0/7.0 | | 8.2/12.5, on cores that are 72% busy | 5.9 | 11.2 |
+
+There a frame takes 0.3-0.5 s, and a save 42 ms at 1,600 a second. So 32 machines show only the uneven senders. The searches and the slow frames and saves need 245, and only 495 made tasks fail.
+
+### One render node
+
+These ran on one shared machine with 32 cores and 8-12 peers. A cause marked † comes from reading the code and one control run.
+
+| Case | Result | Cause |
+|---|---|---|
+| A directory on the load's path changes 100 times a second | A warm load takes 805-1,078 ms instead of 90. One reader sends the leader 2,200-4,000 reads a second, of the 41,000-89,000 that it can answer | Eight revocations in a second end all leases on the directory |
+| One lease holder stutters | The save of a file that nobody reads takes 250 ms instead of 2 | † Both of the writer's batches wait for revocations |
+| Eight processes stream writes into the mount | A warm load takes 3 times as long, and 30-40 times on ten busy cores | † The FUSE channel has one queue, and handles a write of 1 MiB inline |
+| 300 reads wait for the network | A cached file waits 7 s | Probably the limit on background requests |
+| The holders send 2 MiB/s | 5-9 of 32 files fail with `EIO` | A slow holder counts as absent |
+| 1, 8 and 32 threads open warm files | 9,600, 34,000 and 40,000 a second. ext4: 170,000, 1.0 million and 0.9 million | Six FUSE requests for each, and 27% of the CPU time in mutexes |
+| Eight tasks overlap | Each has its own copy of a texture in the page cache. 32 sleeping tasks draw 8 MB/s from the ring | A file system for each commit index, and polling |
+| `du` of a million files | The peer grows to 3.6 GB. In one flat directory it takes 353 s, and on ext4 2.9 | 1.1 KB for each kernel inode, outside the memory cache's limit; prefetch in name order only; a limit of 131,072 leases |
+| The working set is 1.4 times the disk cache | The next frame fetches 98% again | First in, first out |
+| A read at 1.8 GB/s | The disk cache keeps 17% | Its writer is limited to 256 MiB/s |
+| One read of 4 MiB in each file | 3.8 times the bytes are fetched | The window is twice the run |
+| One process makes small files | Untar 160-380 files a second, `rm` 500; `cp -a` commits four times for each file | One commit for each call |
+| A new file of 100 bytes | 19-55 KB are stored | The path through the directory's B-tree is copied |
+| The peer restarts | Mappings get `SIGBUS`, and descriptors `ENOTCONN` | The FUSE connection ends with the process |
+
+No limit was found with 1.1 million saves in 135 s, ten of twelve peers killed under load, a file that five peers read and one saves 100 times a second, a listing of a million names (1.2 s), or 1,000 peers.
+
+### The read path's roofline
+
+Go prototypes on six idle cores with AVX-512, under Linux 7.3. Each figure is the median of three runs, which drift by a quarter. FUSE over io_uring and kernel TLS were unavailable.
+
+| CPU seconds to receive, verify, cache, pass on and read one GiB | Cached READ | Direct I/O | Passthrough |
+|---|---|---|---|
+| With TLS, pooled buffers, batched wake-ups and direct cache writes of 4 MiB | **2.3** | 1.8 | 1.9 |
+| With blocks that are encrypted once, and no TLS | 1.8 | 1.3 | 1.3 |
+
+- TLS costs 0.54 to receive and 0.60 to send, BLAKE3 on one goroutine 0.22, FUSE with the page cache 0.75, the cache's write 0.03, and AES-CTR 0.14.
+- More readahead, splice, `NOTIFY_STORE`, `sendfile` and cloned descriptors gained little or nothing. With reads of 4 KiB, direct I/O costs 2.5-4.0.
+- Passthrough reads a complete file at 8.5 GB/s for 0.13, but needs Linux 6.9 and `CAP_SYS_ADMIN`, and excludes cached opens of that inode. A backing file that is only partly filled reads as zeros.
+- A failed lookup costs 12 µs, and one of a shot's files 80. Longer entry timeouts save one request in six. A tenfold gain needs entries that stay valid and no OPEN, as in task views.
+- Readers saw no error in 2,400 kills of a server whose descriptor another process held, with `FUSE_NOTIFY_RESEND` and resident reply buffers, nor in 400 with requests replayed from shared memory.
+  Reply pages that fault, and cloned descriptors, gave failed or short reads.
