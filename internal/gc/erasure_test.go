@@ -158,7 +158,7 @@ var transfersInFlight = map[string]func(f *fixture) (release func()){
 	"prefetch": func(f *fixture) func() {
 		hashes := f.storePurgedBlocks()
 		return f.delayMessages(&delayRule{methodName: "replication.Fetch", isResponse: true}, func() {
-			f.findPeer(hashes[0], false).Service.Prefetch(sliceutil.Map(hashes, blockslice.NewWholeRequest))
+			f.findPeer(hashes[0], false).Service.Prefetch(sliceutil.Map(hashes, blockslice.NewWholeRequest), 0)
 		})
 	},
 }

@@ -136,7 +136,7 @@ func BenchmarkColdRead(b *testing.B) {
 			measureRun(b, c, func() {
 				for first := 0; first < len(hashes); first += workload.batchSize {
 					end := min(first+workload.batchSize, len(hashes))
-					reader.Prefetch(sliceutil.Map(hashes[end:min(end+workload.readAheadCount, len(hashes))], blockslice.NewWholeRequest))
+					reader.Prefetch(sliceutil.Map(hashes[end:min(end+workload.readAheadCount, len(hashes))], blockslice.NewWholeRequest), 0)
 					if _, err := reader.GetMany(b.Context(), hashes[first:end]); err != nil {
 						b.Fatal(err)
 					}

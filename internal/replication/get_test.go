@@ -120,7 +120,7 @@ func TestBlockThatIsCorruptedInTransitIsRejected(t *testing.T) {
 func TestPrefetchAndWarmFillTheCacheAndAScanDoesNot(t *testing.T) {
 	runCluster(t, options{PeerCount: 3}, func(t *testing.T, c *cluster) {
 		hashes, reader := uploadBlocks(t, c.Peers[0], 60, 128<<10), c.AddPeer()
-		reader.Service.Prefetch(sliceutil.Map(hashes[:20], blockslice.NewWholeRequest))
+		reader.Service.Prefetch(sliceutil.Map(hashes[:20], blockslice.NewWholeRequest), 0)
 		require.NoError(t, reader.Service.Warm(t.Context(), hashes[20:30]))
 		blocks, err := reader.Service.FetchUncached(t.Context(), append([]id.Hash{{1}}, hashes[30:]...))
 		require.NoError(t, err)

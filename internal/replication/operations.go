@@ -26,8 +26,8 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 	return s.fetcher.FetchUncached(ctx, hashes)
 }
 
-// Prefetch calls [fetch.Client.Prefetch].
-func (s *Service) Prefetch(requests []blockslice.Request) {
+// Prefetch calls [fetch.Client.Prefetch], which fetches in the order of the calls.
+func (s *Service) Prefetch(requests []blockslice.Request, _ int64) {
 	s.fetcher.Prefetch(requests)
 }
 

@@ -26,34 +26,39 @@ func (refusingGetter) GetMany(context.Context, []id.Hash) ([][]byte, error) { re
 // PrefetchRange starts to fetch the leaves of a byte range, and never waits. A read of those bytes joins the fetch.
 // Calls in quick succession share their requests.
 func (s *Store) PrefetchRange(ctx context.Context, content Content, offset, length int64) error {
+	return s.PrefetchLaterRange(ctx, content, offset, length, 0)
+}
+
+// PrefetchLaterRange is PrefetchRange for a reader that first reads bytesAhead other bytes.
+func (s *Store) PrefetchLaterRange(ctx context.Context, content Content, offset, length, bytesAhead int64) error {
 	end, err := content.clampFileRange(offset, length)
 	if err != nil || end == offset || content.file == nil {
 		return err
 	}
-	if err = s.cachedView.prefetchLeaves(ctx, content.file, offset, end); !errors.Is(err, errNotCached) {
+	if err = s.cachedView.prefetchLeaves(ctx, content.file, offset, end, bytesAhead); !errors.Is(err, errNotCached) {
 		return err
 	}
 	if s.prefetchWalks.TryAcquire(1) {
-		go s.prefetchInBackground(content.file, offset, end)
+		go s.prefetchInBackground(content.file, offset, end, bytesAhead)
 	}
 	return nil
 }
 
-func (s *Store) prefetchInBackground(t *fileTree, offset, end int64) {
+func (s *Store) prefetchInBackground(t *fileTree, offset, end, bytesAhead int64) {
 	defer s.prefetchWalks.Release(1)
 	ctx, cancel := context.WithTimeout(context.Background(), prefetchWalkTimeout)
 	defer cancel()
-	_ = s.prefetchLeaves(ctx, t, offset, end) // The read that needs a node reports the failure to fetch it.
+	_ = s.prefetchLeaves(ctx, t, offset, end, bytesAhead) // The read that needs a node reports the failure to fetch it.
 }
 
 // prefetchLeaves waits only for tree nodes.
-func (s *Store) prefetchLeaves(ctx context.Context, t *fileTree, offset, end int64) error {
+func (s *Store) prefetchLeaves(ctx context.Context, t *fileTree, offset, end, bytesAhead int64) error {
 	var extents []extent
 	flush := func() {
 		if requests, _ := listRequests(extents); len(requests) > 0 {
-			s.getter.Prefetch(requests)
+			s.getter.Prefetch(requests, bytesAhead)
 		}
-		extents = nil
+		bytesAhead, extents = bytesAhead+sumExtentLengths(extents), nil
 	}
 	defer flush()
 	return s.visitStoredBlocks(ctx, t, t.getBlockRange(offset, end), func(index int64, block storedBlock) error {
