@@ -19,6 +19,8 @@ var (
 // Traffic counts messages and their bytes, frame headers included.
 type Traffic struct {
 	SentBytes, ReceivedBytes, SentMessages uint64
+	// DialCount is the number of connections that requests have opened since EnableLinkRates. Only GetTrafficByMethod sets it.
+	DialCount uint64
 }
 
 // Endpoint is one node's rpc.Transport.
@@ -33,7 +35,9 @@ type Endpoint struct {
 
 	// Guarded by network.mutex.
 	extraDelay time.Duration
+	isIsolated bool
 	traffic    map[string]*Traffic // by method name
+	links      endpointLinks
 }
 
 var _ rpc.Transport = (*Endpoint)(nil)
@@ -54,6 +58,13 @@ func (e *Endpoint) SetDelay(extra time.Duration) {
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
 	e.extraDelay = extra
+}
+
+// SetIsolated sets whether all messages between the endpoint and others are lost.
+func (e *Endpoint) SetIsolated(isIsolated bool) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	e.isIsolated = isIsolated
 }
 
 // GetTraffic returns the endpoint's totals over all methods.
@@ -136,7 +147,7 @@ func (e *Endpoint) Send(address string, method *rpc.Method, request rpc.Message)
 	if err != nil {
 		return err
 	}
-	e.network.transmit(e, target, message{method: method, size: len(data), drop: func() {}, deliver: func() {
+	e.network.transmit(e, target, message{method: method, size: e.network.getWireSize(data), drop: func() {}, deliver: func() {
 		target.serveRequest(target.lifetime, e.caller, method.ID, data, func([]byte, error) {})
 	}})
 	return nil
@@ -173,7 +184,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 	handlerContext, cancelHandler := context.WithCancel(target.lifetime)
 	deadline, hasDeadline := ctx.Deadline()
 	timeout := time.Until(deadline)
-	e.network.transmit(e, target, message{method: method, size: len(data), drop: reportLoss, deliver: func() {
+	e.network.transmit(e, target, message{method: method, size: e.network.getWireSize(data), drop: reportLoss, deliver: func() {
 		requestContext, releaseTimer := handlerContext, func() {}
 		if hasDeadline {
 			requestContext, releaseTimer = context.WithTimeout(handlerContext, timeout)
@@ -183,7 +194,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 			if err != nil {
 				err = errkind.Of(err).Errorf("%s", err.Error())
 			}
-			e.network.transmit(target, e, message{method: method, size: len(data), drop: reportLoss, deliver: func() {
+			e.network.transmit(target, e, message{method: method, size: e.network.getWireSize(data), isResponse: true, drop: reportLoss, deliver: func() {
 				results <- callResult{data: data, handlerErr: err}
 			}})
 		})

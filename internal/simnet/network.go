@@ -1,4 +1,4 @@
-// Package simnet is an in-memory rpc.Transport with delays, loss and partitions, for tests and the simulation.
+// Package simnet is an in-memory rpc.Transport with delays, loss, partitions and link rates, for tests and the simulation.
 // It encodes every message and refuses the same requests as the TLS transport. It works inside testing/synctest.
 package simnet
 
@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/rpc"
@@ -25,6 +26,9 @@ type Network struct {
 	endpoints   map[string]*Endpoint
 	unreachable map[[2]string]bool
 	links       map[linkKey]*link // only links with messages in flight
+	shaper      *shaper           // nil until EnableLinkRates
+
+	sizeHook atomic.Pointer[func(encoded []byte) int]
 }
 
 type linkKey struct {
@@ -40,6 +44,7 @@ type link struct {
 type message struct {
 	method      *rpc.Method
 	size        int
+	isResponse  bool
 	arrivalTime time.Time
 	deliver     func() // runs on the link's goroutine
 	drop        func() // runs instead of deliver if the message is lost
@@ -90,6 +95,17 @@ func (n *Network) SetConditions(conditions Conditions) {
 	n.conditions = conditions
 }
 
+// SetSizeHook makes each message count as getSize(encoded) bytes, in Traffic and on links. A test can so represent a
+// large payload by a small one. getSize is called concurrently, and must not modify or retain encoded.
+func (n *Network) SetSizeHook(getSize func(encoded []byte) int) { n.sizeHook.Store(&getSize) }
+
+func (n *Network) getWireSize(encoded []byte) int {
+	if getSize := n.sizeHook.Load(); getSize != nil {
+		return (*getSize)(encoded)
+	}
+	return len(encoded)
+}
+
 // findEndpoint returns the endpoint at address. isRefused reports that a connection attempt from source would be
 // refused at once; across a partition a closed endpoint is indistinguishable from an open one.
 func (n *Network) findEndpoint(source *Endpoint, address string) (target *Endpoint, isRefused bool) {
@@ -119,12 +135,16 @@ func (n *Network) enqueue(from, to *Endpoint, outgoing message) bool {
 
 	var delay time.Duration
 	if from != to {
-		if n.unreachable[[2]string{from.address, to.address}] || n.random.Float64() < n.conditions.LossProbability {
+		if from.isIsolated || to.isIsolated || n.unreachable[[2]string{from.address, to.address}] || n.random.Float64() < n.conditions.LossProbability {
 			return false
 		}
 		delay = n.conditions.MinimumDelay + from.extraDelay + to.extraDelay
 		if spread := n.conditions.MaximumDelay - n.conditions.MinimumDelay; spread > 0 {
 			delay += time.Duration(n.random.Int64N(int64(spread)))
+		}
+		if n.shaper != nil {
+			n.shaper.enqueueLocked(from, to, outgoing, delay)
+			return true
 		}
 	}
 	outgoing.arrivalTime = time.Now().Add(delay)
