@@ -129,6 +129,9 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 	if batch.releaseBudget, err = s.batchBudget.reserve(caller.UID, stagedBytes); err != nil {
 		return nil, err
 	}
+	if len(batch.files) > 0 {
+		s.Namespace.Policy.PrepareWrites(ctx)
+	}
 	batch.Upload = s.Namespace.Tree.NewUpload()
 	response.Handle, err = s.handles.add(caller, batch)
 	return response, err

@@ -225,8 +225,12 @@ func (e *Enforcer) CheckOpen(ctx context.Context, caller Caller, entry Entry, fi
 	return e.confirmRefusal(ctx, caller, check)
 }
 
+// PrepareWrites makes CheckWrite apply the updates that have returned, as CheckOpen does.
+func (e *Enforcer) PrepareWrites(ctx context.Context) { e.getRecentTable(ctx) }
+
 // CheckWrite fails with errkind.QuotaExceeded if a commit of byteCount new bytes in directory would. It stops a
-// writer before its blocks fill the cluster. Unless it refuses, it sends no request about a known directory.
+// writer before its blocks fill the cluster. Unless it refuses, it sends no request about a known directory, so the
+// writer calls CheckOpen or PrepareWrites first.
 func (e *Enforcer) CheckWrite(ctx context.Context, caller Caller, directory id.Identity, byteCount int64) error {
 	table := e.table.Load()
 	if len(table.quotas) == 0 || directory.IsZero() {

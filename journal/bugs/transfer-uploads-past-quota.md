@@ -6,3 +6,5 @@
 - **Test:** `TestScenarios/permissions/publish_over_a_quota_stops_uploading`, `TestScenarios/permissions/import_over_a_quota_stops_uploading`
 
 Only the commit checked the quota. Each block that the replaced file lacks is now counted before it is stored, by the closest existing directory. Cost: a second hash of the blocks of a replaced file.
+
+That check used the peer's cached table of quotas, [however old it was](transfer-misses-a-new-quota.md).
