@@ -100,7 +100,11 @@ func TestOutcomeIsUnknownOnlyForSentTransactions(t *testing.T) {
 		for i := range errs {
 			callers.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
-				ctx, cancel := context.WithTimeout(ctx, time.Second-time.Duration(2*i)*time.Millisecond) // queued ones end first
+				timeout := time.Second - time.Duration(2*i)*time.Millisecond
+				if i == len(errs)-1 {
+					timeout = time.Microsecond // It ends while it is queued.
+				}
+				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
 				_, errs[i] = f.client.Commit(ctx, newSwap(id.Identity{byte(i)}, 0, 1))
 			})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -283,5 +284,92 @@ func TestLeasedReadsAreNeverStaleOnALossyNetwork(t *testing.T) {
 		}
 		callers.Wait()
 		require.Greater(f.t, leasedCount.Load(), int64(1000))
+	})
+}
+
+// commitBesideBlocked starts commits of the unreachable holder's pointers, each after interval, and returns the longest of
+// the commits of other pointers that start between them.
+func (h *holder) commitBesideBlocked(interval time.Duration) time.Duration {
+	held := make([]id.Identity, 20)
+	for index := range held {
+		held[index] = id.NewIdentity()
+		h.read(held[index])
+	}
+	h.partition(holderAddress)
+	var commits sync.WaitGroup
+	durations := make([]time.Duration, len(held))
+	for index, identity := range held {
+		commits.Go(func() {
+			assert.NoError(h.t, h.tryCommit(newSwap(identity, 0, 1)))
+			assert.Nil(h.t, h.readLeasedOnly(identity), "the commit returned before the lease had ended")
+		})
+		time.Sleep(interval)
+		commits.Go(func() {
+			durations[index] = measureDuration(func() { assert.NoError(h.t, h.tryCommit(newSwap(id.NewIdentity(), 0, 1))) })
+		})
+		time.Sleep(interval)
+	}
+	commits.Wait()
+	return slices.Max(durations)
+}
+
+// readLeasedOnly returns nil unless a lease answers.
+func (h *holder) readLeasedOnly(identity id.Identity) []pointer.Pointer {
+	ctx, cancel := context.WithTimeout(h.t.Context(), time.Microsecond)
+	defer cancel()
+	pointers, _, _ := h.reader.ReadLeased(ctx, []id.Identity{identity})
+	return pointers
+}
+
+func TestBlockedCommitsDelayNoOtherOfTheirPeer(t *testing.T) {
+	for name, interval := range map[string]time.Duration{"in one batch": time.Microsecond, "in separate batches": 5 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runWithHolder(t, func(h *holder) { require.Less(h.t, h.commitBesideBlocked(interval), lease.Duration/10) })
+		})
+	}
+}
+
+func TestLateHolderGetsNoLeaseOnWhatChanges(t *testing.T) {
+	runWithHolder(t, func(h *holder) {
+		leaderAddress := h.GetAddresses()[slices.Index(h.Members, h.waitForLeader())]
+		for range 2 {
+			h.joinRoster()
+			h.read(h.identity)
+			h.requireCurrent(true)
+			h.Network.SetReachable(leaderAddress, holderAddress, false)
+			require.Greater(h.t, h.measureCommit(), lease.Duration/2)
+			time.Sleep(lease.MaxWait)
+			h.Network.SetReachable(leaderAddress, holderAddress, true)
+		}
+		unchanged := id.NewIdentity()
+		h.joinRoster()
+		h.read(unchanged)
+		_, isLeased := h.read(unchanged)
+		require.True(h.t, isLeased)
+		h.requireCurrent(false)
+		h.requireCurrent(false)
+
+		time.Sleep(time.Minute)
+		h.joinRoster()
+		h.requireCurrent(false)
+		h.requireCurrent(true)
+	})
+}
+
+func TestSlowCommitSendsFewProbes(t *testing.T) {
+	runWithHolder(t, func(h *holder) {
+		endpoint := h.Network.NewEndpoint("writer", rpc.RolePeer)
+		defer endpoint.Close()
+		writer := h.NewClient(endpoint)
+		require.NoError(h.t, writer.CheckMajority(h.newContext()))
+		time.Sleep(50 * time.Millisecond)
+		h.requireCurrent(true)
+		h.partition(holderAddress)
+		previousCount := endpoint.GetTrafficByMethod()["ring.Probe"].SentMessages
+		require.Greater(h.t, measureDuration(func() {
+			_, err := writer.Commit(h.newContext(), newSwap(h.identity, h.counter, h.counter+1))
+			require.NoError(h.t, err)
+		}), 220*time.Millisecond)
+		require.LessOrEqual(h.t, endpoint.GetTrafficByMethod()["ring.Probe"].SentMessages-previousCount, uint64(2*len(h.Members)))
 	})
 }

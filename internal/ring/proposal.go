@@ -2,6 +2,7 @@ package ring
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -54,6 +55,9 @@ func (r *replica) commitBatch(ctx context.Context, _ *rpc.Caller, encodedBatch [
 		result, err = r.replicateBatch(ctx, batch, encodedBatch)
 	}
 	isReserved := r.reservations.EndAttempt(batch, result)
+	if split, isSplit := errors.AsType[*lease.SplitError](err); isSplit {
+		return &ringpb.CommitResponse{Header: r.newHeader(), BlockingSessions: split.BlockingSessions}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +75,10 @@ func (r *replica) replicateBatch(ctx context.Context, batch *ringpb.Batch, encod
 		return nil, r.newNotLeaderError()
 	}
 	pending := &proposal{encodedBatch: encodedBatch, done: make(chan struct{})}
-	if err = leases.BeginChange(batch); err == nil {
-		err = r.admitProposal(pending, leases)
+	if err = leases.BeginChange(batch); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if err = r.admitProposal(pending, leases); err != nil {
 		leases.EndChange(batch)
 		return nil, err
 	}

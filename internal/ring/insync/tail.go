@@ -127,7 +127,7 @@ func (t *Tail) GetUndecided(endIndex uint64) *Undecided {
 				continue // no member can apply it
 			}
 			t.undecided.HasTransactions = t.undecided.HasTransactions || len(batch.Transactions) > 0
-			for key := range lease.ListChangedKeys(batch) {
+			for _, key := range lease.ListChangedKeys(batch) {
 				t.undecided.Keys[key] = true
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // TableMetrics are shared by a member's tables.
 type TableMetrics struct {
-	revocations, expiries prometheus.Counter
+	revocations, expiries, lateAnswers prometheus.Counter
 }
 
 // NewTableMetrics registers the metrics with registerer, which may be nil.
@@ -25,6 +25,9 @@ func NewTableMetrics(registerer prometheus.Registerer) *TableMetrics {
 		revocations: factory.NewCounter(prometheus.CounterOpts{Name: "pumalo_ring_lease_revocations_total", Help: "Leased pointers that a change revoked."}),
 		expiries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pumalo_ring_lease_expiries_total", Help: "Revocations that a change waited for until the lease expired.",
+		}),
+		lateAnswers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pumalo_ring_lease_late_answers_total", Help: "Calls that revoked leases and were answered late or not at all.",
 		}),
 	}
 }
@@ -44,17 +47,17 @@ type revocation struct {
 	expiry time.Time
 }
 
-// ListChangedKeys yields the identities and names whose leases batch revokes.
-func ListChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
-	return func(yield func(id.Identity) bool) {
-		for _, transaction := range batch.Transactions {
+// ListChangedKeys yields the identities and names whose leases batch revokes, each with the index of its transaction.
+func ListChangedKeys(batch *ringpb.Batch) iter.Seq2[int, id.Identity] {
+	return func(yield func(int, id.Identity) bool) {
+		for index, transaction := range batch.Transactions {
 			for swap := range slices.Chunk(transaction.Swaps, ringpb.SwapSize) {
-				if !yield(id.Identity(swap)) {
+				if !yield(index, id.Identity(swap)) {
 					return
 				}
 			}
 			for directory := range slices.Chunk(transaction.UnlinkedDirectories, ringpb.IdentitySize) {
-				if !yield(getNameKey(id.Identity(directory))) {
+				if !yield(index, getNameKey(id.Identity(directory))) {
 					return
 				}
 			}
@@ -62,20 +65,49 @@ func ListChangedKeys(batch *ringpb.Batch) iter.Seq[id.Identity] {
 	}
 }
 
+// splitDelay is how long the transactions of a batch wait for each other's revocations. A split costs a round trip.
+const splitDelay = 10 * time.Millisecond
+
+// SplitError refuses a batch whose transactions wait for different holders, so that its sender separates them.
+type SplitError struct {
+	// BlockingSessions has, for each transaction, the number of a session that it waits for, or zero.
+	BlockingSessions []uint32
+}
+
+func (e *SplitError) Error() string {
+	return "the batch's transactions wait for different lease holders"
+}
+
+// blockedKey has the incomplete revocations of a key that one transaction changes. Other batches share the list.
+type blockedKey struct {
+	transactionIndex int
+	revocations      []revocation
+}
+
 // BeginChange returns once no peer uses a pointer that batch swaps, and keeps those pointers from being leased. The
-// sender of batch keeps its leases, because its Cache tracks its own commits. Even after an error, the caller must
+// sender of batch keeps its leases, because its Cache tracks its own commits. Unless it fails, the caller must
 // call EndChange once batch is applied or certainly never will be.
 //
 // It waits for at most MaxWait, and cannot be canceled, because the next batch relies on these revocations.
 func (t *Table) BeginChange(batch *ringpb.Batch) error {
-	revocationLists, hasSwaps := t.revoke(batch)
+	blockedKeys, hasSwaps := t.revoke(batch)
 	if hasSwaps {
 		<-t.reclaimed
 	}
-	for _, revocations := range revocationLists {
-		if err := t.waitForRevocations(revocations); err != nil {
-			return err
+	for batch.IsSplittable && len(blockedKeys) > 0 {
+		if t.waitForRevocations(blockedKeys, time.Now().Add(splitDelay)) {
+			break
 		}
+		if sessions := t.listBlockingSessions(blockedKeys, len(batch.Transactions)); slices.Min(sessions) != slices.Max(sessions) {
+			go func() {
+				t.waitForRevocations(blockedKeys, time.Now().Add(MaxWait))
+				t.EndChange(batch)
+			}()
+			return &SplitError{BlockingSessions: sessions}
+		}
+	}
+	if len(blockedKeys) > 0 {
+		t.waitForRevocations(blockedKeys, time.Now().Add(MaxWait))
 	}
 	if slices.ContainsFunc(batch.Transactions, func(transaction *ringpb.Transaction) bool { return len(transaction.UnlinkedDirectories) > 0 }) {
 		_ = t.wait(nil, t.holdExpiry) // It fails only once the table is closed.
@@ -83,11 +115,23 @@ func (t *Table) BeginChange(batch *ringpb.Batch) error {
 	return t.checkOpen()
 }
 
+func (t *Table) listBlockingSessions(blockedKeys []blockedKey, transactionCount int) []uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sessions := make([]uint32, transactionCount)
+	for _, blocked := range blockedKeys {
+		if incomplete := skipCompleteLocked(blocked.revocations); incomplete != nil {
+			sessions[blocked.transactionIndex] = max(sessions[blocked.transactionIndex], incomplete[0].holder.number)
+		}
+	}
+	return sessions
+}
+
 // EndChange lets the pointers that batch swaps be leased again.
 func (t *Table) EndChange(batch *ringpb.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for identity := range ListChangedKeys(batch) {
+	for _, identity := range ListChangedKeys(batch) {
 		if state := t.changing[identity]; state.batchCount > 1 {
 			state.batchCount--
 			t.changing[identity] = state
@@ -97,12 +141,12 @@ func (t *Table) EndChange(batch *ringpb.Batch) {
 	}
 }
 
-// revoke returns the incomplete revocations of each identity that batch changes. Other batches share the lists.
-func (t *Table) revoke(batch *ringpb.Batch) (revocationLists [][]revocation, hasSwaps bool) {
+// revoke returns the keys that batch changes and whose revocations are incomplete.
+func (t *Table) revoke(batch *ringpb.Batch) (blockedKeys []blockedKey, hasSwaps bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	for identity := range ListChangedKeys(batch) {
+	for index, identity := range ListChangedKeys(batch) {
 		state := t.changing[identity]
 		state.revocations = skipCompleteLocked(state.revocations)
 		previousCount := len(state.revocations)
@@ -112,6 +156,7 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocationLists [][]revocation, has
 			}
 			holder.pointerCount--
 			holder.unacknowledged = append(holder.unacknowledged, identity[:]...)
+			holder.lateness.recordRevocation(identity, len(batch.Transactions[index].UnlinkedDirectories) > 0, now)
 			if holder.expiry.After(now) {
 				state.revocations = append(state.revocations, revocation{holder, holder.countRevocations(), holder.expiry})
 				t.startSendingLocked(holder)
@@ -125,10 +170,10 @@ func (t *Table) revoke(batch *ringpb.Batch) (revocationLists [][]revocation, has
 		state.batchCount++
 		t.changing[identity] = state
 		if hasSwaps = true; len(state.revocations) > 0 {
-			revocationLists = append(revocationLists, state.revocations)
+			blockedKeys = append(blockedKeys, blockedKey{index, state.revocations})
 		}
 	}
-	return revocationLists, hasSwaps
+	return blockedKeys, hasSwaps
 }
 
 // skipCompleteLocked returns revocations from the first incomplete one on.
@@ -141,22 +186,30 @@ func skipCompleteLocked(revocations []revocation) []revocation {
 	return nil
 }
 
-func (t *Table) waitForRevocations(revocations []revocation) error {
-	for {
+// waitForRevocations reports false if one is still incomplete at deadline. Each is complete MaxWait after it was issued.
+// It also returns, with true, once the table is closed.
+func (t *Table) waitForRevocations(blockedKeys []blockedKey, deadline time.Time) bool {
+	for index := 0; index < len(blockedKeys); {
+		blocked := &blockedKeys[index]
 		t.mutex.Lock()
-		if revocations = skipCompleteLocked(revocations); revocations == nil {
+		if blocked.revocations = skipCompleteLocked(blocked.revocations); blocked.revocations == nil {
 			t.mutex.Unlock()
-			return nil
+			index++
+			continue
 		}
-		acknowledged, expiry := revocations[0].holder.acknowledged, revocations[0].expiry
+		acknowledged, expiry := blocked.revocations[0].holder.acknowledged, blocked.revocations[0].expiry
 		t.mutex.Unlock()
-		if err := t.wait(acknowledged, expiry); err != nil {
-			return err
+		if time.Until(deadline) <= 0 {
+			return false
+		}
+		if t.wait(acknowledged, slices.MinFunc([]time.Time{expiry, deadline}, time.Time.Compare)) != nil {
+			break
 		}
 		if time.Until(expiry) <= 0 {
 			t.config.Metrics.expiries.Inc()
 		}
 	}
+	return true
 }
 
 // wait returns when event is closed, or at deadline.
@@ -192,8 +245,12 @@ func (t *Table) startSendingLocked(holder *session) {
 		for len(holder.unacknowledged) > 0 && time.Until(holder.expiry) > 0 {
 			request, count := t.encodeRevocationsLocked(holder), holder.countRevocations()
 			t.mutex.Unlock()
+			startTime := time.Now()
 			err := t.sendRevocations(holder.address, request)
 			t.mutex.Lock()
+			if holder.lateness.recordAnswer(request.Identities, startTime, err) {
+				t.config.Metrics.lateAnswers.Inc()
+			}
 			if err != nil {
 				break
 			}

@@ -63,6 +63,7 @@ type session struct {
 	address      string
 	expiry       time.Time
 	pointerCount int
+	lateness     lateness
 
 	// unacknowledged has the packed revocations from number acknowledgedCount on. It is never changed in place.
 	unacknowledged    []byte
@@ -129,7 +130,7 @@ func (t *Table) addHolderLocked(identity id.Identity, holder *session) bool {
 	switch {
 	case isHeld:
 		return true
-	case t.revocationRounds[identity] >= maxRevocationRounds:
+	case t.revocationRounds[identity] >= maxRevocationRounds || holder.lateness.isRefused(identity):
 		return false
 	case numbers == nil && len(shard) >= maxIdentitiesPerShard:
 		t.isFull = true

@@ -105,6 +105,7 @@ func New(config Config) *Client {
 	c.earlierIndex.Store(uint64(config.EarlierIndex))
 	c.discovery.initialize(slices.Clone(config.Addresses))
 	cryptorand.Read(c.commits.session[:])
+	c.commits.sendBatch = func(commits []*pendingCommit) { c.sendBatch(context.Background(), commits, nil) }
 	c.reads.followerOffset = rand.IntN(1 << 16)
 	if config.LeaseClock != nil {
 		c.leases = lease.NewCache(config.LeaseClock, config.Transport, func(identities []id.Identity) {

@@ -4,35 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/receipt/receiptpb"
 	"github.com/pumalo/pumalo/internal/ring/ringpb"
 )
-
-const (
-	// maxActiveBatches is the number of batches in flight at which further transactions wait and share a batch.
-	maxActiveBatches = 2
-
-	// targetBatchSize leaves space for the batch's windows within ringpb.MaxBatchSize.
-	targetBatchSize = ringpb.MaxBatchSize / 2
-)
-
-// commitQueue coalesces transactions into batches. It holds one transaction for each waiting caller.
-type commitQueue struct {
-	session [ringpb.SessionSize]byte
-
-	mutex                        sync.Mutex
-	activeCount                  int
-	queue                        []*pendingCommit
-	batchWindow, operationWindow window
-	hasUnreportedRelease         bool
-	isReportScheduled            bool
-}
 
 type pendingCommit struct {
 	transaction *ringpb.Transaction
@@ -83,7 +61,7 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 		return pointer.Commit{}, err
 	}
 	// ringpb.MethodCommitAfterReceipts has no bulk form.
-	if blocks != nil && (pending.transaction.SizeVT() > targetBatchSize || pending.priority != nil || !c.commits.activateIfIdle()) {
+	if blocks != nil && (pending.transaction.SizeVT() > targetBatchSize || pending.priority != nil || !c.commits.tryActivate()) {
 		if err := blocks.Wait(ctx); err != nil {
 			return pointer.Commit{}, err
 		}
@@ -95,9 +73,7 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 	}
 	if blocks != nil || !c.commits.enqueueIfBusy(pending) {
 		c.sendBatch(ctx, []*pendingCommit{pending}, blocks)
-		if next := c.commits.takeNext(); next != nil {
-			go c.sendQueuedBatches(next)
-		}
+		c.commits.deactivate()
 		return pending.commit, pending.err
 	}
 	select {
@@ -110,76 +86,23 @@ func (c *Client) commitPending(ctx context.Context, pending *pendingCommit, bloc
 	return pending.commit, pending.err
 }
 
-// enqueueIfBusy reports false if the caller is to send pending itself, and then call takeNext.
-func (q *commitQueue) enqueueIfBusy(pending *pendingCommit) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.activeCount < maxActiveBatches {
-		q.activeCount++
-		return false
-	}
-	q.queue = append(q.queue, pending)
-	return true
-}
-
-// takeNext ends an active batch. It returns the transactions of the batch that takes its place, if any are queued.
-func (q *commitQueue) takeNext() []*pendingCommit {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	count, size := 0, 0
-	for ; count < len(q.queue); count++ {
-		if size += q.queue[count].transaction.SizeVT(); count > 0 && size > targetBatchSize {
-			break
-		}
-	}
-	if count == 0 {
-		q.activeCount--
-		return nil
-	}
-	next := slices.Clone(q.queue[:count])
-	q.queue = slices.Delete(q.queue, 0, count)
-	return next
-}
-
-// abandon returns the error for a caller whose context has ended, or nil if pending has its result.
-func (q *commitQueue) abandon(pending *pendingCommit, contextErr error) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	select {
-	case <-pending.done:
-		return nil
-	default:
-	}
-	pending.isAbandoned = true
-	q.queue = slices.DeleteFunc(q.queue, func(queued *pendingCommit) bool { return queued == pending })
-	if pending.mayBeApplied {
-		return newOutcomeUnknownError(contextErr)
-	}
-	return newContextError(contextErr, errAbandoned)
-}
-
 func newOutcomeUnknownError(cause error) error {
 	return errkind.OutcomeUnknown.Errorf("the transaction was sent to the ring and may or may not be applied: %w", cause)
-}
-
-func (c *Client) sendQueuedBatches(commits []*pendingCommit) {
-	goroutine.GrowStack()
-	for ; commits != nil; commits = c.commits.takeNext() {
-		c.sendBatch(context.Background(), commits, nil)
-	}
 }
 
 // batchSender is the state of one batch across its attempts.
 type batchSender struct {
 	client  *Client
 	commits []*pendingCommit
-	request *ringpb.Batch // not nil from an attempt that may have been applied; it is then repeated unchanged
+	request *ringpb.Batch // not nil from an attempt that may have been applied; its transactions are then repeated unchanged
 	result  *ringpb.BatchResult
+	// blockingSessions, if not nil, replaces result: it has the group of each transaction of a batch that is to be split.
+	blockingSessions []uint32
 	// required is set during an attempt whose blocks may not be synced yet.
 	required *receiptpb.Receipt
 }
 
-// sendBatch commits a batch and sets the result of each of its transactions.
+// sendBatch commits a batch and sets the result of each of its transactions, or passes them on to smaller batches.
 func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks *pointer.UnsyncedBlocks) {
 	sender := &batchSender{client: c, commits: commits}
 	var isSettled bool
@@ -193,6 +116,11 @@ func (c *Client) sendBatch(ctx context.Context, commits []*pendingCommit, blocks
 	// A batch with an unknown outcome outlasts an outage, for as long as a caller waits for the answer.
 	for !isSettled && isRetryable(err) && sender.request != nil && sender.hasCaller() && c.sleep(ctx, maxRetryDelay) {
 		err = c.callLeader(ctx, sender.sendAttempt)
+	}
+	if sender.blockingSessions != nil {
+		sender.withdrawRequest()
+		c.commits.sendGroups(sender.commits, sender.blockingSessions)
+		return
 	}
 	if err != nil && sender.request != nil {
 		err = newOutcomeUnknownError(err)
@@ -227,6 +155,7 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	if !isRepetition {
 		s.buildRequest()
 	}
+	s.request.IsSplittable = !isRepetition && len(s.commits) > 1
 	method := ringpb.MethodCommit
 	if s.request.SizeVT() > ringpb.MaxBatchSize {
 		method = ringpb.MethodCommitBulk
@@ -240,7 +169,7 @@ func (s *batchSender) sendAttempt(ctx context.Context, target *leader) error {
 	}
 	switch errkind.Of(err) {
 	case errkind.None:
-		if s.result = response.Result; response.IsReserved {
+		if s.result, s.blockingSessions = response.Result, response.BlockingSessions; response.IsReserved {
 			s.commits[0].reservingAddress = target.address
 		}
 		s.client.observeHeader(response.Header)

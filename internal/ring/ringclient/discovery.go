@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	minProbeInterval    = 2 * time.Millisecond
-	maxProbeInterval    = 50 * time.Millisecond
-	outageProbeInterval = 150 * time.Millisecond
+	minProbeInterval = 2 * time.Millisecond
+	maxProbeInterval = 50 * time.Millisecond
+	// slowProbeInterval applies in an outage, and while a leader answers the probes but is slow to answer calls. It must be
+	// below slowCallDelay, after which a standby replaces that leader.
+	slowProbeInterval = 150 * time.Millisecond
 
 	// A member with an unanswered probe gets another after probeRepeatDelay.
 	probeRepeatDelay = 300 * time.Millisecond
@@ -43,6 +45,8 @@ type discovery struct {
 	isRunning     bool
 	slowCallCount int
 	probeInterval time.Duration
+	// hasLeaderAnswered is reset by each round of probes.
+	hasLeaderAnswered bool
 
 	// clock is the sum of the probe intervals. Unlike real time it does not jump when this process is paused.
 	clock       time.Duration
@@ -127,7 +131,7 @@ func (c *Client) addSlowCalls(count int) {
 func (c *Client) startProbingLocked() {
 	if d := &c.discovery; !d.isRunning {
 		d.isRunning, d.probeInterval, d.members = true, minProbeInterval, map[string]*probeTimes{}
-		d.leaderTime, d.outageStart = d.clock, d.clock
+		d.leaderTime, d.outageStart, d.hasLeaderAnswered = d.clock, d.clock, false
 		go func() {
 			for interval := c.probeMembers(); interval > 0 && c.sleep(c.lifetime, interval); {
 				interval = c.probeMembers()
@@ -145,7 +149,8 @@ func (c *Client) probeMembers() time.Duration {
 		d.isRunning = false
 		return 0
 	}
-	answeringCount := 0
+	answeringCount, isLeaderAnswering := 0, d.getTrustedLeader() != nil && d.hasLeaderAnswered
+	d.hasLeaderAnswered = false
 	for _, address := range d.addresses {
 		times := d.members[address]
 		if times == nil {
@@ -162,8 +167,10 @@ func (c *Client) probeMembers() time.Duration {
 	}
 	c.updateOutageLocked(answeringCount)
 	interval := d.probeInterval
-	if d.probeInterval = min(interval+interval/4, maxProbeInterval); d.outage != nil {
-		interval = outageProbeInterval
+	if d.probeInterval = min(interval+interval/4, maxProbeInterval); d.outage != nil || isLeaderAnswering {
+		interval = slowProbeInterval
+	} else if d.getTrustedLeader() != nil {
+		interval = maxProbeInterval
 	}
 	d.clock += interval
 	return interval
@@ -249,7 +256,7 @@ func (c *Client) observeLeader(address string, header *ringpb.Header) {
 		current = c.newLeader(address, header)
 		d.preferAddressLocked(address)
 	}
-	d.leaderTime, d.outageStart = d.clock, d.clock
+	d.leaderTime, d.outageStart, d.hasLeaderAnswered = d.clock, d.clock, true
 	d.replaceStandbyLocked(nil)
 	c.isUnavailable.Set(0)
 	d.replaceLeaderLocked(current, nil)

@@ -11,8 +11,15 @@ import (
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
-// minFollowerDelay is the least time that a read waits for its followers after the leader has answered.
-const minFollowerDelay = 3 * time.Millisecond
+const (
+	// minFollowerDelay is the least time that a read waits for its followers after the leader has answered.
+	minFollowerDelay = 3 * time.Millisecond
+
+	// One read in readsPerConfirmation, with a burst of maxConfirmationBurst, then asks the leader to confirm its term.
+	// Beyond that budget the followers are taken to be slow rather than absent, and a read waits for slowCallDelay.
+	readsPerConfirmation = 20
+	maxConfirmationBurst = 8
+)
 
 // queryLeader returns a linearizable answer in one round trip (journal/ring-reads.md). While the leader answers from
 // its applied state, the client asks enough followers for their terms to make a majority with the leader. If none of
@@ -69,7 +76,7 @@ func (c *Client) askLeader(ctx context.Context, target *leader, method *rpc.Meth
 	if header := answer.Header; header.GetTerm() != target.term || header.MembershipVersion != membership.Version || header.ClusterId != membership.ClusterId {
 		return nil, errkind.Unavailable.Errorf("the ring's term or membership changed during %s", method.Name)
 	}
-	if c.waitForFollowers(followers, verdicts, max(minFollowerDelay, time.Since(startTime))) {
+	if c.waitForFollowers(followers, verdicts, max(c.reads.getFollowerDelay(), time.Since(startTime))) {
 		return answer, nil
 	}
 	return answer, c.confirmThroughLeader(ctx, target)
@@ -102,6 +109,16 @@ func (c *Client) selectFollowers(membership *ringpb.Membership, target *leader) 
 	return followers[:(len(followers)+1)/2]
 }
 
+// getFollowerDelay counts one read, and returns the least time that it waits for its followers.
+func (q *readQueue) getFollowerDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.confirmationDebt = max(q.confirmationDebt-1, 0); q.confirmationDebt >= maxConfirmationBurst*readsPerConfirmation {
+		return slowCallDelay
+	}
+	return minFollowerDelay
+}
+
 // waitForFollowers reports whether every follower confirms the leader's term within timeout.
 func (c *Client) waitForFollowers(followers []*ringpb.Member, verdicts <-chan followerVerdict, timeout time.Duration) bool {
 	var expiry <-chan time.Time
@@ -128,6 +145,7 @@ func (c *Client) waitForFollowers(followers []*ringpb.Member, verdicts <-chan fo
 func (c *Client) noteFailedFollower(failedID uint64) {
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
+	c.reads.confirmationDebt = min(c.reads.confirmationDebt, maxConfirmationBurst*readsPerConfirmation) + readsPerConfirmation
 	others := slices.DeleteFunc(c.reads.failedFollowerIDs, func(memberID uint64) bool { return memberID == failedID })
 	c.reads.failedFollowerIDs = append(others, failedID) //nolint:gocritic // others is the same slice
 }

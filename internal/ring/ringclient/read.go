@@ -30,6 +30,7 @@ type readQueue struct {
 	activeCount       int
 	queue             []*sharedRead
 	failedFollowerIDs []uint64 // the most recent failure last
+	confirmationDebt  int      // in reads; see readsPerConfirmation
 }
 
 type sharedRead struct {

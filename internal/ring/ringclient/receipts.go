@@ -23,17 +23,6 @@ func (c *Client) NewTicket() (ticket receipt.Ticket) {
 	return ticket
 }
 
-// activateIfIdle is enqueueIfBusy for a transaction that cannot share a batch. It reports whether the caller is to send it.
-func (q *commitQueue) activateIfIdle() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.activeCount >= maxActiveBatches {
-		return false
-	}
-	q.activeCount++
-	return true
-}
-
 // sendBeforeBlocksAreSynced makes the first attempt of a batch. Unless that settles the batch, it returns once the blocks
 // are synced, or with their error.
 func (s *batchSender) sendBeforeBlocksAreSynced(ctx context.Context, blocks *pointer.UnsyncedBlocks) (isSettled bool, err error) {

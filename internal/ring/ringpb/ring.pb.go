@@ -1257,8 +1257,9 @@ type Batch struct {
 	BatchWindow        *Window                `protobuf:"bytes,4,opt,name=batch_window,json=batchWindow,proto3" json:"batch_window,omitempty"`
 	OperationWindow    *Window                `protobuf:"bytes,5,opt,name=operation_window,json=operationWindow,proto3" json:"operation_window,omitempty"`
 	Transactions       []*Transaction         `protobuf:"bytes,6,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Priority           *Priority              `protobuf:"bytes,7,opt,name=priority,proto3" json:"priority,omitempty"`                          // only the leader reads it; the batch then has one transaction
-	LeaseToken         uint64                 `protobuf:"fixed64,15,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"` // of the sender, whose leases the batch does not revoke
+	Priority           *Priority              `protobuf:"bytes,7,opt,name=priority,proto3" json:"priority,omitempty"`                              // only the leader reads it; the batch then has one transaction
+	IsSplittable       bool                   `protobuf:"varint,8,opt,name=is_splittable,json=isSplittable,proto3" json:"is_splittable,omitempty"` // no earlier attempt can be applied, so the leader may answer with blocking_sessions
+	LeaseToken         uint64                 `protobuf:"fixed64,15,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`     // of the sender, whose leases the batch does not revoke
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1340,6 +1341,13 @@ func (x *Batch) GetPriority() *Priority {
 		return x.Priority
 	}
 	return nil
+}
+
+func (x *Batch) GetIsSplittable() bool {
+	if x != nil {
+		return x.IsSplittable
+	}
+	return false
 }
 
 func (x *Batch) GetLeaseToken() uint64 {
@@ -1580,12 +1588,14 @@ func (x *BatchResult) GetRefusals() []*Refusal {
 }
 
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Result        *BatchResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	IsReserved    bool                   `protobuf:"varint,3,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"` // see Priority
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Header     *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Result     *BatchResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	IsReserved bool                   `protobuf:"varint,3,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"` // see Priority
+	// Instead of a result: the batch had no effect. For each transaction, a lease session that it waits for, or zero.
+	BlockingSessions []uint32 `protobuf:"varint,4,rep,packed,name=blocking_sessions,json=blockingSessions,proto3" json:"blocking_sessions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1637,6 +1647,13 @@ func (x *CommitResponse) GetIsReserved() bool {
 		return x.IsReserved
 	}
 	return false
+}
+
+func (x *CommitResponse) GetBlockingSessions() []uint32 {
+	if x != nil {
+		return x.BlockingSessions
+	}
+	return nil
 }
 
 // Query is the request of every read method. A member that has not applied minimum_index refuses it.
@@ -3117,7 +3134,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04open\x18\x02 \x03(\x04R\x04open\"\xf8\x02\n" +
+	"\x04open\x18\x02 \x03(\x04R\x04open\"\x9d\x03\n" +
 	"\x05Batch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -3125,7 +3142,8 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\fbatch_window\x18\x04 \x01(\v2\x13.pumalo.ring.WindowR\vbatchWindow\x12>\n" +
 	"\x10operation_window\x18\x05 \x01(\v2\x13.pumalo.ring.WindowR\x0foperationWindow\x12<\n" +
 	"\ftransactions\x18\x06 \x03(\v2\x18.pumalo.ring.TransactionR\ftransactions\x121\n" +
-	"\bpriority\x18\a \x01(\v2\x15.pumalo.ring.PriorityR\bpriority\x12\x1f\n" +
+	"\bpriority\x18\a \x01(\v2\x15.pumalo.ring.PriorityR\bpriority\x12#\n" +
+	"\ris_splittable\x18\b \x01(\bR\fisSplittable\x12\x1f\n" +
 	"\vlease_token\x18\x0f \x01(\x06R\n" +
 	"leaseToken\"\x83\x01\n" +
 	"\bPriority\x12\x16\n" +
@@ -3147,12 +3165,13 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tunix_nano\x18\x03 \x01(\x03R\bunixNano\x120\n" +
-	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\x90\x01\n" +
+	"\brefusals\x18\x04 \x03(\v2\x14.pumalo.ring.RefusalR\brefusals\"\xbd\x01\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.pumalo.ring.HeaderR\x06header\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.pumalo.ring.BatchResultR\x06result\x12\x1f\n" +
 	"\vis_reserved\x18\x03 \x01(\bR\n" +
-	"isReserved\"\xe4\x02\n" +
+	"isReserved\x12+\n" +
+	"\x11blocking_sessions\x18\x04 \x03(\rR\x10blockingSessions\"\xe4\x02\n" +
 	"\x05Query\x12#\n" +
 	"\rminimum_index\x18\x01 \x01(\x04R\fminimumIndex\x12'\n" +
 	"\x0frequires_leader\x18\x02 \x01(\bR\x0erequiresLeader\x12\x1e\n" +
