@@ -43,8 +43,8 @@ On Pumalo, metadata creates its tree by import, from 10,000 files at a time in T
 "--files 20000000 --size 16 --keep" thus builds a studio-sized tree, and resumes if it was interrupted.
 
 To spread one run over several machines, start the same command on each, with the same --run-name and
---machine-count, equally many --mounts, and its own --machine-index. The machines synchronize through files in the
-run's directory, and machine 0 prints the merged result.`,
+--machine-count, equally many --mounts, and its own --machine-index. Machine 0 prints the merged result. The machines
+synchronize through files in the run's directory, or over TCP if the workload takes --coordinator.`,
 		Example: "  pumalo bench shot-load --mounts /mnt/a,/mnt/b",
 	}
 	for _, newWorkload := range workloadConstructors {
@@ -65,8 +65,24 @@ func (e *environment) printBenchReport(report *bench.Report, err error) error {
 	}
 }
 
-// preparePOSIXWorkload gives command the flags of options and --mounts, and makes it call run.
+// preparePOSIXWorkload is prepareMountWorkload for a workload that synchronizes through its mounts.
 func (e *environment) preparePOSIXWorkload(command *cobra.Command, options *bench.Options, run func(context.Context, []bench.Mount) (*bench.Report, error)) {
+	command.Flags().DurationVar(&options.MaxClockSkew, "max-clock-skew", 50*time.Millisecond, "bound on the difference between the machines' clocks")
+	e.prepareMountWorkload(command, options, func(ctx context.Context, mounts []bench.Mount) error {
+		for _, mount := range mounts {
+			if info, err := os.Stat(string(mount)); err != nil {
+				return err
+			} else if !info.IsDir() {
+				return newUsageError("%q in --mounts is not a directory", mount)
+			}
+		}
+		options.RequireAtomicSaves = options.RequireAtomicSaves || isInPumaloMount(mounts[0])
+		return e.printBenchReport(run(ctx, mounts))
+	})
+}
+
+// prepareMountWorkload gives command the flags of options and --mounts, and makes it call run. It makes no call on the mounts.
+func (e *environment) prepareMountWorkload(command *cobra.Command, options *bench.Options, run func(context.Context, []bench.Mount) error) {
 	var directories []string
 	flags := command.Flags()
 	flags.StringSliceVar(&directories, "mounts", nil, "comma-separated `directories` that show one tree, each through its own mount")
@@ -76,7 +92,6 @@ func (e *environment) preparePOSIXWorkload(command *cobra.Command, options *benc
 	flags.BoolVar(&options.RequireAtomicSaves, "require-atomic-saves", false, "count a half-saved file on another mount as a wrong answer (always on for Pumalo)")
 	flags.IntVar(&options.MachineCount, "machine-count", 1, "number of machines that share the run")
 	flags.IntVar(&options.MachineIndex, "machine-index", 0, "index of this machine, from 0")
-	flags.DurationVar(&options.MaxClockSkew, "max-clock-skew", 50*time.Millisecond, "bound on the difference between the machines' clocks")
 	e.addJSONFlag(command)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -88,10 +103,9 @@ func (e *environment) preparePOSIXWorkload(command *cobra.Command, options *benc
 			return &usageError{err}
 		}
 		options.Progress = e.stderr
-		options.RequireAtomicSaves = options.RequireAtomicSaves || isInPumaloMount(mounts[0])
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(maxBenchProcessors, benchProcessorsPerCore*runtime.NumCPU())))
 		defer debug.SetGCPercent(debug.SetGCPercent(400))
-		return e.printBenchReport(run(command.Context(), mounts))
+		return run(command.Context(), mounts)
 	}
 }
 
@@ -101,11 +115,6 @@ func parseBenchMounts(directories []string) ([]bench.Mount, error) {
 	}
 	var mounts []bench.Mount
 	for _, directory := range directories {
-		if info, err := os.Stat(directory); err != nil {
-			return nil, err
-		} else if !info.IsDir() {
-			return nil, newUsageError("%q in --mounts is not a directory", directory)
-		}
 		absolutePath, err := filepath.Abs(directory)
 		if err != nil {
 			return nil, err

@@ -74,6 +74,18 @@ func (r *Report) CompareFetchedBytes(requestedBytes int64) {
 
 // scrapeCounters returns the values of counterNames at a Prometheus endpoint.
 func scrapeCounters(ctx context.Context, address string) (map[string]float64, error) {
+	metrics, err := ScrapeMetrics(ctx, address)
+	counters := map[string]float64{}
+	for metric, name := range counterNames {
+		if value, isPresent := metrics[metric]; isPresent {
+			counters[name] = value
+		}
+	}
+	return counters, err
+}
+
+// ScrapeMetrics returns every sample at a Prometheus endpoint, by its name and labels.
+func ScrapeMetrics(ctx context.Context, address string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
@@ -88,15 +100,15 @@ func scrapeCounters(ctx context.Context, address string) (map[string]float64, er
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("get %s: %s", request.URL, response.Status)
 	}
-	counters := map[string]float64{}
+	metrics := map[string]float64{}
 	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
-		metric, value, _ := strings.Cut(lines.Text(), " ")
-		if name, isReported := counterNames[metric]; isReported {
-			if counters[name], err = strconv.ParseFloat(value, 64); err != nil {
-				return nil, fmt.Errorf("parse metric %s of %s: %w", metric, address, err)
+		line := lines.Text()
+		if separator := strings.LastIndexByte(line, ' '); separator > 0 && line[0] != '#' {
+			if metrics[line[:separator]], err = strconv.ParseFloat(line[separator+1:], 64); err != nil {
+				return nil, fmt.Errorf("parse metric %s of %s: %w", line[:separator], address, err)
 			}
 		}
 	}
-	return counters, lines.Err()
+	return metrics, lines.Err()
 }

@@ -86,7 +86,7 @@ func (h *History) Check(recorder *Recorder, maxClockSkew time.Duration) {
 		for oldest > 0 && saves[oldest-1].End >= start {
 			oldest--
 		}
-		if failure := observation.classify(uint64(oldest), uint64(newest), saves[oldest:newest]); failure != "" {
+		if failure := observation.Classify(uint64(oldest), uint64(newest), saves[oldest:newest]); failure != "" {
 			operation := "read"
 			if observation.IsStat {
 				operation = "stat"
@@ -130,8 +130,8 @@ func (b *treeBounds) narrow(o Observation, generation uint64, saves []Save) {
 	}
 }
 
-// classify returns "" if the observation is an intact generation from oldest to newest.
-func (o *Observation) classify(oldest, newest uint64, concurrentSaves []Save) Failure {
+// Classify returns "" if the observation is an intact generation from oldest to newest.
+func (o *Observation) Classify(oldest, newest uint64, concurrentSaves []Save) Failure {
 	failure := o.Damage
 	switch {
 	case failure != "":

@@ -75,7 +75,7 @@ func TestQuantilesUseTheNearestRank(t *testing.T) {
 	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(200) {
 		recorder.AddLatencies("x", time.Duration(index+1)*time.Millisecond)
 	}
-	require.Equal(t, Measurement{Name: "x", Count: 200, P50Milliseconds: 100, P99Milliseconds: 198, MaxMilliseconds: 200}, recorder.Summarize("x"))
+	require.Equal(t, Measurement{Name: "x", Count: 200, P50Milliseconds: 100, P90Milliseconds: 180, P99Milliseconds: 198, MaxMilliseconds: 200}, recorder.Summarize("x"))
 }
 
 func TestDrawZipfFollowsTheHarmonicSeries(t *testing.T) {

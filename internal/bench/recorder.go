@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -102,20 +103,29 @@ func (r *Recorder) addFailuresLocked(failure Failure, count int) (total int) {
 	return r.Failures[failure]
 }
 
-// Merge adds the records of a concurrent run, which must have ended.
+// Merge adds what other has recorded so far, with as many examples as AddFailure would have kept.
 func (r *Recorder) Merge(other *Recorder) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	other.mutex.Lock()
+	defer other.mutex.Unlock()
 	for _, source := range other.Series {
 		series := r.getSeriesLocked(source.Name)
 		series.Latencies = append(series.Latencies, source.Latencies...)
 		series.Elapsed = max(series.Elapsed, source.Elapsed)
 		series.ByteCount += source.ByteCount
 	}
+	exampleCounts := map[Failure]int{}
+	for _, example := range other.Examples {
+		prefix, _, _ := strings.Cut(example, ":")
+		failure := Failure(prefix)
+		if exampleCounts[failure]++; r.Failures[failure]+exampleCounts[failure] <= maxExamplesPerFailure {
+			r.Examples = append(r.Examples, example)
+		}
+	}
 	for failure, count := range other.Failures {
 		r.addFailuresLocked(failure, count)
 	}
-	r.Examples = append(r.Examples, other.Examples...)
 	r.addCountersLocked(other.Counters)
 }
 
@@ -135,16 +145,25 @@ func (r *Recorder) Summarize(name string) Measurement {
 	return r.getSeriesLocked(name).summarize()
 }
 
+// GetQuantile returns a positive quantile of sortedValues by nearest rank, or zero if there are none.
+func GetQuantile[Value any](sortedValues []Value, quantile float64) (value Value) {
+	if len(sortedValues) > 0 {
+		value = sortedValues[int(math.Ceil(quantile*float64(len(sortedValues))))-1]
+	}
+	return value
+}
+
 func (s *Series) summarize() Measurement {
 	measurement := Measurement{Name: s.Name, Count: len(s.Latencies)}
 	if measurement.Count == 0 {
 		return measurement
 	}
 	slices.Sort(s.Latencies)
-	getQuantile := func(quantile float64) float64 { // By nearest rank.
-		return float64(s.Latencies[int(math.Ceil(quantile*float64(len(s.Latencies))))-1]) / float64(time.Millisecond)
+	getMilliseconds := func(quantile float64) float64 {
+		return float64(GetQuantile(s.Latencies, quantile)) / float64(time.Millisecond)
 	}
-	measurement.P50Milliseconds, measurement.P99Milliseconds, measurement.MaxMilliseconds = getQuantile(0.5), getQuantile(0.99), getQuantile(1)
+	measurement.P50Milliseconds, measurement.P90Milliseconds = getMilliseconds(0.5), getMilliseconds(0.9)
+	measurement.P99Milliseconds, measurement.MaxMilliseconds = getMilliseconds(0.99), getMilliseconds(1)
 	if s.Elapsed > 0 {
 		measurement.PerSecond = float64(measurement.Count) / s.Elapsed.Seconds()
 		measurement.BytesPerSecond = float64(s.ByteCount) / s.Elapsed.Seconds()

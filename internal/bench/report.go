@@ -34,6 +34,7 @@ type Measurement struct {
 	PerSecond       float64 `json:"per_second,omitempty"`
 	BytesPerSecond  float64 `json:"bytes_per_second,omitempty"`
 	P50Milliseconds float64 `json:"p50_ms"`
+	P90Milliseconds float64 `json:"p90_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 	MaxMilliseconds float64 `json:"max_ms"`
 }
@@ -70,6 +71,12 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%.2f\t%s\n", m.Name, m.Count, m.P50Milliseconds, m.P99Milliseconds, m.MaxMilliseconds, rate)
 	}
 	fmt.Fprintln(table)
+	r.WriteSummary(table)
+	return table.Flush()
+}
+
+// WriteSummary prints the values and the failures, as tab-separated rows.
+func (r *Report) WriteSummary(table io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Values)) {
 		fmt.Fprintf(table, "%s\t%s\n", name, humanize.CommafWithDigits(r.Values[name], 2))
 	}
@@ -82,5 +89,4 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, example := range r.Examples {
 		fmt.Fprintln(table, strconv.Quote(example))
 	}
-	return table.Flush()
 }
