@@ -1,5 +1,7 @@
 # Hot blocks
 
+[The swarm](swarm.md) replaced the relays and upstreams below in 3f68e5d.
+
 ## Problem
 
 500 workstations read one just-published shot, and each block has three holders. T5 allows the busiest peer three times

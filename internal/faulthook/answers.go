@@ -76,7 +76,7 @@ func (t *faultyTransport) Register(method *rpc.Method, handler rpc.Handler) {
 			var fetch replicationpb.FetchRequest
 			err = fetch.UnmarshalVT(request)
 			for _, result := range response.Results {
-				t.hook.alterFetchResult(settings, replicationpb.FetchMode(fetch.Mode), result)
+				t.hook.alterFetchResult(settings, replicationpb.FetchMode(fetch.Mode), len(response.Readers) > 0, result)
 			}
 		case *profilepb.ExchangeResponse:
 			t.hook.alterProfile(settings, response.Accesses)
@@ -85,20 +85,20 @@ func (t *faultyTransport) Register(method *rpc.Method, handler rpc.Handler) {
 	})
 }
 
-func (h *Hook) alterFetchResult(settings *Settings, mode replicationpb.FetchMode, result *replicationpb.FetchResult) {
+func (h *Hook) alterFetchResult(settings *Settings, mode replicationpb.FetchMode, namesReaders bool, result *replicationpb.FetchResult) {
 	if len(result.Data) == 0 {
 		return
 	}
 	sliceEvent, blockEvent := CorruptSliceFromHolder, CorruptBlockFromHolder
-	if mode.IsForReader() {
+	if mode == replicationpb.ModeNeighbor {
 		h.recordEvent(AnswerFromReader)
 		sliceEvent, blockEvent = CorruptSliceFromReader, CorruptBlockFromReader
 	}
 	switch isUnreliable := settings.HasUnreliableHints && rand.N(unreliableInterval) == 0; {
-	case isUnreliable && mode == replicationpb.ModeDeclineHot && result.Relay != nil: // A small cluster has too few readers for a hot block.
+	case isUnreliable && mode == replicationpb.ModeSeed && namesReaders: // A small cluster has too few readers for a hot block.
 		h.recordEvent(DeclinedAsHot)
-		result.IsFound, result.IsHot, result.Data, result.Proof = false, true, nil, nil
-	case !settings.CorruptsBlocks && (!isUnreliable || !mode.IsForReader()):
+		result.IsFound, result.IsDeclined, result.Data, result.Proof = false, true, nil, nil
+	case !settings.CorruptsBlocks && (!isUnreliable || mode != replicationpb.ModeNeighbor):
 	case len(result.Proof) == 0:
 		h.recordEvent(blockEvent)
 		result.Data = corruptBytes(result.Data)

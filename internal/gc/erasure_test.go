@@ -138,6 +138,7 @@ var transfersInFlight = map[string]func(f *fixture) (release func()){
 		f.startArchives()
 		return f.delayMessages(&delayRule{methodName: "archive.Add"}, func() { f.storePurgedBlocks() })
 	},
+	"neighbor": delayNeighborResponses,
 	"restoration": func(f *fixture) func() {
 		f.startArchives()
 		hashes := f.storePurgedBlocks()

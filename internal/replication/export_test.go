@@ -12,8 +12,3 @@ import (
 func (s *Service) HandOverBucket(ctx context.Context, hash id.Hash, successors []overlay.Contact) error {
 	return s.copier.HandOverBucket(ctx, s.layout.GetBucket(hash), sliceutil.Map(successors, s.peers.GetPeer))
 }
-
-// AddUpstream acts as if contact had just sent a block.
-func (s *Service) AddUpstream(contact overlay.Contact) {
-	s.fetcher.AddUpstream(s.peers.GetPeer(contact), true)
-}

@@ -26,9 +26,9 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 	return s.fetcher.FetchUncached(ctx, hashes)
 }
 
-// Prefetch calls [fetch.Client.Prefetch], which fetches in the order of the calls.
-func (s *Service) Prefetch(requests []blockslice.Request, _ int64) {
-	s.fetcher.Prefetch(requests)
+// Prefetch calls [fetch.Client.Prefetch].
+func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) {
+	s.fetcher.Prefetch(requests, bytesAhead)
 }
 
 // GetSlices calls [fetch.Client.GetSlices].

@@ -34,6 +34,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/reconcile"
 	"github.com/pumalo/pumalo/internal/replication/repair"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/replication/upload"
 )
 
@@ -65,6 +66,7 @@ type Service struct {
 	tracker    *alwayson.Tracker
 	directory  *alwayson.Directory
 	replicas   *replicas.Service
+	throttle   *throttle.Throttle
 	fetcher    *fetch.Client
 	uploader   *upload.Uploader
 	placer     *placement.Placer
@@ -84,7 +86,7 @@ func New(config Config) (s *Service, err error) {
 		return nil, err
 	}
 	metrics := promauto.With(prometheus.WrapRegistererWithPrefix("pumalo_replication_", config.Metrics))
-	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits)}
+	s = &Service{config: config, layout: bucket.NewLayout(config.BucketBits), throttle: throttle.New(config.RepairBytesPerSecond)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.peers = peers.NewTable(s.lifetime, config.Transport, config.Overlay, config.AllowSameMachine)
 	s.SetArchive(noArchive{})
@@ -113,7 +115,7 @@ func New(config Config) (s *Service, err error) {
 	pending := new(upload.PendingBlocks)
 	s.fetcher = fetch.New(fetch.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Overlay: config.Overlay, Peers: s.peers, Locator: s.locator,
-		Store: config.Store, Cache: config.Cache, Fence: &s.fence, Logger: config.Logger, Metrics: metrics,
+		Store: config.Store, Cache: config.Cache, Fence: &s.fence, Throttle: s.throttle, Logger: config.Logger, Metrics: metrics,
 		GetPendingBlock: pending.GetBlock, GetCompleteness: s.holdings.GetCompleteness, Registry: config.Registry,
 		Reconstruct: func(ctx context.Context, hashes []id.Hash) ([][]byte, []purgefence.Token) {
 			return s.getArchive().ReconstructWithTokens(ctx, hashes)
@@ -127,7 +129,7 @@ func New(config Config) (s *Service, err error) {
 	})
 	s.copier = reconcile.New(reconcile.Config{
 		Lifetime: s.lifetime, Layout: s.layout, Transport: config.Transport, Peers: s.peers, Holdings: s.holdings, Replicas: s.replicas,
-		Fetcher: s.fetcher, Store: config.Store, Logger: config.Logger, Metrics: metrics,
+		Fetcher: s.fetcher, Store: config.Store, Throttle: s.throttle, Logger: config.Logger, Metrics: metrics,
 		IsGarbage: s.isGarbage, BytesPerSecond: config.RepairBytesPerSecond,
 	})
 	s.maintainer = repair.New(repair.Config{
@@ -174,6 +176,9 @@ func (s *Service) GetBucketBits() int { return s.config.BucketBits }
 
 // GetFence returns the fence of this peer's blocks, fragments and cache.
 func (s *Service) GetFence() *purgefence.Fence { return &s.fence }
+
+// GetThrottle returns the throttle that all background transfers of this peer share.
+func (s *Service) GetThrottle() *throttle.Throttle { return s.throttle }
 
 // SetGarbagePredicate installs the garbage collector's predicate. Repair does not copy a block for which it returns true,
 // and a hand-over deletes it. It must not block.

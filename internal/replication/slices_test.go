@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,8 +48,13 @@ func (f testFile) writeAt(t *testing.T, writer *testPeer, data []byte, offset in
 	return testFile{content, expected}
 }
 
+// writeFile writes random blocks that do not end with a zero byte, which would not be stored.
 func writeFile(t *testing.T, writer *testPeer, size int) testFile {
-	return testFile{}.writeAt(t, writer, newRandomBlock(size), 0)
+	data := newRandomBlock(size)
+	for block := range slices.Chunk(data, version.BlockSize) {
+		block[len(block)-1] |= 1
+	}
+	return testFile{}.writeAt(t, writer, data, 0)
 }
 
 // fileReader is a new peer, which holds no block and knows all locations.
@@ -70,10 +76,6 @@ func (r fileReader) checkRange(t *testing.T, f testFile, offset, length int) tim
 	assert.NoError(t, err)
 	assert.True(t, bytes.Equal(f.data[offset:min(offset+length, len(f.data))], buffer[:count]), "%d bytes at offset %d", length, offset)
 	return time.Since(startTime)
-}
-
-func (r fileReader) countRequests() uint64 {
-	return r.Endpoint.GetTrafficByMethod()["replication.Fetch"].SentMessages
 }
 
 // interceptingTransport passes each fetch request and its response through functions, which may be nil.
@@ -157,7 +159,7 @@ func TestPrefetchesAreBatchedAndJoined(t *testing.T) {
 		for index := range rangeCount {
 			reader.checkRange(t, f, index*stride, length)
 		}
-		require.LessOrEqual(t, reader.countRequests(), uint64(2*len(c.Peers)))
+		require.LessOrEqual(t, countFetchRequests(reader.testPeer), uint64(2*len(c.Peers)))
 		require.Less(t, sumMetric(t, "served_bytes_total", c.Peers...), 1.05*rangeCount*length)
 	})
 }
@@ -217,7 +219,7 @@ func TestHolderQuarantinesTheBlockOfACorruptSlice(t *testing.T) {
 					request := blockslice.Request{Hash: hash, BlockSize: len(f.data), Leaves: blockslice.GetLeaves(0, tileSize)}
 					response := &replicationpb.FetchResponse{}
 					require.NoError(t, reader.Endpoint.Call(t.Context(), holder.Overlay.Self().Address, replicationpb.FetchMethod,
-						replicationpb.NewFetchRequest([]blockslice.Request{request}, replicationpb.ModeServeHot), response))
+						replicationpb.NewFetchRequest([]blockslice.Request{request}, replicationpb.ModeServe), response))
 					return response.Results[0]
 				}
 				if hasOutboard {
@@ -232,9 +234,15 @@ func TestHolderQuarantinesTheBlockOfACorruptSlice(t *testing.T) {
 	}
 }
 
-func TestReadersServeTheirSlicesToACrowd(t *testing.T) {
-	runCluster(t, options{PeerCount: 60}, func(t *testing.T, c *cluster) {
-		const offset, length = 50_000, 60_000
+// Each holder sends a small slice to 32 readers before it declines one, so only a larger crowd shares it.
+func TestReadersServeTheirSmallSlicesToACrowd(t *testing.T) { checkSliceCrowd(t, 256, 60_000) }
+
+func TestReadersServeTheirLargeSlicesToACrowd(t *testing.T) { checkSliceCrowd(t, 60, 200_000) }
+
+// checkSliceCrowd has peerCount peers read length bytes of one block at once, and requires that its holders serve under half.
+func checkSliceCrowd(t *testing.T, peerCount, length int) {
+	runCluster(t, options{PeerCount: peerCount}, func(t *testing.T, c *cluster) {
+		const offset = 50_000
 		f := writeFile(t, c.Peers[0], version.BlockSize)
 		var readers sync.WaitGroup
 		for _, peer := range c.Peers {
@@ -242,20 +250,34 @@ func TestReadersServeTheirSlicesToACrowd(t *testing.T) {
 		}
 		readers.Wait()
 		servedBytes := sumMetric(t, "served_bytes_total", c.Peers...)
-		require.Less(t, servedBytes, 1.1*length*float64(len(c.Peers)))
+		require.Less(t, servedBytes, 1.1*float64(length*peerCount))
 		require.Less(t, sumMetric(t, "served_bytes_total", listHolders(c, id.HashBlock(f.data))...), servedBytes/2)
 	})
 }
 
-func TestUpstreamServesAPartOfItsSlices(t *testing.T) {
+func TestNeighborServesAPartOfItsSlices(t *testing.T) {
 	runCluster(t, options{PeerCount: 6}, func(t *testing.T, c *cluster) {
-		f, upstream, downstream := writeFile(t, c.Peers[0], version.BlockSize), addFileReader(t, c), addFileReader(t, c)
-		upstream.checkRange(t, f, 50_000, tileSize)
-		upstream.checkRange(t, f, 50_000+tileSize, tileSize)
-		downstream.Service.AddUpstream(upstream.Overlay.Self())
-		downstream.checkRange(t, f, 60_000, tileSize)
-		downstream.checkRange(t, f, 80_000, tileSize)
-		require.EqualValues(t, 1, sumMetric(t, "upstream_hits_total", downstream.testPeer))
-		require.EqualValues(t, 1, sumMetric(t, "upstream_misses_total", downstream.testPeer))
+		const blockCount = 32
+		hashes, source, reader := uploadBlocks(t, c.Peers[0], blockCount, largeBlockSize), addFileReader(t, c), addFileReader(t, c)
+		makeSource(t, c, source.testPeer, reader.testPeer)
+		readTiles := func(peer fileReader, offset int) {
+			var requests []blockslice.Request
+			for _, hash := range hashes {
+				requests = append(requests, blockslice.Request{Hash: hash, BlockSize: largeBlockSize, Leaves: blockslice.GetLeaves(offset, tileSize)})
+			}
+			results, err := peer.Service.GetSlices(t.Context(), requests)
+			require.NoError(t, err)
+			for index, result := range results {
+				block, err := listHolders(c, hashes[index])[0].Store.Get(hashes[index])
+				require.NoError(t, err)
+				require.Equal(t, block[offset:][:tileSize], result.GetBytes(offset, tileSize))
+			}
+		}
+		readTiles(source, 50_000)
+		readTiles(source, 50_000+tileSize)
+		readTiles(reader, 60_000)
+		readTiles(reader, 80_000)
+		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_hits_total", reader.testPeer))
+		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_misses_total", reader.testPeer))
 	})
 }

@@ -25,7 +25,7 @@ type patch struct {
 	path, original, replacement string
 }
 
-// reducedLimits let the little data of one run reach log truncation, state downloads and hot-block relaying, and its few
+// reducedLimits let the little data of one run reach log truncation, state downloads and the swarm, and its few
 // minutes the replacement of a fragment holder.
 var reducedLimits = []patch{
 	{"internal/ring/raftlog/log.go", "\tmaxSegmentSize ", "maxSegmentSize = 16 << 10; _"},
@@ -34,8 +34,8 @@ var reducedLimits = []patch{
 	{"internal/ring/maintenance.go", "\tmaxUnflushedLogSize ", "maxUnflushedLogSize = 32 << 10; _"},
 	{"internal/ring/state/generations.go", "\tmaxGenerationRows ", "maxGenerationRows = 64; _"},
 	{"internal/ring/state/prune.go", "\tmaxStepKeptRows ", "maxStepKeptRows = 32; _"},
-	{"internal/replication/fetch/hot.go", "\thotBytes ", "hotBytes = 1 << 10; _"},
-	{"internal/replication/fetch/hot.go", "\thotRequestCount ", "hotRequestCount = 2; _"},
+	{"internal/replication/swarm/popularity.go", "\tseedBytes ", "seedBytes = 1; _"},
+	{"internal/replication/swarm/scheduler.go", "\tminSwarmBatchCount ", "minSwarmBatchCount = 1; _"},
 	{"internal/archive/placement/planner.go", "\tAbsenceGraceFactor ", "AbsenceGraceFactor = 1; _"},
 	{"internal/archive/placement/presence.go", "\tshortageGraceFactor ", "shortageGraceFactor = 2; _"},
 	{"internal/archive/placement/presence.go", "\ttransitionGraceFactor ", "transitionGraceFactor = 1; _"},

@@ -69,6 +69,16 @@ var shutdownBugs = []plantedBug{
 	}},
 }
 
+var crowdBugs = []plantedBug{
+	{"never asking another source after a neighbor has failed", []patch{
+		{"internal/replication/fetch/swarm.go", "func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {",
+			"$0\ndefer func() { for _, l := range transfer.Items { if transfer.Source != nil { d.client.finishLoad(l, l.result, peers.ErrClosed) } } }()"},
+	}},
+	{"caching past the purge fence", []patch{
+		{"internal/replication/fetch/request.go", "if !write.Admits(token, hash, 0) {", "if false {"},
+	}},
+}
+
 // archiveBugs are listed by the scenario that their runs use.
 var archiveBugs = map[string][]plantedBug{
 	"destroyed-copies": {
@@ -98,20 +108,21 @@ var archiveBugs = map[string][]plantedBug{
 	},
 }
 
-// TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive, on some seed. Crashes and other
+// TestPlantedBugs requires that each bug breaks a promise, or a rule of the archive or of purges, on some seed. Crashes and other
 // failures to converge do not count.
 // Without -bug-seeds it checks only that the patches still apply.
 func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
 	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
 	runPlantedBugs(t, shutdownBugs, "shutdown")
+	runPlantedBugs(t, crowdBugs, "crowd")
 	for scenarioName, bugs := range archiveBugs {
 		runPlantedBugs(t, bugs, scenarioName)
 	}
 }
 
 func runPlantedBugs(t *testing.T, bugs []plantedBug, scenarioName string) {
-	brokenPromise := regexp.MustCompile(`violation: (P\d|archive).*`)
+	brokenPromise := regexp.MustCompile(`violation: (P\d|archive|purge).*`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -104,11 +105,14 @@ func (c *Client) IsDeniedByContinuousMember(ctx context.Context, hash id.Hash) b
 // FindDeniedByContinuousMember is IsDeniedByContinuousMember for each of hashes.
 func (c *Client) FindDeniedByContinuousMember(ctx context.Context, hashes []id.Hash) []bool {
 	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch {
-		f := newFetch(blockslice.NewWholeRequest(hash), true)
-		f.ignoresCaches = true
-		return f
+		return &fetch{load: newLoad(blockslice.NewWholeRequest(hash), true), mode: replicationpb.ModeServe, ignoresCaches: true}
 	})
-	c.runFetches(ctx, fetches)
+	for _, f := range fetches {
+		if !c.finishFromUpload(f.load) && c.Store.Contains(f.Hash) {
+			c.readFromDisk(f.load)
+		}
+	}
+	c.fetchFromPeers(ctx, selectUnfinished(fetches))
 	return sliceutil.Map(fetches, func(f *fetch) bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()

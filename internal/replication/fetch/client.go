@@ -19,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -30,10 +31,11 @@ type Config struct {
 	Overlay   *overlay.Node
 	Peers     *peers.Table
 	Registry  PeerRegistry
-	Fence     *purgefence.Fence
 	Locator   *locator.Locator
 	Store     *blockstore.Store
 	Cache     *blockcache.Cache
+	Fence     *purgefence.Fence
+	Throttle  *throttle.Throttle
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 
@@ -54,14 +56,13 @@ type Client struct {
 	server  *server
 	cutter  *sliceCutter
 
-	fetches        fetchTable
+	loads          loadTable
+	swarm          *swarmDriver
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
-	prefetches     prefetchQueue
+	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
 	hedgeSlots     *semaphore.Weighted
 	searchLimiter  *rate.Limiter
 	searches       searchQueue
-	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
-	upstreams      upstreamSet
 	outage         outage
 }
 
@@ -77,6 +78,6 @@ func New(config Config) *Client {
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)
 	}
-	c.server = startServer(c)
+	c.server, c.swarm = startServer(c), startSwarmDriver(c)
 	return c
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
@@ -27,7 +29,7 @@ const (
 // errkind.Unavailable if the peers that could have it do not answer.
 func (c *Client) Get(ctx context.Context, hash id.Hash) ([]byte, error) {
 	read := c.startRead(blockslice.NewWholeRequest(hash))
-	c.runFetches(ctx, claimFetches(read.fetches))
+	c.runAwaitedLoads(ctx, read.loads)
 	block, err := c.waitForRead(ctx, read)
 	return block.Data, err
 }
@@ -41,8 +43,38 @@ func (c *Client) GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error
 // GetSlices is GetMany for parts of blocks. It fetches only the leaves that are neither cached nor being fetched. A
 // result may have more leaves than were requested.
 func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error) {
-	results := make([]blockslice.Slice, len(requests))
-	for index, read := range c.runReads(ctx, requests) {
+	reads, loads := c.startReads(requests)
+	c.runAwaitedLoads(ctx, loads)
+	return c.waitForReads(ctx, reads)
+}
+
+// startReads returns the reads of requests, and all of their loads.
+func (c *Client) startReads(requests []blockslice.Request) (reads []pendingRead, loads []*load) {
+	reads = sliceutil.Map(requests, c.startRead)
+	for _, read := range reads {
+		loads = append(loads, read.loads...)
+	}
+	return reads, loads
+}
+
+// runAwaitedLoads runs those of loads that have no owner, and raises the priority of the others.
+func (c *Client) runAwaitedLoads(ctx context.Context, loads []*load) {
+	var owned, joined []*load
+	for _, l := range loads {
+		if l.isClaimed.Swap(true) {
+			joined = append(joined, l)
+		} else {
+			owned = append(owned, l)
+		}
+	}
+	need := swarm.GetReadNeed(len(loads))
+	c.swarm.promoteLoads(joined, need)
+	c.runLoads(ctx, owned, need)
+}
+
+func (c *Client) waitForReads(ctx context.Context, reads []pendingRead) ([]blockslice.Slice, error) {
+	results := make([]blockslice.Slice, len(reads))
+	for index, read := range reads {
 		var err error
 		if results[index], err = c.waitForRead(ctx, read); err != nil {
 			return nil, err
@@ -54,7 +86,9 @@ func (c *Client) GetSlices(ctx context.Context, requests []blockslice.Request) (
 // FindLost reports for each block whether Get fails with errkind.NotFound. It searches for all of them at once.
 func (c *Client) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error) {
 	isLost := make([]bool, len(hashes))
-	for index, read := range c.runReads(ctx, sliceutil.Map(hashes, blockslice.NewWholeRequest)) {
+	reads, loads := c.startReads(sliceutil.Map(hashes, blockslice.NewWholeRequest))
+	c.runAwaitedLoads(ctx, loads)
+	for index, read := range reads {
 		_, err := c.waitForRead(ctx, read)
 		if isLost[index] = errors.Is(err, errkind.NotFound); err != nil && !isLost[index] {
 			return nil, err
@@ -63,34 +97,23 @@ func (c *Client) FindLost(ctx context.Context, hashes []id.Hash) ([]bool, error)
 	return isLost, nil
 }
 
-// runReads starts a read for each request, and runs the fetches that have no other owner.
-func (c *Client) runReads(ctx context.Context, requests []blockslice.Request) []pendingRead {
-	reads := sliceutil.Map(requests, c.startRead)
-	var owned []*fetch
-	for _, read := range reads {
-		owned = append(owned, claimFetches(read.fetches)...)
-	}
-	c.runFetches(ctx, owned)
-	return reads
-}
-
 // FetchUncached is GetMany for a scan: it adds nothing to the cache. A block that a complete member of its bucket and
 // every other reachable peer lack gives a nil element.
 func (c *Client) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte, error) {
-	fetches := sliceutil.Map(hashes, func(hash id.Hash) *fetch { return newFetch(blockslice.NewWholeRequest(hash), true) })
-	c.runFetches(ctx, fetches)
+	loads := sliceutil.Map(hashes, func(hash id.Hash) *load { return newLoad(blockslice.NewWholeRequest(hash), true) })
+	c.runLoads(ctx, loads, swarm.Need{})
 	blocks := make([][]byte, len(hashes))
-	for index, f := range fetches {
+	for index, l := range loads {
 		switch {
 		case ctx.Err() != nil:
 			return nil, errkind.NewContextError(ctx, "fetch blocks")
-		case errors.Is(f.err, errkind.NotFound):
-		case f.err != nil:
-			return nil, f.err
-		case f.result.Data == nil:
+		case errors.Is(l.err, errkind.NotFound):
+		case l.err != nil:
+			return nil, l.err
+		case l.result.Data == nil:
 			blocks[index] = []byte{}
 		default:
-			blocks[index] = f.result.Data
+			blocks[index] = l.result.Data
 		}
 	}
 	return blocks, nil
@@ -115,15 +138,15 @@ func (c *Client) Warm(ctx context.Context, hashes []id.Hash) error {
 	return c.Cache.Flush(ctx)
 }
 
-// pendingRead is the answer to a request: what was in memory, merged with the results of fetches.
+// pendingRead is the answer to a request: what was in memory, merged with the results of loads.
 type pendingRead struct {
 	request  blockslice.Request
 	cached   blockslice.Slice
 	isCached bool
-	fetches  []*fetch
+	loads    []*load
 }
 
-// findInMemory returns a read without fetches, and the request for what it lacks.
+// findInMemory returns a read without loads, and the request for what it lacks.
 func (c *Client) findInMemory(request blockslice.Request) (read pendingRead, remainder blockslice.Request, isAnswered bool) {
 	read.request = request
 	if read.cached, read.isCached = c.Cache.GetFromMemory(request.Hash); read.isCached && read.cached.Answers(request) {
@@ -138,100 +161,128 @@ func (c *Client) findInMemory(request blockslice.Request) (read pendingRead, rem
 	return read, request, false
 }
 
-// startRead returns a read whose unclaimed fetches the caller must run.
+// startRead returns a read whose unclaimed loads the caller must run.
 func (c *Client) startRead(request blockslice.Request) pendingRead {
 	read, remainder, isAnswered := c.findInMemory(request)
 	if isAnswered {
 		c.metrics.memoryReadBytes.Add(float64(cmp.Or(request.CountBytes(), len(read.cached.Data))))
 	} else {
-		read.fetches = c.fetches.joinFetches(remainder)
+		read.loads = c.loads.joinLoads(remainder)
 	}
 	return read
 }
 
+// waitForRead takes over an abandoned load.
 func (c *Client) waitForRead(ctx context.Context, read pendingRead) (blockslice.Slice, error) {
 	result := read.cached
-	for index, f := range read.fetches {
-		switch err := c.waitForFetch(ctx, f); {
-		case errors.Is(err, errFetchAbandoned):
+	for index, l := range read.loads {
+		switch err := c.waitForLoad(ctx, l); {
+		case errors.Is(err, errLoadAbandoned):
 			read = c.startRead(read.request)
-			c.runFetches(ctx, claimFetches(read.fetches))
+			c.runAwaitedLoads(ctx, read.loads)
 			return c.waitForRead(ctx, read)
 		case err != nil:
 			return blockslice.Slice{}, err
 		case index == 0 && !read.isCached:
-			result = f.result
+			result = l.result
 		default:
-			result = blockslice.Merge(result, f.result)
+			result = blockslice.Merge(result, l.result)
 		}
 	}
 	return result, nil
 }
 
-// waitForFetch returns errFetchAbandoned only if the caller can take over.
-func (c *Client) waitForFetch(ctx context.Context, f *fetch) error {
-	if !f.isFinished.Load() {
+// waitForLoad returns errLoadAbandoned only if the caller can take over.
+func (c *Client) waitForLoad(ctx context.Context, l *load) error {
+	if !l.isFinished.Load() {
 		select {
-		case <-f.done:
+		case <-l.done:
+		case <-c.Lifetime.Done():
+			return peers.ErrClosed
 		case <-ctx.Done():
-			return errkind.NewContextError(ctx, "fetch block "+f.Hash.String())
+			return errkind.NewContextError(ctx, "fetch block "+l.Hash.String())
 		}
 	}
-	switch <-f.done; {
-	case !errors.Is(f.err, errFetchAbandoned):
+	switch <-l.done; {
+	case !errors.Is(l.err, errLoadAbandoned):
 	case ctx.Err() != nil:
-		return errkind.NewContextError(ctx, "fetch block "+f.Hash.String())
+		return errkind.NewContextError(ctx, "fetch block "+l.Hash.String())
 	case c.Lifetime.Err() != nil:
 		return peers.ErrClosed
 	}
-	return f.err
+	return l.err
 }
 
-// runFetches finishes each of fetches, which the caller owns.
-func (c *Client) runFetches(ctx context.Context, fetches []*fetch) {
-	if len(fetches) == 0 {
+// runLoads finishes each of loads, which the caller owns, or passes it to the scheduler at need.
+func (c *Client) runLoads(ctx context.Context, loads []*load, need swarm.Need) {
+	if len(loads) == 0 {
 		return
 	}
-	var local, remote []*fetch
-	for _, f := range fetches {
-		if data, isUploading := c.GetPendingBlock(f.Hash); isUploading {
-			c.fetches.finishFetch(f, blockslice.NewWhole(data), nil)
-		} else if c.Store.Contains(f.Hash) || !f.isScan && c.Cache.Contains(f.Request) {
-			local = append(local, f)
-		} else {
-			remote = append(remote, f)
+	var local, remote []*load
+	for _, l := range loads {
+		switch {
+		case c.finishFromUpload(l):
+		case c.Store.Contains(l.Hash) || !l.isScan && c.Cache.Contains(l.Request):
+			local = append(local, l)
+		default:
+			remote = append(remote, l)
 		}
 	}
 	if len(local) == 0 {
-		c.fetchFromPeers(ctx, remote)
+		c.loadFromPeers(ctx, remote, need)
 		return
 	}
 	var tasks []func()
 	for batch := range slices.Chunk(local, len(local)/localReaderCount+1) {
 		tasks = append(tasks, func() {
-			for _, f := range batch {
-				c.readFromDisk(f)
+			for _, l := range batch {
+				c.readFromDisk(l)
 			}
-			c.fetchFromPeers(ctx, selectUnfinished(batch))
+			c.loadFromPeers(ctx, sliceutil.Filter(batch, func(l *load) bool { return !l.isFinished.Load() }), need)
 		})
 	}
 	if len(remote) > 0 {
-		tasks = append(tasks, func() { c.fetchFromPeers(ctx, remote) })
+		tasks = append(tasks, func() { c.loadFromPeers(ctx, remote, need) })
 	}
 	goroutine.RunInParallel(tasks, func(task func()) { task() })
 }
 
-// readFromDisk finishes f if the local store or cache has an intact copy.
-func (c *Client) readFromDisk(f *fetch) {
+// finishFromUpload finishes l if this peer is uploading its block, and reports whether it did.
+func (c *Client) finishFromUpload(l *load) bool {
+	data, isUploading := c.GetPendingBlock(l.Hash)
+	if isUploading {
+		c.finishLoad(l, blockslice.NewWhole(data), nil)
+	}
+	return isUploading
+}
+
+// loadFromPeers asks the holders on the caller's goroutine, unless loads can gain from the scheduler.
+func (c *Client) loadFromPeers(ctx context.Context, loads []*load, need swarm.Need) {
+	switch {
+	case len(loads) == 0:
+	case loads[0].isScan || need.Urgency == swarm.Awaited && !c.swarm.isInCrowd():
+		c.fetchFromPeers(ctx, newFetches(loads, replicationpb.ModeAwaited, false))
+	default:
+		c.swarm.addLoads(loads, need)
+	}
+}
+
+// isLocal reports whether this peer probably has the answer to request.
+func (c *Client) isLocal(request blockslice.Request) bool {
+	return c.Cache.Contains(request) || c.Store.Contains(request.Hash) && !c.Store.IsLost(request.Hash)
+}
+
+// readFromDisk finishes l if the local store or cache has an intact copy.
+func (c *Client) readFromDisk(l *load) {
 	token := c.Fence.GetToken()
-	if result, isStored := c.cutter.readFromStore(f.Request); isStored {
-		if !f.isScan {
+	if result, isStored := c.cutter.readFromStore(l.Request); isStored {
+		if !l.isScan {
 			c.metrics.storeReadBytes.Add(float64(result.GetEncodedSize()))
-			result = c.putThroughFence(c.Cache.PutInMemory, f.Hash, result, token)
+			result = c.putThroughFence(c.Cache.PutInMemory, l.Hash, result, token)
 		}
-		c.fetches.finishFetch(f, result, nil)
-	} else if result, isCached := c.Cache.Get(f.Request); isCached {
+		c.finishLoad(l, result, nil)
+	} else if result, isCached := c.Cache.Get(l.Request); isCached {
 		c.metrics.diskCacheReadBytes.Add(float64(len(result.Data)))
-		c.fetches.finishFetch(f, result, nil)
+		c.finishLoad(l, result, nil)
 	}
 }

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// Latencies are estimated separately for requests of 1, up to 7, up to 31, and more blocks.
-	fetchClassCount = 4
+	// Latencies are estimated separately for requests of 1, up to 7, up to 31, and more blocks, and for background ones.
+	fetchClassCount = 5
 
 	// A request is repeated at another holder after the estimated upper bound of its latency, within these limits.
 	minimumFetchHedgeDelay = 5 * time.Millisecond
@@ -23,8 +24,8 @@ const (
 	// initialFetchHedgeDelay applies until latencies are known. The first requests also open connections.
 	initialFetchHedgeDelay = 25 * time.Millisecond
 
-	// relayHedgeDelay is added for the hops behind a relay. Each such hedge returns load to a hot holder.
-	relayHedgeDelay = 50 * time.Millisecond
+	// minimumBackgroundHedgeDelay applies while no program waits. Those requests fill the link, so their latency varies.
+	minimumBackgroundHedgeDelay = 200 * time.Millisecond
 
 	// maxSpeculativeHedges limits the concurrent hedges against peers that are not known to be slow. When all
 	// requests are late, the cause is load, which more requests would only raise.
@@ -51,12 +52,12 @@ type hedge struct {
 func (c *Client) fetchWithHedge(ctx context.Context, batch *fetchBatch, depth int) {
 	requestCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	estimator := &c.fetchLatencies[min(bits.Len(uint(len(batch.fetches)))/2, fetchClassCount-1)]
-	upperBound := max(estimator.GetUpperBound(), minimumFetchHedgeDelay)
-	delay := upperBound << min(depth, 8)
-	if batch.mode.IsForReader() {
-		delay += relayHedgeDelay
+	estimator, minimumDelay := &c.fetchLatencies[min(bits.Len(uint(len(batch.fetches)))/2, fetchClassCount-2)], minimumFetchHedgeDelay
+	if batch.fetches[0].isBackground {
+		estimator, minimumDelay = &c.fetchLatencies[fetchClassCount-1], minimumBackgroundHedgeDelay
 	}
+	upperBound := max(estimator.GetUpperBound(), minimumDelay)
+	delay := upperBound << min(depth, 8)
 	h := &hedge{client: c, batch: batch, depth: depth, delay: min(delay, maximumFetchHedgeDelay), cancelRequest: cancel, startTime: c.Peers.GetUptime()}
 	h.mu.Lock()
 	h.timer = time.AfterFunc(h.delay, func() { h.run(requestCtx) })
@@ -114,12 +115,11 @@ func (h *hedge) run(ctx context.Context) {
 	c.fetchFromUntried(ctx, selectUnfinished(h.batch.fetches), h.depth+1)
 	if len(selectUnfinished(h.batch.fetches)) == 0 && ctx.Err() == nil {
 		h.batch.source.ReadBackoff.RecordFailure(c.Peers.GetUptime())
-		h.cancelRequest()
-		return
-	}
-	if h.batch.mode == replicationpb.ModeUpstream { // It is waiting for the holders that have just failed.
-		h.cancelRequest()
-		return
+		// If the other holders have declined, this request may bring one of the crowd's few copies. No program is blocked on it.
+		if h.batch.mode != replicationpb.ModeSeed || !slices.ContainsFunc(h.batch.fetches, func(f *fetch) bool { return !f.isFinished.Load() }) {
+			h.cancelRequest()
+			return
+		}
 	}
 	timeout := time.AfterFunc(RequestTimeout, h.cancelRequest)
 	context.AfterFunc(ctx, func() { timeout.Stop() })

@@ -1,78 +1,47 @@
 package fetch
 
 import (
-	"slices"
-	"sync"
-	"time"
-
 	"github.com/pumalo/pumalo/internal/blockslice"
-	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/replication/swarm"
 )
 
 const (
-	// maxPrefetchCount is the number of blocks with unfinished fetches from which prefetches are dropped.
+	// maxPrefetchCount is the number of blocks with unfinished loads from which prefetches are dropped.
 	maxPrefetchCount = 8192
-	// prefetchBatchSize is the number of fetches whose results stay in memory until the last of them has arrived.
-	prefetchBatchSize = 512
-	// prefetchInterval is the least time between two batches, which collects a burst of calls into few requests.
-	prefetchInterval = time.Millisecond
+	// maxDiskReadaheadBytes is the distance beyond which a block on the local disk is not read into memory.
+	maxDiskReadaheadBytes = 32 << 20
 )
 
-// prefetchQueue has the fetches for the next batch, in the order of the calls. A reader claims a queued fetch that it
-// needs, so it never waits for the queue.
-type prefetchQueue struct {
-	mu            sync.Mutex
-	fetches       []*fetch
-	isDispatching bool
+// prediction is a load that a reader is expected to need.
+type prediction struct {
+	*load
+	predictedNeed swarm.Need
+	// isNew is set if the scheduler takes over the load. Otherwise the load has an owner, and only its priority rises.
+	isNew bool
 }
 
-// Prefetch starts to load blocks or slices into the caches. It never waits, and drops what exceeds its limit.
-func (c *Client) Prefetch(requests []blockslice.Request) {
-	q := &c.prefetches
-	q.mu.Lock()
-	defer q.mu.Unlock()
+// Prefetch starts to load blocks or slices into the caches, which a reader needs in this order once it has read bytesAhead
+// other bytes. A repetition can only raise their priority. It never waits, and drops what exceeds its limit.
+func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) {
+	var predictions []prediction
+	var local []*load
 	for _, request := range requests {
-		for _, f := range c.joinBackgroundFetches(request) {
-			if !f.isClaimed.Load() {
-				q.fetches = append(q.fetches, f)
+		distance := bytesAhead
+		bytesAhead += int64(request.CountBytes())
+		_, remainder, isAnswered := c.findInMemory(request)
+		if isAnswered || c.loads.countBlocks() >= maxPrefetchCount {
+			continue
+		}
+		if !c.isLocal(remainder) {
+			for _, l := range c.loads.joinLoads(remainder) {
+				predictions = append(predictions, prediction{l, swarm.PredictNeed(distance), !l.isClaimed.Swap(true)})
 			}
+		} else if distance <= maxDiskReadaheadBytes {
+			local = append(local, claimLoads(c.loads.joinLoads(remainder))...)
 		}
 	}
-	if len(q.fetches) > 0 && !q.isDispatching {
-		q.isDispatching = true
-		go c.dispatchPrefetches()
-	}
-}
-
-func (c *Client) dispatchPrefetches() {
-	for batch := c.prefetches.takeBatch(); len(batch) > 0; batch = c.prefetches.takeBatch() {
-		go c.runBackgroundFetches(batch)
-		goroutine.Sleep(c.Lifetime, prefetchInterval)
-	}
-}
-
-// takeBatch empties the queue. If it was empty, the next Prefetch starts a new dispatcher.
-func (q *prefetchQueue) takeBatch() (batch []*fetch) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	batch, q.fetches, q.isDispatching = q.fetches, nil, len(q.fetches) > 0
-	return batch
-}
-
-// joinBackgroundFetches returns the fetches for request, or nil if it is answered in memory or exceeds the limit. The
-// caller must pass the unclaimed ones to runBackgroundFetches.
-func (c *Client) joinBackgroundFetches(request blockslice.Request) []*fetch {
-	_, remainder, isAnswered := c.findInMemory(request)
-	if isAnswered || c.fetches.countBlocks() >= maxPrefetchCount {
-		return nil
-	}
-	return c.fetches.joinFetches(remainder)
-}
-
-// runBackgroundFetches runs those of fetches that no reader claims first. It takes ownership of the list.
-func (c *Client) runBackgroundFetches(fetches []*fetch) {
-	for batch := range slices.Chunk(fetches, prefetchBatchSize) {
-		c.runFetches(c.Lifetime, claimFetches(batch))
-		clear(batch)
+	c.swarm.addPredictions(predictions)
+	if len(local) > 0 {
+		go c.runLoads(c.Lifetime, local, swarm.Need{Urgency: swarm.Due})
 	}
 }

@@ -17,26 +17,34 @@ import (
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
-	request.Reader = c.Peers.Self.Encoded
+	if target.mode != replicationpb.ModeNeighbor && !fetches[0].isScan {
+		request.Reader = c.Peers.Self.Encoded
+	}
 	request.IgnoresCache = fetches[0].ignoresCaches // a scan is never batched with the fetches of another call
 	startTime := c.Peers.GetUptime()
 	for _, f := range fetches {
-		if !target.mode.IsForReader() {
-			f.beginRequest(startTime)
-			defer f.endRequest(startTime)
-		}
+		f.beginRequest(startTime)
+		defer f.endRequest(startTime)
 	}
-	results, token, err := c.CallFetch(ctx, target.source, request)
-	c.updateUpstreams(target, results)
+	target.source.PendingReadCount.Add(1)
+	response, err := c.callFetch(ctx, target.source, request)
+	target.source.PendingReadCount.Add(-1)
+	var declined []*load
 	for index, f := range fetches {
 		switch {
 		case err != nil:
 			c.recordFetchFailure(ctx, target, f)
-		case results[index].IsDeferred:
+		case response.Results[index].IsDeferred:
 			deferred = append(deferred, f)
+		case response.Results[index].IsDeclined && target.mode.MayDecline():
+			f.isDeclined.Store(true)
+			declined = append(declined, f.load)
 		default:
-			c.applyFetchResult(ctx, target, f, results[index], token)
+			c.applyFetchResult(ctx, target, f, response.Results[index], purgefence.DecodeToken(response.PurgeToken))
 		}
+	}
+	if err == nil && request.Reader != nil {
+		c.swarm.recordHolderAnswer(declined, target.mode, response.Readers)
 	}
 	return deferred, err
 }
@@ -45,11 +53,8 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	token purgefence.Token,
 ) {
 	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
-	case !result.IsFound && target.mode == replicationpb.ModeUpstream:
-		c.metrics.upstreamMisses.Inc()
-	case result.IsHot && target.mode == replicationpb.ModeDeclineHot:
-		c.divertFetch(f, c.Peers.DecodeOptionalPeer(result.Relay))
-		f.allowRetry(target.source)
+	case !result.IsFound && target.mode == replicationpb.ModeNeighbor:
+		c.metrics.neighborMisses.Inc()
 	case result.IsBucketComplete:
 		f.recordDenial(target.source, result)
 	case !result.IsFound:
@@ -58,9 +63,7 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	case !c.verifySlice(target.source, f.Hash, answer):
 		c.recordFetchFailure(ctx, target, f)
 	default:
-		if target.mode == replicationpb.ModeUpstream {
-			c.metrics.upstreamHits.Inc()
-		}
+		c.metrics.recordHit(target, f, answer.GetEncodedSize())
 		c.finishFromPeers(f, answer, token)
 	}
 }
@@ -69,9 +72,10 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgefence.Token) {
 	if !f.isScan {
 		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
+		c.Throttle.RecordForeground(result.GetEncodedSize())
 		result = c.putThroughFence(c.Cache.Put, f.Hash, result, token)
 	}
-	c.fetches.finishFetch(f, result, nil)
+	c.finishLoad(f.load, result, nil)
 }
 
 // putThroughFence returns the result of put, or else content, which the reader may then use but no cache may keep.
@@ -87,7 +91,7 @@ func (c *Client) putThroughFence(put func(id.Hash, blockslice.Slice) blockslice.
 }
 
 func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if target.mode.IsForReader() {
+	if target.mode == replicationpb.ModeNeighbor {
 		return
 	}
 	if ctx.Err() == nil {
@@ -114,19 +118,28 @@ func (c *Client) verifySlice(source *peers.Peer, hash id.Hash, answer blockslice
 
 // CallFetch returns a result for each of the request's hashes. At least one is not deferred.
 func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
-) (_ []*replicationpb.FetchResult, _ purgefence.Token, err error) {
-	response := &replicationpb.FetchResponse{}
+) ([]*replicationpb.FetchResult, purgefence.Token, error) {
+	response, err := c.callFetch(ctx, source, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
+}
+
+func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
+) (response *replicationpb.FetchResponse, err error) {
+	response = &replicationpb.FetchResponse{}
 	if source == c.Peers.Self {
 		response, err = c.server.handleFetch(ctx, nil, request)
 	} else {
 		err = c.Peers.CallPeer(ctx, source, replicationpb.FetchMethod, request, response)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	isAnswered := func(result *replicationpb.FetchResult) bool { return !result.IsDeferred }
 	if count, hashCount := len(response.Results), len(request.Hashes)/replicationpb.HashSize; count != hashCount || !slices.ContainsFunc(response.Results, isAnswered) {
-		return nil, 0, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
+		return nil, errkind.Invalid.Errorf("peer %s returned %d results for %d hashes, or deferred all", source.Name, count, hashCount)
 	}
-	return response.Results, purgefence.DecodeToken(response.PurgeToken), nil
+	return response, nil
 }

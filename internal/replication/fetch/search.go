@@ -28,7 +28,7 @@ const (
 	overlayMergeTime = 5 * time.Second
 )
 
-// fetchFromPeers finishes each of fetches. A miss at the holders proves nothing, so it then asks
+// fetchFromPeers finishes each of fetches that no holder declines. A miss at the holders proves nothing, so it then asks
 // the archive and every peer.
 func (c *Client) fetchFromPeers(ctx context.Context, fetches []*fetch) {
 	var withHolder, withoutHolder []*fetch
@@ -78,7 +78,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		elapsed := c.Peers.GetUptime() - group.startTime
 		for _, f := range selectUnfinished(fetches) {
 			if err := f.endRound(searches[f]); err != nil && group.hasAskedMergedArchive.Load() {
-				c.fetches.failFetch(f, err)
+				c.failFetch(f, err)
 			} else if f.isScan && elapsed >= scanTimeout {
 				c.failAtTimeout(f)
 			}
@@ -88,7 +88,7 @@ func (c *Client) runFetchGroup(ctx context.Context, fetches []*fetch, areHolders
 		}
 	}
 	for _, f := range selectUnfinished(fetches) {
-		c.fetches.failFetch(f, errFetchAbandoned)
+		c.failFetch(f, errLoadAbandoned)
 	}
 }
 
@@ -116,7 +116,7 @@ func (c *Client) failAtTimeout(f *fetch) {
 	if err == nil {
 		err = errkind.Unavailable.Errorf("block %s is on no reachable peer, and the holders of its bucket %d do not answer", f.Hash, c.Layout.GetBucket(f.Hash))
 	}
-	c.fetches.failFetch(f, err)
+	c.failFetch(f, err)
 }
 
 // newAbsenceError returns nil unless the holders of the round lack the block. In a recreated bucket, that is no proof that it

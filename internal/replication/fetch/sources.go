@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
@@ -23,20 +24,45 @@ const (
 	consolidationThreshold = 64
 )
 
+// fetch is one attempt to finish a load.
+type fetch struct {
+	*load
+	mode          replicationpb.FetchMode // of its requests to holders
+	isBackground  bool                    // no program was waiting at its start
+	isDeclined    atomic.Bool             // the attempt has ended, and the scheduler has the load
+	ignoresCaches bool                    // only a store or the archive can answer this scan
+
+	fetchProgress
+}
+
+func newFetches(loads []*load, mode replicationpb.FetchMode, isBackground bool) []*fetch {
+	return sliceutil.Map(loads, func(l *load) *fetch {
+		if l.isScan {
+			return &fetch{load: l, mode: replicationpb.ModeServe}
+		}
+		return &fetch{load: l, mode: mode, isBackground: isBackground}
+	})
+}
+
+func selectUnfinished(fetches []*fetch) []*fetch {
+	return sliceutil.Filter(fetches, func(f *fetch) bool { return !f.isFinished.Load() && !f.isDeclined.Load() })
+}
+
+func listHashes(fetches []*fetch) []id.Hash {
+	return sliceutil.Map(fetches, func(f *fetch) id.Hash { return f.Hash })
+}
+
 // fetchProgress is what a fetch has tried in its current round.
 type fetchProgress struct {
-	hasAskedHolder atomic.Bool // in any round
-
 	mu               sync.Mutex
 	locations        []locator.Location // the peers that may have the block
 	isLocatedAtRoots bool
 	tried            []*peers.Peer
-	isHot            bool
-	upstream, relay  *peers.Peer // if not nil, the next peer to ask
-	failureCount     int         // holders that gave no answer
-	isDeniedByMember bool        // a complete member lacks the block
+	failureCount     int  // holders that gave no answer
+	isDeniedByMember bool // a complete member lacks the block
 
 	isDeniedByContinuousMember bool
+
 	// wasDeniedByContinuousMember is isDeniedByContinuousMember for any round.
 	wasDeniedByContinuousMember bool
 
@@ -109,12 +135,6 @@ func (p *fetchProgress) isIdle() bool {
 	return len(p.requestStartTimes) == 0
 }
 
-func (p *fetchProgress) allowRetry(source *peers.Peer) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.tried = slices.DeleteFunc(p.tried, func(tried *peers.Peer) bool { return tried == source })
-}
-
 type fetchTarget struct {
 	source *peers.Peer // nil for blocks that have no untried location
 	mode   replicationpb.FetchMode
@@ -138,7 +158,6 @@ func (c *Client) fetchFromHolders(ctx context.Context, fetches []*fetch) {
 	for _, f := range fetches {
 		f.startRound(c.Locator.GetLocations(c.Layout.GetBucket(f.Hash)), false)
 	}
-	c.upstreams.assignFetches(fetches, c.Peers.GetUptime())
 	c.fetchFromUntried(ctx, fetches, 0)
 }
 
@@ -162,28 +181,22 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 	openBatches := map[fetchTarget]*fetchBatch{}
 	now := c.Peers.GetUptime()
 	for _, f := range fetches {
-		mode := replicationpb.ModeDeclineHot
-		if f.isScan {
-			mode = replicationpb.ModeServeHot
-		}
-		target := f.takeNextTarget(mode, c.isLost, func(holder locator.Location) (rank int) {
-			if c.Peers.IsDown(holder.Peer) {
-				rank += 16
+		source := f.takeNextHolder(c.isLost, func(holder locator.Location) (rank int) {
+			for _, isWorse := range [...]bool{
+				c.Peers.IsDown(holder.Peer),
+				holder.ReadBackoff.IsActive(now),
+				holder.Peer == c.Peers.Self, // The block was not here a moment ago.
+				!holder.State.IsComplete(),
+				len(fetches) >= consolidationThreshold && openBatches[fetchTarget{holder.Peer, f.mode}] == nil,
+				holder.Zone != c.Peers.Self.Zone,
+			} {
+				if rank <<= 1; isWorse {
+					rank++
+				}
 			}
-			if holder.ReadBackoff.IsActive(now) {
-				rank += 8
-			}
-			if holder.Peer == c.Peers.Self {
-				rank += 4 // the block was not here a moment ago
-			}
-			if !holder.State.IsComplete() {
-				rank += 2
-			}
-			if len(fetches) >= consolidationThreshold && openBatches[fetchTarget{holder.Peer, mode}] == nil {
-				rank++
-			}
-			return rank
+			return rank<<16 + int(holder.PendingReadCount.Load())
 		})
+		target := fetchTarget{source, f.mode}
 		batch := openBatches[target]
 		if batch == nil || len(batch.fetches) == maxHashesPerFetch {
 			batch = &fetchBatch{fetchTarget: target}
@@ -194,22 +207,10 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 	return batches
 }
 
-// takeNextTarget returns the upstream or relay, else a random one of the untried locations with the lowest rank, if any.
-func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, isLost func(*peers.Peer) bool, getRank func(locator.Location) int) fetchTarget {
+// takeNextHolder returns a random one of the untried locations with the lowest rank, or nil.
+func (p *fetchProgress) takeNextHolder(isLost func(*peers.Peer) bool, getRank func(locator.Location) int) *peers.Peer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if source := p.upstream; source != nil {
-		p.upstream = nil
-		return fetchTarget{source, replicationpb.ModeUpstream}
-	}
-	p.hasAskedHolder.Store(true)
-	if relay := p.relay; relay != nil {
-		p.relay = nil
-		return fetchTarget{relay, replicationpb.ModeRelay}
-	}
-	if p.isHot {
-		mode = replicationpb.ModeServeHot
-	}
 	var best *peers.Peer
 	bestRank, tieCount := 0, 0
 	for _, holder := range p.locations {
@@ -227,7 +228,7 @@ func (p *fetchProgress) takeNextTarget(mode replicationpb.FetchMode, isLost func
 	if best != nil {
 		p.tried = append(p.tried, best)
 	}
-	return fetchTarget{best, mode}
+	return best
 }
 
 // relocateFetches gives the roots' locations to those of fetches that have only used cached locations, and returns them.

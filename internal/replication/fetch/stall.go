@@ -188,7 +188,7 @@ func (c *Client) requestFromSources(ctx context.Context, bySource map[*peers.Pee
 	goroutine.RunInParallel(slices.Collect(maps.Keys(bySource)), func(source *peers.Peer) {
 		for remaining := range slices.Chunk(bySource[source], maxHashesPerFetch) {
 			for len(remaining) > 0 {
-				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServeHot}, remaining) // the other attempts continue
+				remaining, _ = c.requestBlocks(ctx, fetchTarget{source, replicationpb.ModeServe}, remaining) // the other attempts continue
 			}
 		}
 	})

@@ -8,110 +8,97 @@ import (
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/swarm"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
-// errFetchAbandoned is the result of a fetch whose owner gave up. Another waiter then takes over.
-var errFetchAbandoned = errkind.Unavailable.Errorf("the fetch was abandoned")
+// errLoadAbandoned is the result of a load whose owner gave up. Another waiter then takes over.
+var errLoadAbandoned = errkind.Unavailable.Errorf("the load was abandoned")
 
-// fetch is the loading of one block or slice, which concurrent readers share. The first to claim it owns and runs it.
-type fetch struct {
+// load is one missing block or slice, which concurrent readers share. The first to claim it owns and runs it.
+type load struct {
 	blockslice.Request
 	isScan                bool // it is neither shared nor cached
-	ignoresCaches         bool // only a store or the archive can answer this scan
 	isClaimed, isFinished atomic.Bool
 	done                  chan struct{}
 	result                blockslice.Slice // valid once done is closed
 	err                   error
 
-	fetchProgress
+	need swarm.Need // owned by the swarmDriver's goroutine
 }
 
-func newFetch(request blockslice.Request, isScan bool) *fetch {
-	return &fetch{Request: request, isScan: isScan, done: make(chan struct{})}
+func newLoad(request blockslice.Request, isScan bool) *load {
+	return &load{Request: request, isScan: isScan, done: make(chan struct{})}
 }
 
-// claimFetches returns those of fetches that had no owner. The caller must finish them.
-func claimFetches(fetches []*fetch) []*fetch {
-	return sliceutil.Filter(fetches, func(f *fetch) bool { return !f.isClaimed.Swap(true) })
+// claimLoads returns those of loads that had no owner. The caller must finish them.
+func claimLoads(loads []*load) []*load {
+	return sliceutil.Filter(loads, func(l *load) bool { return !l.isClaimed.Swap(true) })
 }
 
-// fetchTable has the unfinished fetches.
-type fetchTable struct {
+// loadTable has the unfinished loads.
+type loadTable struct {
 	mu     sync.Mutex
-	byHash map[id.Hash][]*fetch
+	byHash map[id.Hash][]*load
 }
 
-// joinFetches returns fetches that together answer request. It creates one for the leaves that none is loading.
-func (t *fetchTable) joinFetches(request blockslice.Request) []*fetch {
+// joinLoads returns loads that together answer request. It creates one for the leaves that none is loading.
+func (t *loadTable) joinLoads(request blockslice.Request) []*load {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	fetches, remainder, isCovered := t.findFetchesLocked(request)
+	loads, remainder, isCovered := t.findLoadsLocked(request)
 	if isCovered {
-		return fetches
+		return loads
 	}
 	if t.byHash == nil {
-		t.byHash = map[id.Hash][]*fetch{}
+		t.byHash = map[id.Hash][]*load{}
 	}
-	f := newFetch(remainder, false)
-	t.byHash[f.Hash] = append(t.byHash[f.Hash], f)
-	return append(fetches, f)
+	l := newLoad(remainder, false)
+	t.byHash[l.Hash] = append(t.byHash[l.Hash], l)
+	return append(loads, l)
 }
 
-// findFetches is joinFetches, but returns nil instead of creating a fetch.
-func (t *fetchTable) findFetches(request blockslice.Request) []*fetch {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if fetches, _, isCovered := t.findFetchesLocked(request); isCovered {
-		return fetches
-	}
-	return nil
-}
-
-func (t *fetchTable) findFetchesLocked(request blockslice.Request) (fetches []*fetch, remainder blockslice.Request, isCovered bool) {
-	for _, f := range t.byHash[request.Hash] {
-		if f.IsWhole() {
-			return []*fetch{f}, request, true
+func (t *loadTable) findLoadsLocked(request blockslice.Request) (loads []*load, remainder blockslice.Request, isCovered bool) {
+	for _, l := range t.byHash[request.Hash] {
+		if l.IsWhole() {
+			return []*load{l}, request, true
 		}
-		if request.IsSliceable() && f.BlockSize == request.BlockSize && f.Leaves&request.Leaves != 0 {
-			if fetches, request.Leaves = append(fetches, f), request.Leaves&^f.Leaves; request.Leaves == 0 {
-				return fetches, request, true
+		if request.IsSliceable() && l.BlockSize == request.BlockSize && l.Leaves&request.Leaves != 0 {
+			if loads, request.Leaves = append(loads, l), request.Leaves&^l.Leaves; request.Leaves == 0 {
+				return loads, request, true
 			}
 		}
 	}
-	return fetches, request, false
+	return loads, request, false
 }
 
-func (t *fetchTable) countBlocks() int {
+func (t *loadTable) countBlocks() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return len(t.byHash)
 }
 
-// finishFetch sets the result of f, unless it has one.
-func (t *fetchTable) finishFetch(f *fetch, result blockslice.Slice, err error) {
-	if f.isFinished.Swap(true) {
+func (t *loadTable) removeLoad(l *load) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if others := slices.DeleteFunc(t.byHash[l.Hash], func(other *load) bool { return other == l }); len(others) > 0 {
+		t.byHash[l.Hash] = others
+	} else {
+		delete(t.byHash, l.Hash)
+	}
+}
+
+// finishLoad sets the result of l, unless it has one.
+func (c *Client) finishLoad(l *load, result blockslice.Slice, err error) {
+	if l.isFinished.Swap(true) {
 		return
 	}
-	if !f.isScan {
-		t.mu.Lock()
-		if others := slices.DeleteFunc(t.byHash[f.Hash], func(other *fetch) bool { return other == f }); len(others) > 0 {
-			t.byHash[f.Hash] = others
-		} else {
-			delete(t.byHash, f.Hash)
-		}
-		t.mu.Unlock()
+	l.result, l.err = result, err
+	if !l.isScan {
+		c.swarm.recordResult(l)
+		c.loads.removeLoad(l)
 	}
-	f.result, f.err = result, err
-	close(f.done)
+	close(l.done)
 }
 
-func (t *fetchTable) failFetch(f *fetch, err error) { t.finishFetch(f, blockslice.Slice{}, err) }
-
-func selectUnfinished(fetches []*fetch) []*fetch {
-	return sliceutil.Filter(fetches, func(f *fetch) bool { return !f.isFinished.Load() })
-}
-
-func listHashes(fetches []*fetch) []id.Hash {
-	return sliceutil.Map(fetches, func(f *fetch) id.Hash { return f.Hash })
-}
+func (c *Client) failFetch(f *fetch, err error) { c.finishLoad(f.load, blockslice.Slice{}, err) }

@@ -31,6 +31,8 @@ type Peer struct {
 	overlay.Contact
 	Encoded                   *replicationpb.Contact
 	ReadBackoff, WriteBackoff Backoff
+	// PendingReadCount is the number of this node's requests for blocks that the peer has not answered.
+	PendingReadCount atomic.Int32
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.

@@ -19,6 +19,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
 	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -32,6 +33,7 @@ type Config struct {
 	Replicas  *replicas.Service
 	Fetcher   *fetch.Client
 	Store     *blockstore.Store
+	Throttle  *throttle.Throttle
 	Logger    *slog.Logger
 	Metrics   promauto.Factory
 

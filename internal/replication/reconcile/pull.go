@@ -121,7 +121,11 @@ func (c *Copier) pullListed(ctx context.Context, source *peers.Peer, listing *re
 func (c *Copier) pullBlocks(ctx context.Context, source *peers.Peer, entries []blockstore.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, replicas.StoreTimeout)
 	defer cancel()
-	request := &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listEntryHashes(entries)), Mode: uint32(replicationpb.ModeRepair)}
+	mode := replicationpb.ModeThrottledRepair
+	if c.transferQueue.isUrgent.Load() {
+		mode = replicationpb.ModeRepair
+	}
+	request := &replicationpb.FetchRequest{Hashes: replicationpb.EncodeHashes(listEntryHashes(entries)), Mode: uint32(mode)}
 	results, token, err := c.Fetcher.CallFetch(ctx, source, request)
 	if err != nil {
 		return err

@@ -82,7 +82,8 @@ func (c *Copier) startTransfersLocked() {
 	}
 }
 
-// throttleBatches yields entries in batches that fit one request, at the repair rate. It stops when ctx ends.
+// throttleBatches yields entries in batches that fit one request, at the repair rate and, unless a last copy is
+// being repaired, at that of the throttle. It stops when ctx ends.
 func (c *Copier) throttleBatches(ctx context.Context, entries []blockstore.Entry) iter.Seq[[]blockstore.Entry] {
 	return func(yield func([]blockstore.Entry) bool) {
 		for len(entries) > 0 {
@@ -92,6 +93,8 @@ func (c *Copier) throttleBatches(ctx context.Context, entries []blockstore.Entry
 			}
 			if c.transferQueue.isUrgent.Load() {
 				size /= urgentRateFactor
+			} else if !c.Throttle.WaitForBytes(ctx, size) {
+				return
 			}
 			if !goroutine.WaitForTokens(ctx, c.repairLimiter, size) || !yield(entries[:count]) {
 				return

@@ -37,6 +37,8 @@ var (
 	ListMethod        = &rpc.Method{ID: 307, Name: "replication.List", Callers: rpc.RolePeer}
 	RebalanceMethod   = &rpc.Method{ID: 308, Name: "replication.Rebalance", Callers: rpc.RolePeer}
 	FindGarbageMethod = &rpc.Method{ID: 310, Name: "replication.FindGarbage", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10}
+	// SwarmMethod is one-way. It is a bulk method so that it opens the connection of the fetches that follow it.
+	SwarmMethod = &rpc.Method{ID: 311, Name: "replication.Swarm", Callers: rpc.RolePeer, MaxRequestSize: 256 << 10, Bulk: true, Inline: true}
 )
 
 // EncodeHashes concatenates hashes.
@@ -63,17 +65,19 @@ func DecodeHashes(encoded []byte) ([]id.Hash, error) {
 // FetchMode tells a peer how to answer a request for blocks. The numbers are sent: never renumber.
 type FetchMode uint32
 
-// The modes.
+// The modes. Any other number, such as 0, 3 and 4 of earlier releases, means ModeServe.
 const (
-	ModeDeclineHot FetchMode = iota // send a block unless it is hot
-	ModeServeHot                    // send a block even if it is hot
-	ModeRepair                      // like ModeServeHot, but not counted as serving a reader
-	ModeRelay                       // fetch a block that is not cached
-	ModeUpstream                    // send only a block that is in memory or being fetched
+	ModeServe    FetchMode = 1 // send each block
+	ModeRepair   FetchMode = 2 // like ModeServe, but not counted as serving a reader
+	ModeSeed     FetchMode = 5 // send a block unless other readers have just received it
+	ModeNeighbor FetchMode = 6 // like ModeServe, to a reader that has offered the blocks
+
+	ModeThrottledRepair FetchMode = 7 // like ModeRepair, but slower while the peer is busy with readers
+	ModeAwaited         FetchMode = 8 // like ModeSeed, but a program waits, so a small block is sent to more readers
 )
 
-// IsForReader reports whether the request goes to a peer that need not have the block.
-func (m FetchMode) IsForReader() bool { return m == ModeRelay || m == ModeUpstream }
+// MayDecline reports whether a holder may leave a block to its other readers.
+func (m FetchMode) MayDecline() bool { return m == ModeSeed || m == ModeAwaited }
 
 // EncodeNodeIDs concatenates nodeIDs.
 func EncodeNodeIDs(nodeIDs []overlay.ID) (encoded []byte) {

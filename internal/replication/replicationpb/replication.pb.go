@@ -393,7 +393,7 @@ type FetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
-	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader as a relay
+	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader to others
 	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
 	LeafSets      []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
 	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
@@ -478,6 +478,7 @@ type FetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*FetchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	PurgeToken    *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
+	Readers       []*Contact             `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"` // other readers of the requested blocks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,14 +527,20 @@ func (x *FetchResponse) GetPurgeToken() uint32 {
 	return 0
 }
 
+func (x *FetchResponse) GetReaders() []*Contact {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
 type FetchResult struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IsFound           bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
 	Data              []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsBucketComplete  bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"` // set only if the block is not found
-	IsDeferred        bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                     // request it again: the response is full, or the relay is still fetching it
-	IsHot             bool                   `protobuf:"varint,5,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
-	Relay             *Contact               `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`                                                     // a recent reader of a hot block
+	IsBucketComplete  bool                   `protobuf:"varint,3,opt,name=is_bucket_complete,json=isBucketComplete,proto3" json:"is_bucket_complete,omitempty"`    // set only if the block is not found
+	IsDeferred        bool                   `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                        // request it again: the response is full
+	IsDeclined        bool                   `protobuf:"varint,5,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`                        // other readers have just received it
 	IsBucketRecreated bool                   `protobuf:"varint,7,opt,name=is_bucket_recreated,json=isBucketRecreated,proto3" json:"is_bucket_recreated,omitempty"` // with is_bucket_complete: the member is not continuous
 	Proof             []byte                 `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`                                                     // if it is not empty, data is a slice
 	unknownFields     protoimpl.UnknownFields
@@ -598,18 +605,11 @@ func (x *FetchResult) GetIsDeferred() bool {
 	return false
 }
 
-func (x *FetchResult) GetIsHot() bool {
+func (x *FetchResult) GetIsDeclined() bool {
 	if x != nil {
-		return x.IsHot
+		return x.IsDeclined
 	}
 	return false
-}
-
-func (x *FetchResult) GetRelay() *Contact {
-	if x != nil {
-		return x.Relay
-	}
-	return nil
 }
 
 func (x *FetchResult) GetIsBucketRecreated() bool {
@@ -626,6 +626,67 @@ func (x *FetchResult) GetProof() []byte {
 	return nil
 }
 
+// SwarmMessage is a swarm.Message.
+type SwarmMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wants         *FetchRequest          `protobuf:"bytes,1,opt,name=wants,proto3" json:"wants,omitempty"` // its reader is the sender
+	UrgentCount   uint32                 `protobuf:"varint,2,opt,name=urgent_count,json=urgentCount,proto3" json:"urgent_count,omitempty"`
+	Offers        []uint64               `protobuf:"fixed64,3,rep,packed,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwarmMessage) Reset() {
+	*x = SwarmMessage{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwarmMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwarmMessage) ProtoMessage() {}
+
+func (x *SwarmMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwarmMessage.ProtoReflect.Descriptor instead.
+func (*SwarmMessage) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SwarmMessage) GetWants() *FetchRequest {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
+func (x *SwarmMessage) GetUrgentCount() uint32 {
+	if x != nil {
+		return x.UrgentCount
+	}
+	return 0
+}
+
+func (x *SwarmMessage) GetOffers() []uint64 {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        []byte                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -638,7 +699,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +711,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +724,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmRequest) GetTarget() []byte {
@@ -703,7 +764,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +776,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +789,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmResponse) GetAreStored() []bool {
@@ -748,7 +809,7 @@ type FindGarbageRequest struct {
 
 func (x *FindGarbageRequest) Reset() {
 	*x = FindGarbageRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +821,7 @@ func (x *FindGarbageRequest) String() string {
 func (*FindGarbageRequest) ProtoMessage() {}
 
 func (x *FindGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +834,7 @@ func (x *FindGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindGarbageRequest.ProtoReflect.Descriptor instead.
 func (*FindGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindGarbageRequest) GetHashes() []byte {
@@ -799,7 +860,7 @@ type FindGarbageResponse struct {
 
 func (x *FindGarbageResponse) Reset() {
 	*x = FindGarbageResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +872,7 @@ func (x *FindGarbageResponse) String() string {
 func (*FindGarbageResponse) ProtoMessage() {}
 
 func (x *FindGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +885,7 @@ func (x *FindGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindGarbageResponse.ProtoReflect.Descriptor instead.
 func (*FindGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindGarbageResponse) GetHashes() []byte {
@@ -844,7 +905,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +917,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +930,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateRequest) GetBuckets() []uint32 {
@@ -909,7 +970,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +982,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +995,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Load) GetContact() *Contact {
@@ -1049,7 +1110,7 @@ type AssignRequest struct {
 
 func (x *AssignRequest) Reset() {
 	*x = AssignRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1122,7 @@ func (x *AssignRequest) String() string {
 func (*AssignRequest) ProtoMessage() {}
 
 func (x *AssignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1135,7 @@ func (x *AssignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignRequest.ProtoReflect.Descriptor instead.
 func (*AssignRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignRequest) GetTarget() []byte {
@@ -1129,7 +1190,7 @@ type AssignResponse struct {
 
 func (x *AssignResponse) Reset() {
 	*x = AssignResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1202,7 @@ func (x *AssignResponse) String() string {
 func (*AssignResponse) ProtoMessage() {}
 
 func (x *AssignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1215,7 @@ func (x *AssignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignResponse.ProtoReflect.Descriptor instead.
 func (*AssignResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AssignResponse) GetIsAccepted() bool {
@@ -1188,7 +1249,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1261,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1274,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusReply) GetLoad() *Load {
@@ -1288,7 +1349,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1361,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1374,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptLossRequest) GetBuckets() []uint32 {
@@ -1336,7 +1397,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1409,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1422,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SurveyRequest) GetTarget() []byte {
@@ -1416,7 +1477,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1489,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1502,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SurveyResponse) GetStates() []byte {
@@ -1511,7 +1572,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1584,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1597,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRequest) GetPrefix() uint64 {
@@ -1566,7 +1627,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1639,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1652,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListResponse) GetChildDigests() []uint64 {
@@ -1631,7 +1692,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1704,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[23]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1717,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{23}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RebalanceResponse) GetHasMoved() bool {
@@ -1707,22 +1768,27 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tleaf_sets\x18\x04 \x03(\x06R\bleafSets\x12\x1f\n" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
 	"blockSizes\x12#\n" +
-	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\"\x80\x01\n" +
+	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\"\xb7\x01\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
-	"purgeToken\x88\x01\x01B\x0e\n" +
-	"\f_purge_token\"\x9b\x02\n" +
+	"purgeToken\x88\x01\x01\x125\n" +
+	"\areaders\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\areadersB\x0e\n" +
+	"\f_purge_token\"\xf8\x01\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12,\n" +
 	"\x12is_bucket_complete\x18\x03 \x01(\bR\x10isBucketComplete\x12\x1f\n" +
 	"\vis_deferred\x18\x04 \x01(\bR\n" +
-	"isDeferred\x12\x15\n" +
-	"\x06is_hot\x18\x05 \x01(\bR\x05isHot\x121\n" +
-	"\x05relay\x18\x06 \x01(\v2\x1b.pumalo.replication.ContactR\x05relay\x12.\n" +
+	"isDeferred\x12\x1f\n" +
+	"\vis_declined\x18\x05 \x01(\bR\n" +
+	"isDeclined\x12.\n" +
 	"\x13is_bucket_recreated\x18\a \x01(\bR\x11isBucketRecreated\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\"|\n" +
+	"\x05proof\x18\b \x01(\fR\x05proofJ\x04\b\x06\x10\a\"\x81\x01\n" +
+	"\fSwarmMessage\x126\n" +
+	"\x05wants\x18\x01 \x01(\v2 .pumalo.replication.FetchRequestR\x05wants\x12!\n" +
+	"\furgent_count\x18\x02 \x01(\rR\vurgentCount\x12\x16\n" +
+	"\x06offers\x18\x03 \x03(\x06R\x06offers\"|\n" +
 	"\x0eConfirmRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -1827,7 +1893,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Empty)(nil),               // 0: pumalo.replication.Empty
 	(*Contact)(nil),             // 1: pumalo.replication.Contact
@@ -1838,40 +1904,42 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*FetchRequest)(nil),        // 6: pumalo.replication.FetchRequest
 	(*FetchResponse)(nil),       // 7: pumalo.replication.FetchResponse
 	(*FetchResult)(nil),         // 8: pumalo.replication.FetchResult
-	(*ConfirmRequest)(nil),      // 9: pumalo.replication.ConfirmRequest
-	(*ConfirmResponse)(nil),     // 10: pumalo.replication.ConfirmResponse
-	(*FindGarbageRequest)(nil),  // 11: pumalo.replication.FindGarbageRequest
-	(*FindGarbageResponse)(nil), // 12: pumalo.replication.FindGarbageResponse
-	(*CreateRequest)(nil),       // 13: pumalo.replication.CreateRequest
-	(*Load)(nil),                // 14: pumalo.replication.Load
-	(*AssignRequest)(nil),       // 15: pumalo.replication.AssignRequest
-	(*AssignResponse)(nil),      // 16: pumalo.replication.AssignResponse
-	(*StatusReply)(nil),         // 17: pumalo.replication.StatusReply
-	(*AcceptLossRequest)(nil),   // 18: pumalo.replication.AcceptLossRequest
-	(*SurveyRequest)(nil),       // 19: pumalo.replication.SurveyRequest
-	(*SurveyResponse)(nil),      // 20: pumalo.replication.SurveyResponse
-	(*ListRequest)(nil),         // 21: pumalo.replication.ListRequest
-	(*ListResponse)(nil),        // 22: pumalo.replication.ListResponse
-	(*RebalanceResponse)(nil),   // 23: pumalo.replication.RebalanceResponse
-	nil,                         // 24: pumalo.replication.SurveyResponse.LastMembersEntry
+	(*SwarmMessage)(nil),        // 9: pumalo.replication.SwarmMessage
+	(*ConfirmRequest)(nil),      // 10: pumalo.replication.ConfirmRequest
+	(*ConfirmResponse)(nil),     // 11: pumalo.replication.ConfirmResponse
+	(*FindGarbageRequest)(nil),  // 12: pumalo.replication.FindGarbageRequest
+	(*FindGarbageResponse)(nil), // 13: pumalo.replication.FindGarbageResponse
+	(*CreateRequest)(nil),       // 14: pumalo.replication.CreateRequest
+	(*Load)(nil),                // 15: pumalo.replication.Load
+	(*AssignRequest)(nil),       // 16: pumalo.replication.AssignRequest
+	(*AssignResponse)(nil),      // 17: pumalo.replication.AssignResponse
+	(*StatusReply)(nil),         // 18: pumalo.replication.StatusReply
+	(*AcceptLossRequest)(nil),   // 19: pumalo.replication.AcceptLossRequest
+	(*SurveyRequest)(nil),       // 20: pumalo.replication.SurveyRequest
+	(*SurveyResponse)(nil),      // 21: pumalo.replication.SurveyResponse
+	(*ListRequest)(nil),         // 22: pumalo.replication.ListRequest
+	(*ListResponse)(nil),        // 23: pumalo.replication.ListResponse
+	(*RebalanceResponse)(nil),   // 24: pumalo.replication.RebalanceResponse
+	nil,                         // 25: pumalo.replication.SurveyResponse.LastMembersEntry
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
 	4,  // 1: pumalo.replication.StoreRequest.receipts:type_name -> pumalo.replication.ReceiptRequest
 	1,  // 2: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
 	8,  // 3: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
-	1,  // 4: pumalo.replication.FetchResult.relay:type_name -> pumalo.replication.Contact
-	1,  // 5: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 6: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	14, // 7: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	14, // 8: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 9: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	24, // 10: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 4: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
+	6,  // 5: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
+	1,  // 6: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 7: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	15, // 8: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	15, // 9: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 10: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	25, // 11: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1887,7 +1955,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,7 +64,7 @@ func List(random *rand.Rand) []Fault {
 		}
 	}
 	for _, role := range []Fault{
-		{Name: "profile holders", selectNodes: selectByLastEvent(faulthook.ServedProfile)}, {Name: "upstream peers", selectNodes: selectByLastEvent(faulthook.AnswerFromReader)},
+		{Name: "profile holders", selectNodes: selectByLastEvent(faulthook.ServedProfile)}, {Name: "neighbors", selectNodes: selectByLastEvent(faulthook.AnswerFromReader)},
 	} {
 		others = append(others,
 			Fault{Name: "kill " + role.Name, resources: peerProcesses, selectNodes: role.selectNodes, inject: killNodes, restarts: true},

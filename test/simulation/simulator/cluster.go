@@ -44,6 +44,8 @@ type cluster struct {
 	inspector     rpc.Transport      // nor this peer endpoint
 	startClients  func(*peer)        // runs in the peer's process
 	leader        *machine           // the last known one, which faults prefer
+	// onNeighborRequest, if not nil, runs before a peer handles a request for blocks that it has offered.
+	onNeighborRequest func(*machine) (responseDelay time.Duration)
 
 	machineCount, processCount int
 	peakPeerCount              int

@@ -66,6 +66,20 @@ func (d *disk) flipBitsInFile(path string, bitCount int) bool {
 	return true
 }
 
+// findFilesWith returns the files under path that contain marker.
+func (d *disk) findFilesWith(path string, marker []byte) (paths []string) {
+	names, err := d.List(path)
+	if err != nil {
+		if data, _ := d.UnsafeGetFileDataBuffer(path); bytes.Contains(data, marker) {
+			return []string{path}
+		}
+	}
+	for _, name := range names {
+		paths = append(paths, d.findFilesWith(d.PathJoin(path, name), marker)...)
+	}
+	return paths
+}
+
 func (d *disk) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pumalo/pumalo/internal/archive"
 	"github.com/pumalo/pumalo/internal/blockcache"
 	"github.com/pumalo/pumalo/internal/blockstore"
@@ -36,6 +38,8 @@ type peer struct {
 	processID int
 	ring      *ringclient.Client
 	blocks    *replication.Service
+	cache     *blockcache.Cache
+	metrics   *prometheus.Registry // of blocks
 	history   *history.History
 	archive   *archive.Service
 	collector *gc.Collector
@@ -92,14 +96,15 @@ func (m *machine) startPeer() error {
 		Self: overlay.Contact{ID: overlay.HashID(fmt.Append(nil, m.name, trace.seed)), Name: m.name, Machine: m.name}, Transport: transport, Logger: logger,
 		Seeds: func() []string { return c.listAddresses(rpc.RolePeer) }, MayBootstrap: func(context.Context) bool { return true },
 	})
+	metrics := prometheus.NewRegistry()
 	blocks, err := replication.New(replication.Config{
 		Transport: transport, Overlay: node, Store: store, Cache: cache, FS: m.disk, Directory: "replication", Logger: logger,
-		BucketBits: c.bucketBits, PreloadLocations: drawBoolean(0.5), Registry: peerRegistry{c},
+		BucketBits: c.bucketBits, PreloadLocations: drawBoolean(0.5), Metrics: metrics, Registry: peerRegistry{c},
 	})
 	if err != nil {
 		return err
 	}
-	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, ring: ringclient.New(ringclient.Config{
+	p := &peer{name: m.name, processID: transport.processID, blocks: blocks, cache: cache, metrics: metrics, ring: ringclient.New(ringclient.Config{
 		Transport: transport, Addresses: c.listAddresses(rpc.RoleRing), LeaseClock: drawLeaseClock(), OutageTimeout: namespace.DefaultTimeout, Logger: logger,
 	})}
 	p.archive, err = archive.New(archive.Config{
@@ -154,6 +159,17 @@ func (p *peer) readCurrent(ctx context.Context, identities []id.Identity) ([]poi
 		trace.counts["leased reads"]++
 	}
 	return pointers, index, err
+}
+
+func (p *peer) countNeighborHits() int {
+	families, err := p.metrics.Gather()
+	requireNoError(err, "gather the metrics of "+p.name)
+	for _, family := range families {
+		if family.GetName() == "pumalo_replication_neighbor_hits_total" {
+			return int(family.GetMetric()[0].GetCounter().GetValue())
+		}
+	}
+	panic("the metric of neighbor hits does not exist")
 }
 
 // runWithTimeout calls run as part of the peer's process, which must not be killed meanwhile.

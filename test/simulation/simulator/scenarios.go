@@ -15,6 +15,7 @@ var scenarios = map[string]func(*workload){
 	"failed-holders":      (*workload).checkTwoFailedHolders,
 	"corrupt-peers":       (*workload).checkTwoCorruptPeers,
 	"lost-majority":       (*workload).checkLostMajority,
+	"crowd":               (*workload).checkCrowd,
 	"power-loss":          (*workload).cutAllPower,
 	"shutdown":            (*workload).checkOrderlyShutdown,
 	"destroyed-copies":    (*workload).checkDestroyedCopies,

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/simnet"
 )
@@ -25,11 +26,21 @@ type transport struct {
 
 func (t *transport) Register(method *rpc.Method, handler rpc.Handler) {
 	t.Endpoint.Register(method, func(ctx context.Context, caller *rpc.Caller, request []byte) (rpc.Message, error) {
+		if t.cluster.onNeighborRequest != nil && method == replicationpb.FetchMethod && isNeighborRequest(request) {
+			if responseDelay := t.cluster.onNeighborRequest(t.cluster.findMachine(t.Address())); responseDelay > 0 {
+				defer time.Sleep(responseDelay)
+			}
+		}
 		defer scheduler.enterProcess(scheduler.enterProcess(t.processID))
 		trace.counts["messages"]++
 		trace.recordf(messageLevel, "%s -> %s %s, %d bytes, checksum %08x", caller.Name, t.Address(), method.Name, len(request), crc32.ChecksumIEEE(request))
 		return handler(ctx, caller, request)
 	})
+}
+
+func isNeighborRequest(encoded []byte) bool {
+	var request replicationpb.FetchRequest
+	return request.UnmarshalVT(encoded) == nil && replicationpb.FetchMode(request.Mode) == replicationpb.ModeNeighbor
 }
 
 func (t *transport) Send(address string, method *rpc.Method, request rpc.Message) error {

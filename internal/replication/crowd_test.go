@@ -40,7 +40,7 @@ func measureLoad(t testing.TB, reader *testPeer, hashes []id.Hash, batchSize int
 }
 
 // TestCrowdOfReaders has all peers read the same new blocks at once. It bounds the bytes of the busiest peer, which
-// would be 50 times the mean for one block without relays, and only logs the times.
+// would be 50 times the mean for one block without the swarm, and only logs the times.
 func TestCrowdOfReaders(t *testing.T) {
 	for _, workload := range crowdWorkloads[:selectScale(1, len(crowdWorkloads))] {
 		configure := func(index int, config *peerConfig) {

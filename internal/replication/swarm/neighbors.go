@@ -1,0 +1,176 @@
+package swarm
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+const (
+	maxNeighborCount = 64
+
+	// A source that has offered nothing for replacementAge gives way to a new one, and after neighborLifetime it is none.
+	replacementAge   = time.Second
+	neighborLifetime = 10 * time.Second
+	// likelyDuration is how long a source is asked for blocks that it has not offered, after it was named or had them.
+	likelyDuration = 2 * time.Second
+	// failureDelay is how long a neighbor is not asked after a request to it has failed.
+	failureDelay = time.Second
+	// A source that answers later than the mean is spared the blocks that can wait, for busyFactor times the difference.
+	busyFactor      = 2
+	maxBusyDuration = 500 * time.Millisecond
+
+	// A peer takes namedSourceCount sources from the holders. It takes more while fewer than minAvailableSourceCount can
+	// take a request, and from the readers whose source it is.
+	namedSourceCount, maxSourceCount, minAvailableSourceCount = 6, 12, 3
+)
+
+// neighborSet has the bit of each of its neighbors.
+type neighborSet uint64
+
+func (s neighborSet) count() int { return bits.OnesCount64(uint64(s)) }
+
+// neighbor is a source of this peer, or a reader that uses this peer as one, or both.
+type neighbor struct {
+	peer *peers.Peer
+	bit  neighborSet
+	// contactTime is when it was named or last sent a message, and offerTime when it became a source or last offered a block.
+	contactTime, offerTime time.Duration
+
+	pendingBytes, lateCount                        int
+	latency, retryTime, busyEndTime, likelyEndTime time.Duration
+	outbox
+}
+
+func (n *neighbor) recordAnswer(now time.Duration, size int, latency time.Duration, wasLate, hasFailed bool) {
+	n.pendingBytes -= size
+	n.latency += (latency - n.latency) / 4
+	if wasLate {
+		n.lateCount, n.retryTime = n.lateCount-1, now+min(4*latency, neighborLifetime)
+	}
+	if hasFailed {
+		n.retryTime = now + failureDelay
+	}
+}
+
+// recordGuess keeps n a likely source if it had a quarter of the blocks.
+func (n *neighbor) recordGuess(now time.Duration, servedCount, requestedCount int) {
+	if n.likelyEndTime = 0; 4*servedCount >= requestedCount {
+		n.likelyEndTime, n.offerTime = now+likelyDuration, now
+	}
+}
+
+type neighborTable struct {
+	slots   []*neighbor
+	sources neighborSet
+}
+
+func (t *neighborTable) iterate(set neighborSet) iter.Seq[*neighbor] {
+	return func(yield func(*neighbor) bool) {
+		for set != 0 && yield(t.slots[bits.TrailingZeros64(uint64(set))]) {
+			set &= set - 1
+		}
+	}
+}
+
+// getSources returns the neighbors to which this peer sends its wants.
+func (t *neighborTable) getSources(now time.Duration) neighborSet {
+	for source := range t.iterate(t.sources) {
+		if now-source.offerTime >= neighborLifetime {
+			t.sources &^= source.bit
+		}
+	}
+	return t.sources
+}
+
+// getLikelySources returns the sources that have probably read what this peer reads next.
+func (t *neighborTable) getLikelySources(now time.Duration) (likely neighborSet) {
+	for source := range t.iterate(t.sources) {
+		if now < source.likelyEndTime {
+			likely |= source.bit
+		}
+	}
+	return likely
+}
+
+// recordNaming notes that reader has requested a block that this peer requests too.
+func (t *neighborTable) recordNaming(now time.Duration, reader *peers.Peer) {
+	for source := range t.iterate(t.sources) {
+		if source.peer == reader {
+			source.likelyEndTime = now + likelyDuration
+		}
+	}
+}
+
+// getAvailable returns the neighbors that are neither slow nor asked for maxPendingBytes.
+func (t *neighborTable) getAvailable(now time.Duration, maxPendingBytes int) (available neighborSet) {
+	for _, n := range t.slots {
+		if n.lateCount == 0 && now >= n.retryTime && n.pendingBytes < maxPendingBytes && (now >= n.busyEndTime || maxPendingBytes == math.MaxInt) {
+			available |= n.bit
+		}
+	}
+	return available
+}
+
+// chooseSource returns the candidate that should deliver size bytes first. Small blocks join a request to save another.
+func (t *neighborTable) chooseSource(candidates neighborSet, size int) (best *neighbor) {
+	getCost := func(n *neighbor) time.Duration {
+		return (n.latency + time.Millisecond) * time.Duration(1+(n.pendingBytes+size)/maxTransferBytes)
+	}
+	for candidate := range t.iterate(candidates) {
+		if best == nil || getCost(candidate) < getCost(best) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// findNeighbor returns the neighbor of peer, which may be new, or nil if the table is full.
+func (s *Scheduler[Item]) findNeighbor(now time.Duration, peer *peers.Peer) *neighbor {
+	t, index := &s.neighbors, len(s.neighbors.slots)
+	for slot, n := range t.slots {
+		if n.peer == peer {
+			n.contactTime = now
+			return n
+		} else if now-n.contactTime >= neighborLifetime && n.pendingBytes == 0 {
+			index = slot
+		}
+	}
+	if index == maxNeighborCount {
+		return nil
+	} else if index == len(t.slots) {
+		t.slots = append(t.slots, nil)
+	}
+	added := &neighbor{peer: peer, bit: 1 << index, contactTime: now, latency: s.window.meanLatency / 2}
+	t.slots[index], t.sources = added, t.sources&^added.bit
+	for _, w := range s.byRequest {
+		w.offeredBy, w.sentTo = w.offeredBy&^added.bit, w.sentTo&^added.bit
+	}
+	return added
+}
+
+// addSource makes peer a source if there are fewer than maxCount, or in place of a useless one.
+func (s *Scheduler[Item]) addSource(now time.Duration, peer *peers.Peer, maxCount int) {
+	t := &s.neighbors
+	var oldest *neighbor
+	for source := range t.iterate(t.getSources(now)) {
+		if source.peer == peer {
+			return
+		} else if oldest == nil || source.offerTime < oldest.offerTime {
+			oldest = source
+		}
+	}
+	isFull := t.sources.count() >= maxCount
+	if isFull && now-oldest.offerTime < replacementAge {
+		return
+	}
+	if added := s.findNeighbor(now, peer); added != nil {
+		if isFull {
+			t.sources &^= oldest.bit
+		}
+		t.sources, added.offerTime = t.sources|added.bit, now
+	}
+}

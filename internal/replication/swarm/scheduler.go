@@ -1,0 +1,435 @@
+// Package swarm decides when, and from which peer, each missing block is fetched.
+//
+// A reader tells a few other readers, its sources, which blocks it wants. They offer those that they have or receive.
+// Holders send a popular block to only a few readers, and name earlier readers to the others, which is how readers find
+// each other. Nothing here does I/O, reads a clock or locks. journal/swarm.md has the measurements and the alternatives.
+package swarm
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/blockslice"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+)
+
+// Never is the time of an event that is not scheduled. All times are uptimes.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// nominalBytesPerSecond converts a distance in bytes to a time.
+	nominalBytesPerSecond = 128 << 20
+	// dueBytes is the distance below which a block is due.
+	dueBytes = 512 << 10
+	// unknownSize is assumed for a block whose request has no size: a root or a tree node.
+	unknownSize = 8 << 10
+
+	// A transfer takes no further block once it has maxTransferBytes or maxTransferCount.
+	maxTransferBytes = 192 << 10
+	maxTransferCount = 128
+	// minSwarmBatchCount blocks are worth a message to every source. Fewer go to their holders, except in a crowd.
+	minSwarmBatchCount = 8
+
+	// sourceBudgetDivisor limits one source to a part of the budget.
+	sourceBudgetDivisor = 4
+)
+
+// Urgency is the first criterion of a want's priority.
+type Urgency int8
+
+// The urgencies.
+const (
+	Later   Urgency = iota
+	Due             // it is needed next
+	Awaited         // a program waits for it, so no budget delays it
+)
+
+// Need tells when a block is needed. The zero value is no need.
+type Need struct {
+	Urgency Urgency
+	Delay   time.Duration
+}
+
+// Merge returns the earlier of two needs.
+func (n Need) Merge(other Need) Need {
+	if n == (Need{}) {
+		return other
+	}
+	return Need{max(n.Urgency, other.Urgency), min(n.Delay, other.Delay)}
+}
+
+// GetReadNeed returns the need of a caller that waits for count blocks. A large batch is a prefetcher's, or can wait as long.
+func GetReadNeed(count int) Need {
+	if count < minSwarmBatchCount {
+		return Need{Urgency: Awaited}
+	}
+	return Need{Urgency: Due}
+}
+
+// PredictNeed returns the need of a reader that first reads bytesAhead other bytes.
+func PredictNeed(bytesAhead int64) Need {
+	if bytesAhead < dueBytes {
+		return Need{Urgency: Due}
+	}
+	return Need{Delay: time.Duration(float64(bytesAhead) / nominalBytesPerSecond * float64(time.Second))}
+}
+
+// want is a block or slice that this peer lacks.
+type want[Item any] struct {
+	request blockslice.Request
+	item    Item
+	size    int
+	urgency Urgency
+	// order is the time of need, with a random delay that makes readers fetch the same blocks in different orders.
+	order time.Duration
+	seeding
+
+	offeredBy, sentTo     neighborSet
+	transfer              *Transfer[Item] // nil unless one is on time
+	holderTransfer        *Transfer[Item] // not nil while the holders have neither answered nor declined
+	isRemoved, wasGuessed bool
+}
+
+type wantList[Item any] struct {
+	wants    []*want[Item]
+	isSorted bool
+}
+
+// compact removes the wants that no longer belong to the list, and sorts the others by priority.
+func (l *wantList[Item]) compact(isUrgent bool) {
+	l.wants = slices.DeleteFunc(l.wants, func(w *want[Item]) bool { return w.isRemoved || isUrgent != (w.urgency > Later) })
+	if !l.isSorted {
+		slices.SortFunc(l.wants, func(a, b *want[Item]) int {
+			return cmp.Or(cmp.Compare(b.urgency, a.urgency), cmp.Compare(a.order, b.order))
+		})
+		l.isSorted = true
+	}
+}
+
+// Transfer is one request for blocks.
+type Transfer[Item any] struct {
+	Source *peers.Peer // nil for the holders
+	// MustServe forbids the holders to decline.
+	MustServe bool
+	// IsAwaited is set if a program waits for these blocks.
+	IsAwaited bool
+	// IsBackground is set for large blocks that are not yet due.
+	IsBackground bool
+	Items        []Item
+
+	neighbor  *neighbor
+	wants     []*want[Item]
+	size      int
+	startTime time.Duration
+	isLate    bool
+	// isGuess is set if the source has not offered these blocks.
+	isGuess bool
+}
+
+// Plan is what the caller must do now. It must ask for the next one at WakeTime, and after each other call.
+type Plan[Item any] struct {
+	Transfers []*Transfer[Item]
+	Messages  []Message
+	WakeTime  time.Duration
+}
+
+// Scheduler is one peer's queue of wants, each of which has an Item of the caller.
+type Scheduler[Item any] struct {
+	random *rand.Rand
+	// laterWants and urgentWants may still have wants that have been removed or promoted.
+	laterWants, urgentWants wantList[Item]
+	// tickTime is when all later wants are next examined. Between ticks only those are that fit into the budget.
+	tickTime  time.Duration
+	byRequest map[blockslice.Request]*want[Item]
+	byKey     map[Key]*want[Item]
+	transfers []*Transfer[Item] // those that are on time
+
+	neighbors neighborTable
+	interests interestTable
+	window    window
+	crowd     crowd
+}
+
+// NewScheduler returns an empty Scheduler, which becomes the only user of random.
+func NewScheduler[Item any](random *rand.Rand) *Scheduler[Item] {
+	return &Scheduler[Item]{random: random, byRequest: map[blockslice.Request]*want[Item]{}, byKey: map[Key]*want[Item]{}}
+}
+
+// GetCrowdEndTime returns the time from which the caller should fetch awaited blocks from their holders, without a want.
+func (s *Scheduler[Item]) GetCrowdEndTime(now time.Duration) time.Duration {
+	if s.neighbors.getSources(now) == 0 || s.crowd.getSpread(now) == 0 {
+		return 0
+	}
+	return s.crowd.endTime
+}
+
+// AddWant queues request, unless it is queued.
+func (s *Scheduler[Item]) AddWant(now time.Duration, request blockslice.Request, item Item, need Need, wasDeclined bool) {
+	if w := s.byRequest[request]; w != nil {
+		if wasDeclined && w.holderTransfer != nil {
+			w.requeueDeclined(now, s.random)
+		}
+		return
+	}
+	w := &want[Item]{request: request, item: item, size: cmp.Or(request.CountBytes(), unknownSize), order: Never}
+	w.restart(now, s.random, wasDeclined)
+	if s.byRequest[request], s.byKey[GetKey(request)] = w, w; need.Urgency == Later {
+		s.laterWants.wants = append(s.laterWants.wants, w)
+	}
+	s.Promote(now, request, need)
+}
+
+func (w *want[Item]) requeueDeclined(now time.Duration, random *rand.Rand) {
+	if w.transfer == w.holderTransfer {
+		w.transfer = nil
+	}
+	w.holderTransfer = nil
+	w.restart(now, random, true)
+}
+
+// Promote raises the priority of request to need, if it is queued.
+func (s *Scheduler[Item]) Promote(now time.Duration, request blockslice.Request, need Need) {
+	w := s.byRequest[request]
+	if w == nil {
+		return
+	}
+	if w.urgency == Later && need.Urgency > Later {
+		w.dueTime, w.isFollower = now, s.interests.getNeighbors(request)&s.neighbors.sources != 0
+		w.sentTo &= w.offeredBy // The others learn that it is urgent.
+		s.urgentWants.wants = append(s.urgentWants.wants, w)
+	}
+	delay := need.Delay + time.Duration(s.random.Float64()*float64(min(need.Delay+time.Millisecond, time.Second)))
+	if w.urgency, w.order = max(w.urgency, need.Urgency), min(w.order, now+delay); w.urgency == Later {
+		s.laterWants.isSorted = false
+	} else {
+		s.urgentWants.isSorted = false
+	}
+}
+
+// RemoveWant ends the want of request, if there is one.
+func (s *Scheduler[Item]) RemoveWant(request blockslice.Request) {
+	if w := s.byRequest[request]; w != nil {
+		var zero Item
+		w.isRemoved, w.item = true, zero
+		delete(s.byRequest, request)
+		delete(s.byKey, GetKey(request))
+	}
+}
+
+// GetPlan starts the transfers that are due.
+func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
+	s.releaseLateTransfers(now)
+	p := planner[Item]{
+		Scheduler: s, Plan: Plan[Item]{WakeTime: Never}, now: now, spread: s.crowd.getSpread(now), sources: s.neighbors.getSources(now),
+		available: s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor), responsive: s.neighbors.getAvailable(now, math.MaxInt),
+	}
+	p.likely = s.neighbors.getLikelySources(now) & p.responsive
+	p.seedRoom = s.crowd.getSeedLimit(now)
+	for _, t := range s.transfers {
+		if t.neighbor == nil {
+			p.seedRoom -= len(t.wants)
+		}
+	}
+	s.urgentWants.compact(true)
+	for _, w := range s.urgentWants.wants {
+		p.planTransfer(w)
+		p.queueWant(w)
+	}
+	isTick := now >= s.tickTime
+	if isTick {
+		s.tickTime = now.Truncate(messageInterval) + messageInterval
+		s.laterWants.compact(false)
+	}
+	for _, w := range s.laterWants.wants {
+		if !isTick && (!s.window.hasRoom() || p.sources != 0 && p.available == 0) {
+			break
+		} else if w.isRemoved || w.urgency > Later {
+			continue
+		}
+		p.planTransfer(w)
+		if isTick {
+			p.queueWant(w)
+		}
+	}
+	if len(s.laterWants.wants) > 0 {
+		p.WakeTime = min(p.WakeTime, s.tickTime)
+	}
+	var flushTime time.Duration
+	p.Messages, flushTime = s.neighbors.takeMessages(now, p.getUrgentInterval())
+	p.WakeTime = min(p.WakeTime, flushTime, s.getNextLateTime())
+	return p.Plan
+}
+
+// planner makes one Plan.
+type planner[Item any] struct {
+	*Scheduler[Item]
+	Plan[Item]
+	seedRoom                               int
+	now, spread                            time.Duration
+	sources, available, responsive, likely neighborSet
+}
+
+// planTransfer has w requested, if that is due.
+func (p *planner[Item]) planTransfer(w *want[Item]) {
+	if w.transfer != nil {
+		return
+	}
+	hasBudget := w.urgency == Awaited || p.window.hasRoom()
+	candidates := w.offeredBy & p.available
+	if candidates == 0 && w.urgency > Later {
+		candidates = w.offeredBy & p.responsive
+	}
+	switch {
+	case hasBudget && candidates != 0:
+		source := p.neighbors.chooseSource(candidates, w.size)
+		if p.addToTransfer(p.now, &p.Plan, w, source, false); source.pendingBytes >= p.window.getBudget()/sourceBudgetDivisor {
+			p.available &^= source.bit
+		}
+	case hasBudget && p.shouldGuess(w):
+		w.wasGuessed = true
+		p.addToTransfer(p.now, &p.Plan, w, p.neighbors.chooseSource(p.likely, w.size), false)
+	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0:
+	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
+	case hasBudget || p.spread > 0 && w.offeredBy == 0 && !p.isSeeding():
+		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
+		if holderTime := w.getHolderTime(w.urgency, p.spread, p.expectsOffer(w), probeDelay); p.now >= holderTime {
+			p.seedRoom--
+			p.addToTransfer(p.now, &p.Plan, w, nil, w.urgency > Later && w.hasReachedDeclineLimit(w.size))
+		} else if w.urgency > Later {
+			p.WakeTime = min(p.WakeTime, holderTime)
+		}
+	}
+}
+
+// shouldGuess reports whether w is requested from a source that has not offered it. That takes one round trip for a whole
+// batch of small blocks, whose holders would each need a request, and often a connection.
+func (p *planner[Item]) shouldGuess(w *want[Item]) bool {
+	return p.likely != 0 && p.spread == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
+}
+
+// expectsOffer reports whether w waits for the sources before it goes to its holders.
+func (p *planner[Item]) expectsOffer(w *want[Item]) bool {
+	isInCrowd := p.spread > 0 || w.declineCount > 0
+	return p.sources != 0 && (isInCrowd || w.offeredBy == 0 && w.urgency == Later && w.size >= maxTransferBytes && p.crowd.unsharedCount < maxUnsharedCount)
+}
+
+func (s *Scheduler[Item]) isSeeding() bool {
+	return slices.ContainsFunc(s.transfers, func(t *Transfer[Item]) bool { return t.neighbor == nil })
+}
+
+// addToTransfer has w requested from source, or from its holders if that is nil.
+func (s *Scheduler[Item]) addToTransfer(now time.Duration, plan *Plan[Item], w *want[Item], source *neighbor, mustServe bool) {
+	index := slices.IndexFunc(plan.Transfers, func(t *Transfer[Item]) bool {
+		// The holders' requests are split by holder later, so small blocks stay in one transfer.
+		hasRoom := t.size < maxTransferBytes && len(t.wants) < maxTransferCount || source == nil && max(w.size, t.wants[0].size) < maxTransferBytes
+		return t.neighbor == source && t.MustServe == mustServe && (source != nil || t.IsAwaited == (w.urgency == Awaited)) && hasRoom
+	})
+	if index < 0 {
+		added := &Transfer[Item]{MustServe: mustServe, IsAwaited: w.urgency == Awaited, neighbor: source, startTime: now}
+		added.IsBackground = w.urgency == Later || w.size >= maxTransferBytes && len(s.transfers) > 2
+		index, plan.Transfers, s.transfers = len(plan.Transfers), append(plan.Transfers, added), append(s.transfers, added)
+	}
+	t := plan.Transfers[index]
+	t.Items, t.wants, t.size, w.transfer = append(t.Items, w.item), append(t.wants, w), t.size+w.size, t
+	s.window.pendingBytes += w.size
+	if source == nil {
+		w.holderTransfer = t
+	} else {
+		t.isGuess = t.isGuess || w.offeredBy&source.bit == 0
+		t.Source, w.offeredBy = source.peer, w.offeredBy&^source.bit
+		source.pendingBytes += w.size
+	}
+}
+
+// EndTransfer records the end of t. Its wants that have not been removed are queued again.
+func (s *Scheduler[Item]) EndTransfer(now time.Duration, t *Transfer[Item], hasFailed bool) {
+	latency, servedCount := now-t.startTime, 0
+	for _, w := range t.wants {
+		if w.isRemoved {
+			servedCount++
+		} else if w.holderTransfer == t {
+			w.requeueDeclined(now, s.random)
+		}
+	}
+	if n := t.neighbor; n != nil {
+		n.recordAnswer(now, t.size, latency, t.isLate, hasFailed && !t.isGuess)
+		if t.isGuess {
+			n.recordGuess(now, servedCount, len(t.wants))
+		}
+		n.busyEndTime = now + min(busyFactor*(latency-s.window.meanLatency), maxBusyDuration)
+	}
+	if servedCount > 0 && !hasFailed {
+		s.window.addSample(t.startTime, min(latency, maxLatencySample), t.size)
+	}
+	if !t.isLate {
+		s.releaseTransfer(t)
+	}
+}
+
+// releaseTransfer returns the bytes of t to the budget, and lets other sources send its blocks.
+func (s *Scheduler[Item]) releaseTransfer(t *Transfer[Item]) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(other *Transfer[Item]) bool { return other == t })
+	s.window.pendingBytes -= t.size
+	for _, w := range t.wants {
+		if w.transfer == t {
+			w.transfer = nil
+		}
+	}
+}
+
+func (s *Scheduler[Item]) releaseLateTransfers(now time.Duration) {
+	for index := 0; index < len(s.transfers); {
+		t := s.transfers[index]
+		if now < s.getLateTime(t) {
+			index++
+			continue
+		}
+		if s.isSilent(t) {
+			s.window.budget = minBudget // as TCP does at a timeout, because the released bytes may still arrive
+		}
+		if t.isLate = true; t.neighbor != nil {
+			t.neighbor.lateCount++
+		}
+		s.releaseTransfer(t)
+		index = 0 // With fewer transfers, an earlier one may no longer count as silent.
+	}
+}
+
+// isSilent reports whether t may be waiting for this peer's own link: no later one of several transfers has ended. Guesses
+// may all be at one silent source.
+func (s *Scheduler[Item]) isSilent(t *Transfer[Item]) bool {
+	return !t.isGuess && s.window.overtakingStartTime <= t.startTime && len(s.transfers) > 2
+}
+
+// getLateTime returns when the blocks of t are requested elsewhere.
+func (s *Scheduler[Item]) getLateTime(t *Transfer[Item]) time.Duration {
+	if s.isSilent(t) {
+		return t.startTime + s.window.getLateDelay() + silentLateDelay
+	}
+	return t.startTime + s.window.getLateDelay()
+}
+
+func (s *Scheduler[Item]) getNextLateTime() time.Duration {
+	lateTime := Never
+	for _, t := range s.transfers {
+		lateTime = min(lateTime, s.getLateTime(t))
+	}
+	return lateTime
+}
+
+// RecordHolderAnswer learns from an answer of a holder, which may have declined blocks and named readers of them.
+func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool, readers []*peers.Peer) {
+	s.crowd.recordAnswer(now, hasDeclined, len(readers) > 0)
+	for _, reader := range readers {
+		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor)
+		if available.count() < minAvailableSourceCount {
+			s.addSource(now, reader, maxSourceCount)
+		} else {
+			s.addSource(now, reader, namedSourceCount)
+		}
+		s.neighbors.recordNaming(now, reader)
+	}
+}

@@ -1,0 +1,119 @@
+package swarm
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// In a crowd only a few readers should ask a block's holders, and each block needs some that do. So every reader waits a
+// random part of a spread, which declines double and blocks halve. It settles where about half of the requests are
+// declined, whatever the size of the crowd. A lone reader's is zero.
+
+const (
+	minSpread = 100 * time.Millisecond
+	maxSpread = time.Minute
+	// crowdLifetime is how long the spread outlasts the last sign of a crowd.
+	crowdLifetime = 2 * time.Second
+
+	// offerDelay is how long a want that is not due waits for its sources' answers.
+	offerDelay = 75 * time.Millisecond
+	// After maxUnsharedCount answers that name no reader, the sources are those of an earlier load, and nothing waits for them.
+	// Even one other reader is known to a third of the holders.
+	maxUnsharedCount = 32
+	// maxFollowerDelay is how long a due block waits for a neighbor that wanted it first.
+	maxFollowerDelay = 250 * time.Millisecond
+	// declineDelay is how long a declined block waits for the readers that have it.
+	declineDelay = 300 * time.Millisecond
+	// maxLargeDeclineCount is how often a large block may be declined. If its holders are slow, its first copies take longer
+	// than declineDelay, and a whole crowd that insisted would delay them further.
+	maxLargeDeclineCount = 3
+
+	// These bound crowd.seedLimit. Outside a crowd it is maxSeedLimit.
+	minSeedLimit, maxSeedLimit = 4, 1 << 20
+)
+
+// crowd is what this peer knows of how many others read the same blocks.
+type crowd struct {
+	spread, endTime time.Duration
+	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
+	seedLimit int
+	// unsharedCount is the number of holders' answers since one named a reader. An offer shows no reader, since a source
+	// also offers the blocks that it stores.
+	unsharedCount int
+}
+
+func (c *crowd) getSpread(now time.Duration) time.Duration {
+	if now >= c.endTime {
+		return 0
+	}
+	return c.spread
+}
+
+func (c *crowd) getSeedLimit(now time.Duration) int {
+	if now >= c.endTime || c.seedLimit == 0 {
+		return maxSeedLimit
+	}
+	return c.seedLimit
+}
+
+func (c *crowd) recordAnswer(now time.Duration, hasDeclined, hasNamedReader bool) {
+	if c.unsharedCount++; hasNamedReader {
+		c.unsharedCount = 0
+	}
+	switch c.seedLimit = c.getSeedLimit(now); {
+	case !hasDeclined:
+		c.seedLimit = min(c.seedLimit+1, maxSeedLimit)
+	case c.seedLimit == maxSeedLimit:
+		c.seedLimit = minSeedLimit
+	default:
+		c.seedLimit = max(c.seedLimit/2, minSeedLimit)
+	}
+	if c.spread = c.getSpread(now); hasDeclined {
+		c.spread, c.endTime = min(max(2*c.spread, minSpread), maxSpread), now+crowdLifetime
+	} else if c.spread /= 2; c.spread < minSpread {
+		c.spread = 0
+	}
+}
+
+// recordOffer keeps the spread while the sources supply this peer, which then seldom asks a holder.
+func (c *crowd) recordOffer(now time.Duration) {
+	c.spread, c.seedLimit, c.endTime = c.getSpread(now), c.getSeedLimit(now), now+crowdLifetime
+}
+
+// seeding decides when a want goes to its holders.
+type seeding struct {
+	startTime, dueTime time.Duration
+	spreadFraction     float64
+	declineCount       int
+	// isFollower is set if a neighbor wanted the block before it was due here. The first of any readers is no follower.
+	isFollower bool
+}
+
+func (s *seeding) restart(now time.Duration, random *rand.Rand, wasDeclined bool) {
+	if s.startTime, s.spreadFraction = now, random.Float64(); wasDeclined {
+		s.declineCount++
+	}
+}
+
+// hasReachedDeclineLimit reports whether the holders must serve a block of size bytes once it is urgent.
+func (s *seeding) hasReachedDeclineLimit(size int) bool {
+	return s.declineCount >= maxLargeDeclineCount || s.declineCount > 0 && size < maxTransferBytes
+}
+
+// getHolderTime takes the time in which a source answers an urgent want as probeDelay.
+func (s *seeding) getHolderTime(urgency Urgency, spread time.Duration, expectsOffer bool, probeDelay time.Duration) time.Duration {
+	delay := time.Duration(s.spreadFraction * float64(spread))
+	switch {
+	case s.declineCount > 0 && urgency == Later:
+		return s.startTime + declineDelay + delay
+	case !expectsOffer:
+		return s.startTime
+	case s.declineCount > 0:
+		return s.startTime + declineDelay
+	case urgency == Later:
+		return s.startTime + offerDelay + delay
+	case s.isFollower:
+		return min(s.startTime+offerDelay+delay, s.dueTime+probeDelay+min(delay, maxFollowerDelay))
+	}
+	return min(s.startTime+offerDelay, s.dueTime+probeDelay)
+}
