@@ -96,6 +96,7 @@ func (n *Node) Locate(ctx context.Context, keys []ID) ([][]Location, error) {
 	latency := time.Duration(n.locateLatency.Load())
 	hedgeDelay := min(max(3*latency, minimumHedgeDelay), maximumHedgeDelay)
 	startTime := time.Now()
+	n.locateBudget.RecordRequests(1)
 	n.locateFromSalt(attemptCtx, state, 0, hedgeDelay)
 	if elapsed := time.Since(startTime); ctx.Err() == nil {
 		n.locateLatency.Store(int64(latency + (min(elapsed, hedgeDelay)-latency)/32))
@@ -116,18 +117,33 @@ func (n *Node) locateFromSalt(ctx context.Context, state *lookup, salt int, hedg
 		n.routeLookup(ctx, state, indexes, salt, excluded)
 		return
 	}
-	hedgeDone := make(chan struct{})
+	hedgeDone, routeDone := make(chan struct{}), make(chan struct{})
 	hedge := time.AfterFunc(hedgeDelay, func() {
 		defer close(hedgeDone)
-		n.metrics.hedgedLocates.Inc()
+		if n.waitForHedgeBudget(routeDone) {
+			n.metrics.hedgedLocates.Inc()
+		}
 		n.locateFromSalt(ctx, state, salt+1, hedgeDelay)
 	})
 	n.routeLookup(ctx, state, indexes, salt, excluded)
+	close(routeDone)
 	if hedge.Stop() {
 		n.locateFromSalt(ctx, state, salt+1, hedgeDelay)
 	} else {
 		<-hedgeDone
 	}
+}
+
+// waitForHedgeBudget reports false if routeDone is closed before the budget allows a hedge.
+func (n *Node) waitForHedgeBudget(routeDone <-chan struct{}) bool {
+	for !n.locateBudget.TryRetry() {
+		select {
+		case <-routeDone:
+			return false
+		case <-time.After(rpc.RetryRefillInterval):
+		}
+	}
+	return true
 }
 
 // LocateAtRoots is LocateManyAtRoots for one key.

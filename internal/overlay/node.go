@@ -89,6 +89,7 @@ type Node struct {
 	probeSignal, positionSignal, routeSignal goroutine.Signal
 
 	locateLatency atomic.Int64 // smoothed, in nanoseconds
+	locateBudget  rpc.RetryBudget
 
 	mu struct {
 		sync.Mutex

@@ -120,11 +120,27 @@ func (n *Node) exchangeWith(ctx context.Context, target *member, request *overla
 	return suggestions, nil
 }
 
+// sendProbe fails once nothing has arrived from address for timeout, or after maximumProbeTimeout in all.
 func (n *Node) sendProbe(ctx context.Context, address string, timeout time.Duration, request *overlaypb.ProbeRequest) (responder *member, suggestions []*member, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, maximumProbeTimeout))
 	defer cancel()
+	callCtx, cancelCall := context.WithCancel(ctx)
+	defer cancelCall()
+	watchdog := time.AfterFunc(timeout, func() {
+		defer cancelCall()
+		for {
+			remaining := timeout - time.Since(n.config.Transport.GetLastReceiveTime(address))
+			if remaining <= 0 || !goroutine.Sleep(callCtx, remaining) {
+				return
+			}
+		}
+	})
+	defer watchdog.Stop()
 	var response overlaypb.ProbeResponse
-	if err := n.config.Transport.Call(ctx, address, probeMethod, request, &response); err != nil {
+	if err := n.config.Transport.Call(callCtx, address, probeMethod, request, &response); err != nil {
+		if callCtx.Err() != nil && ctx.Err() == nil {
+			err = rpc.NewCallError(probeMethod, address, true, context.DeadlineExceeded)
+		}
 		return nil, nil, err
 	}
 	if responder, err = decodeMember(response.Responder); err != nil {

@@ -141,22 +141,31 @@ func (n *Node) callMember(ctx context.Context, target *member, method *rpc.Metho
 	defer cancel()
 	watchdog := time.AfterFunc(stallInterval, func() {
 		defer cancel()
-		for delay := stallInterval; n.table.isHeardWithin(target, delay) || n.verifyMember(callCtx, target); delay = min(2*delay, time.Second) {
+		for delay := stallInterval; n.table.isHeardWithin(target, delay) || n.hasReceivedSince(target.Address, time.Now().Add(-delay)) ||
+			n.verifyMember(callCtx, target); delay = min(2*delay, time.Second) {
 			if !goroutine.Sleep(callCtx, delay) {
 				return
 			}
 		}
 	})
 	defer watchdog.Stop()
+	startTime := time.Now()
 	err := n.config.Transport.Call(callCtx, target.Address, method, request, response)
 	switch {
 	case err == nil:
 	case ctx.Err() != nil:
-		n.table.queueProbe(target) // a hedge that wins must not hide a paused hop
+		if !n.hasReceivedSince(target.Address, startTime) {
+			n.table.queueProbe(target) // a hedge that wins must not hide a paused hop
+		}
 	case callCtx.Err() == nil:
 		n.verifyMember(ctx, target)
 	}
 	return err
+}
+
+// hasReceivedSince reports whether any data has arrived from address after since, which makes a probe unnecessary.
+func (n *Node) hasReceivedSince(address string, since time.Time) bool {
+	return n.config.Transport.GetLastReceiveTime(address).After(since)
 }
 
 // shortenDeadline leaves a handler the time to return partial results before its caller's deadline.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -38,6 +39,12 @@ type callResult struct {
 	lossCause error // the connection ended first
 }
 
+// pendingCall is a call that waits for its response.
+type pendingCall struct {
+	results  chan callResult
+	observer ProgressObserver // may be nil
+}
+
 var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
 
 // clientConnection is the dialing side of a connection.
@@ -52,7 +59,7 @@ type clientConnection struct {
 
 	mutex           sync.Mutex
 	stream          *stream
-	pending         map[uint32]chan callResult // whoever removes an entry sends its one result
+	pending         map[uint32]pendingCall // whoever removes an entry sends its one result
 	lastCallID      uint32
 	lastUseTime     time.Time
 	timer           *time.Timer
@@ -96,28 +103,52 @@ func (c *clientConnection) readResponses() error {
 		if header.frameType != frameResponse && header.frameType != framePong {
 			return fmt.Errorf("unexpected frame of type %d", header.frameType)
 		}
-		shouldKeep := true
+		shouldKeep, reportProgress := true, func() {}
 		if header.size > largePayloadSize {
-			c.mutex.Lock()
-			shouldKeep = c.pending[header.callID] != nil
-			c.mutex.Unlock()
+			var observer ProgressObserver
+			if observer, shouldKeep = c.findObserverOfResponse(header.callID); observer != nil {
+				reportProgress = observer.RecordProgress
+			}
 		}
-		payload, err := c.stream.readPayload(header.size, shouldKeep, func() {})
+		payload, err := c.stream.readPayload(header.size, shouldKeep, reportProgress)
 		if err != nil {
 			return err
 		}
 		c.mutex.Lock()
 		c.isAwaitingReply = false
-		var results chan callResult
-		if header.frameType == frameResponse && shouldKeep {
-			results = c.pending[header.callID]
+		call, isAnswered := c.pending[header.callID], header.frameType == frameResponse && shouldKeep
+		if isAnswered {
 			delete(c.pending, header.callID)
 		}
 		c.mutex.Unlock()
-		if results != nil {
-			results <- callResult{payload: payload, errorKind: header.errorKind}
+		switch {
+		case isAnswered && call.results != nil:
+			call.results <- callResult{payload: payload, errorKind: header.errorKind}
+		case call.observer == nil:
+		case header.flags&flagIsDelivered != 0:
+			call.observer.RecordDelivery()
+		default:
+			call.observer.RecordProgress()
 		}
 	}
+}
+
+// findObserverOfResponse returns the observer of the call. If that has none or was abandoned, it returns that of the
+// next call with one, whose response is queued behind this one, or nil.
+func (c *clientConnection) findObserverOfResponse(callID uint32) (observer ProgressObserver, isPending bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	own, isPending := c.pending[callID]
+	if own.observer != nil {
+		return own.observer, true
+	}
+	leastDistance := uint32(math.MaxInt32) // call IDs wrap around
+	for otherID, other := range c.pending {
+		if distance := otherID - callID; other.observer != nil && distance < leastDistance {
+			observer, leastDistance = other.observer, distance
+		}
+	}
+	return observer, isPending
 }
 
 func (c *clientConnection) close(cause error) {
@@ -136,8 +167,8 @@ func (c *clientConnection) closeLocked(cause error) {
 		// Closing waits for the descriptor's users, none of which holds the mutex while it uses it.
 		_ = c.stream.socket.Close()
 	}
-	for _, results := range c.pending {
-		results <- callResult{lossCause: cause}
+	for _, call := range c.pending {
+		call.results <- callResult{lossCause: cause}
 	}
 	c.pending = nil
 	c.timer.Reset(failureMemoryDuration)
@@ -161,7 +192,7 @@ func (c *clientConnection) handleTimer() {
 	if isClosed {
 		c.pool.removeConnection(c)
 	} else if shouldPing {
-		c.queue.sendControlFrame(framePing, 0)
+		c.queue.sendControlFrame(frameHeader{frameType: framePing})
 	}
 }
 
@@ -195,9 +226,9 @@ func (c *clientConnection) checkActivityLocked() (shouldPing bool) {
 	return c.silentTickCount == pingTickCount
 }
 
-// beginRequest marks the connection as in use and, unless results is nil, registers a call. It reports false if
+// beginRequest marks the connection as in use and, unless call is zero, registers it. It reports false if
 // the connection is closed.
-func (c *clientConnection) beginRequest(results chan callResult) (callID uint32, isBusy, isOpen bool) {
+func (c *clientConnection) beginRequest(call pendingCall) (callID uint32, isBusy, isOpen bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
@@ -208,11 +239,11 @@ func (c *clientConnection) beginRequest(results chan callResult) (callID uint32,
 		c.isWatching = true
 		c.timer.Reset(watchInterval)
 	}
-	if results != nil {
-		for c.lastCallID++; c.pending[c.lastCallID] != nil; {
+	if call.results != nil {
+		for c.lastCallID++; c.lastCallID == 0 || c.pending[c.lastCallID].results != nil; {
 			c.lastCallID++
 		}
-		c.pending[c.lastCallID] = results
+		c.pending[c.lastCallID] = call
 	}
 	return c.lastCallID, len(c.pending) >= busyCallCount, true
 }
@@ -265,7 +296,7 @@ func (c *clientConnection) finishCall(ctx context.Context, method *Method, heade
 		return ClassifyHandlerError(ctx, method, c.key.address, result.errorKind.Errorf("%s", result.payload))
 	case <-ctx.Done():
 		c.abandonCall(header.callID)
-		c.queue.sendControlFrame(frameCancel, header.callID)
+		c.queue.sendControlFrame(frameHeader{frameType: frameCancel, callID: header.callID})
 		return NewCallError(method, c.key.address, true, ctx.Err())
 	}
 }

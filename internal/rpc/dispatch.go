@@ -75,8 +75,9 @@ func (c *serverConnection) readRequests() error {
 				cancel()
 			}
 			c.mutex.Unlock()
+			c.queue.removeResponse(header.callID)
 		case framePing:
-			c.queue.sendControlFrame(framePong, 0)
+			c.queue.sendControlFrame(frameHeader{frameType: framePong})
 		default:
 			err = fmt.Errorf("unexpected frame of type %d", header.frameType)
 		}
@@ -90,8 +91,24 @@ func (c *serverConnection) readRequests() error {
 func (c *serverConnection) reportProgress() {
 	if now := time.Now(); now.Sub(c.lastPongTime) > watchInterval {
 		c.lastPongTime = now
-		c.queue.sendControlFrame(framePong, 0)
+		c.queue.sendControlFrame(frameHeader{frameType: framePong})
 	}
+}
+
+// readObservedPayload reads the payload of a request whose caller has a ProgressObserver.
+func (c *serverConnection) readObservedPayload(header frameHeader) ([]byte, error) {
+	pong, reportTime := frameHeader{frameType: framePong, callID: header.callID}, time.Now()
+	payload, err := c.stream.readPayload(header.size, true, func() {
+		if time.Since(reportTime) >= TransferReportInterval {
+			reportTime = time.Now()
+			c.queue.sendControlFrame(pong)
+		}
+	})
+	if err == nil && header.size > DeliveryReportSize {
+		pong.flags = flagIsDelivered
+		c.queue.sendControlFrame(pong)
+	}
+	return payload, err
 }
 
 // readRequest reads one payload and starts its handler. A refused request is answered at once and never stored.
@@ -106,7 +123,14 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 		_, err := c.stream.readPayload(header.size, false, c.reportProgress)
 		return err
 	}
-	payload, err := c.stream.readPayload(header.size, true, c.reportProgress)
+	var payload []byte
+	var err error
+	isObserved := header.flags&flagReportsProgress != 0
+	if isObserved {
+		payload, err = c.readObservedPayload(header)
+	} else {
+		payload, err = c.stream.readPayload(header.size, true, c.reportProgress)
+	}
 	if err != nil {
 		c.releaseBudget(header.size)
 		return err
@@ -130,6 +154,9 @@ func (c *serverConnection) readRequest(header frameHeader) error {
 		c.cancelers[header.callID] = next.cancel
 	}
 	c.mutex.Unlock()
+	if isObserved {
+		next.ctx = WithProgressReporter(next.ctx, func() { c.queue.sendControlFrame(frameHeader{frameType: framePong, callID: header.callID}) })
+	}
 	c.server.submitTask(next)
 	return nil
 }

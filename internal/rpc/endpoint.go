@@ -151,6 +151,11 @@ func (e *Endpoint) Send(address string, method *Method, request Message) error {
 	return e.pool.send(address, method, request)
 }
 
+// GetLastReceiveTime implements Transport.
+func (e *Endpoint) GetLastReceiveTime(address string) time.Time {
+	return e.pool.getLastReceiveTime(address)
+}
+
 // CloseConnections closes each open connection for whose remote certificate check returns an error.
 func (e *Endpoint) CloseConnections(check func(*x509.Certificate) error) {
 	checkStream := func(established *stream) error { return check(established.tls.ConnectionState().PeerCertificates[0]) }

@@ -19,9 +19,9 @@ import (
 //	offset  size  field
 //	0       4     payload size in bytes, at most MaxMessageSize
 //	4       1     frameType
-//	5       1     errkind.Kind of a response; unless None, the payload is the error's text
+//	5       1     errkind.Kind of a response; unless None, the payload is the error's text. Flags of other frames
 //	6       2     method ID of a request
-//	8       4     call ID, chosen by the dialing side
+//	8       4     call ID, chosen by the dialing side; in a pong, zero or the call that is advancing
 //	12      4     timeout of a request in milliseconds; zero means none
 //	16            payload
 const (
@@ -45,10 +45,17 @@ const (
 	framePong
 )
 
+// Earlier releases ignore the flags.
+const (
+	flagReportsProgress = 1 // of a request: the server is to send pongs with its call ID
+	flagIsDelivered     = 1 // of such a pong: the whole request has arrived
+)
+
 type frameHeader struct {
 	size          int
 	frameType     frameType
 	errorKind     errkind.Kind
+	flags         byte
 	methodID      uint16
 	callID        uint32
 	timeoutMillis uint32
@@ -56,7 +63,7 @@ type frameHeader struct {
 
 func (h frameHeader) encode(data []byte) {
 	binary.BigEndian.PutUint32(data, uint32(h.size))
-	data[4], data[5] = byte(h.frameType), byte(h.errorKind)
+	data[4], data[5] = byte(h.frameType), byte(h.errorKind)|h.flags
 	binary.BigEndian.PutUint16(data[6:], h.methodID)
 	binary.BigEndian.PutUint32(data[8:], h.callID)
 	binary.BigEndian.PutUint32(data[12:], h.timeoutMillis)
@@ -70,10 +77,14 @@ func decodeFrameHeader(data *[FrameHeaderSize]byte) (frameHeader, error) {
 	header := frameHeader{
 		size:          int(size),
 		frameType:     frameType(data[4]),
-		errorKind:     errkind.Kind(data[5]),
 		methodID:      binary.BigEndian.Uint16(data[6:]),
 		callID:        binary.BigEndian.Uint32(data[8:]),
 		timeoutMillis: binary.BigEndian.Uint32(data[12:]),
+	}
+	if header.frameType == frameResponse {
+		header.errorKind = errkind.Kind(data[5])
+	} else {
+		header.flags = data[5]
 	}
 	if header.frameType < frameRequest || header.frameType > framePong || header.frameType >= frameCancel && size > 0 {
 		return frameHeader{}, fmt.Errorf("malformed frame of type %d with %d bytes", header.frameType, size)

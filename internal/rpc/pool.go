@@ -73,7 +73,7 @@ func (p *connectionPool) getConnection(key connectionKey, methodName string, clo
 	if current := p.connections[key]; current != nil && current != closed {
 		return current, nil
 	}
-	connection = &clientConnection{pool: p, key: key, dialEnded: make(chan struct{}), pending: map[uint32]chan callResult{}, isWatching: true}
+	connection = &clientConnection{pool: p, key: key, dialEnded: make(chan struct{}), pending: map[uint32]pendingCall{}, isWatching: true}
 	if closed != nil {
 		closed.mutex.Lock()
 		cause, age, hasDialFailed := closed.err, time.Since(closed.closeTime), closed.stream == nil
@@ -125,11 +125,11 @@ func (p *connectionPool) removeConnection(connection *clientConnection) {
 	}
 }
 
-// beginRequest returns an open or still dialing connection for method, with a call registered unless results is nil.
-func (p *connectionPool) beginRequest(address string, method *Method, results chan callResult) (
+// beginRequest returns an open or still dialing connection for method, with a call registered unless call is zero.
+func (p *connectionPool) beginRequest(address string, method *Method, call pendingCall) (
 	connection *clientConnection, callID uint32, isBusy bool, err error) {
 	key := connectionKey{address: address, isBulk: method.Bulk && !p.isLocal}
-	for isOpen := false; !isOpen; callID, isBusy, isOpen = connection.beginRequest(results) {
+	for isOpen := false; !isOpen; callID, isBusy, isOpen = connection.beginRequest(call) {
 		if connection, err = p.getConnection(key, method.Name, connection); err != nil {
 			return nil, 0, false, NewCallError(method, address, false, err)
 		}
@@ -147,7 +147,8 @@ func (p *connectionPool) call(ctx context.Context, address string, method *Metho
 	}
 	defer p.metrics.observeCall(method, time.Now())
 	results := resultChannels.Get().(chan callResult)
-	connection, callID, isBusy, err := p.beginRequest(address, method, results)
+	observer := GetProgressObserver(ctx, method)
+	connection, callID, isBusy, err := p.beginRequest(address, method, pendingCall{results, observer})
 	if err != nil {
 		return err
 	}
@@ -156,6 +157,9 @@ func (p *connectionPool) call(ctx context.Context, address string, method *Metho
 		return NewCallError(method, address, false, err)
 	}
 	header := frameHeader{size: size, frameType: frameRequest, methodID: method.ID, callID: callID, timeoutMillis: getTimeoutMillis(ctx)}
+	if observer != nil {
+		header.flags = flagReportsProgress
+	}
 	return connection.finishCall(ctx, method, header, isBusy, request, response, results)
 }
 
@@ -164,7 +168,7 @@ func (p *connectionPool) send(address string, method *Method, request Message) e
 	if err := method.CheckRequestSize(size); err != nil {
 		return err
 	}
-	connection, _, _, err := p.beginRequest(address, method, nil)
+	connection, _, _, err := p.beginRequest(address, method, pendingCall{})
 	if err != nil {
 		return err
 	}
@@ -175,6 +179,25 @@ func (p *connectionPool) send(address string, method *Method, request Message) e
 		return NewCallError(method, address, false, err)
 	}
 	return nil
+}
+
+func (p *connectionPool) getLastReceiveTime(address string) time.Time {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	var latest int64
+	for _, isBulk := range []bool{false, true} {
+		if connection := p.connections[connectionKey{address, isBulk}]; connection != nil {
+			connection.mutex.Lock()
+			if connection.stream != nil {
+				latest = max(latest, connection.stream.receiveTime.Load())
+			}
+			connection.mutex.Unlock()
+		}
+	}
+	if latest == 0 {
+		return time.Time{}
+	}
+	return processStartTime.Add(time.Duration(latest))
 }
 
 // closeConnections closes each established connection for which check returns an error.

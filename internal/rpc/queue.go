@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -121,8 +122,32 @@ func (q *frameQueue) send(ctx context.Context, header frameHeader, message marsh
 }
 
 // sendControlFrame queues a frame without payload. It is dropped if the queue is full.
-func (q *frameQueue) sendControlFrame(frameType frameType, callID uint32) {
-	_ = q.send(context.Background(), frameHeader{frameType: frameType, callID: callID}, nil, sendOptions{})
+func (q *frameQueue) sendControlFrame(header frameHeader) {
+	_ = q.send(context.Background(), header, nil, sendOptions{})
+}
+
+// removeResponse drops the large response of a call, unless its transmission has begun.
+func (q *frameQueue) removeResponse(callID uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.IndexFunc(q.frames, func(frame *buffer) bool {
+		if len(frame.data) <= largePayloadSize {
+			return false
+		}
+		header, _ := decodeFrameHeader((*[FrameHeaderSize]byte)(frame.data)) // this side has encoded it
+		return header.callID == callID
+	})
+	if index >= 0 {
+		q.releaseFrameLocked(q.frames[index])
+		q.frames = slices.Delete(q.frames, index, index+1)
+	}
+}
+
+func (q *frameQueue) releaseFrameLocked(frame *buffer) {
+	if q.queuedBytes -= len(frame.data); q.queuedBytes < queueLimit {
+		q.wakeSendersLocked()
+	}
+	frame.release()
 }
 
 // takeBatch removes the leading frames that fit maxSize together, or else the first alone if shouldTakeOversized is
@@ -164,10 +189,7 @@ func (q *frameQueue) finishBatch(batch *buffer, hasRemainder bool) (isIdle bool)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if batch != nil {
-		if q.queuedBytes -= len(batch.data); q.queuedBytes < queueLimit {
-			q.wakeSendersLocked()
-		}
-		batch.release()
+		q.releaseFrameLocked(batch)
 	}
 	q.isWriting = hasRemainder || len(q.frames) > 0
 	return !q.isWriting

@@ -18,6 +18,9 @@ const (
 	// largePayloadSize is the size above which a payload is read ahead and counts against the server's budget.
 	largePayloadSize = 64 << 10
 
+	// progressUnitSize is the plaintext of one TLS record, the least that a reader can see arriving.
+	progressUnitSize = 16 << 10
+
 	// stallTimeout closes a connection whose other end stops reading, or stops sending within a large frame.
 	stallTimeout = 30 * time.Second
 )
@@ -102,7 +105,17 @@ type stream struct {
 	reader io.Reader
 	header [FrameHeaderSize]byte
 
-	hasReceived atomic.Bool // set for every frame and chunk read
+	hasReceived atomic.Bool // set for every frame and progressUnitSize bytes read
+	// receiveTime is when hasReceived was last set, relative to processStartTime.
+	receiveTime atomic.Int64
+}
+
+// processStartTime is the origin of times that are stored as integers, which keeps them monotonic.
+var processStartTime = time.Now()
+
+func (s *stream) recordArrival() {
+	s.hasReceived.Store(true)
+	s.receiveTime.Store(int64(time.Since(processStartTime)))
 }
 
 // openStream performs the handshakes on connection. wrap adds TLS, unless it is nil.
@@ -133,12 +146,12 @@ func (s *stream) readHeader() (frameHeader, error) {
 	if _, err := io.ReadFull(s.reader, s.header[:]); err != nil {
 		return frameHeader{}, err
 	}
-	s.hasReceived.Store(true)
+	s.recordArrival()
 	return decodeFrameHeader(&s.header)
 }
 
 // readPayload returns the next size bytes, or discards them in constant memory unless shouldKeep is set.
-// It calls reportProgress after each chunk of a large payload.
+// It calls reportProgress after each progressUnitSize bytes of a large payload.
 func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) ([]byte, error) {
 	var payload []byte
 	if shouldKeep {
@@ -156,14 +169,16 @@ func (s *stream) readPayload(size int, shouldKeep bool, reportProgress func()) (
 		return payload, readChunk(0, size)
 	}
 	s.socket.isReadingAhead = s.tls != nil && shouldKeep
-	for offset := 0; offset < size; offset += largePayloadSize {
-		if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+	for offset := 0; offset < size; offset += progressUnitSize {
+		if offset%largePayloadSize == 0 {
+			if err := s.socket.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+				return nil, err
+			}
+		}
+		if err := readChunk(offset, min(progressUnitSize, size-offset)); err != nil {
 			return nil, err
 		}
-		if err := readChunk(offset, min(largePayloadSize, size-offset)); err != nil {
-			return nil, err
-		}
-		s.hasReceived.Store(true)
+		s.recordArrival()
 		reportProgress()
 	}
 	s.socket.isReadingAhead = false

@@ -6,6 +6,7 @@ package rpc
 import (
 	"context"
 	"crypto/x509"
+	"time"
 )
 
 // Role is the kind of party at the other end of a connection. Roles combine into a set with |.
@@ -86,4 +87,8 @@ type Transport interface {
 	// Send queues a one-way request without blocking. Requests to one address arrive in order or are lost.
 	// An error means that the request was dropped: the queue is full or the address is known to be unreachable.
 	Send(address string, method *Method, request Message) error
+
+	// GetLastReceiveTime returns when data last arrived from address on a connection that this node dialed, or the
+	// zero time. It proves that the process there was running, and not that it can answer a request.
+	GetLastReceiveTime(address string) time.Time
 }

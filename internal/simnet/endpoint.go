@@ -34,10 +34,11 @@ type Endpoint struct {
 	endLifetime context.CancelFunc
 
 	// Guarded by network.mutex.
-	extraDelay time.Duration
-	isIsolated bool
-	traffic    map[string]*Traffic // by method name
-	links      endpointLinks
+	extraDelay   time.Duration
+	isIsolated   bool
+	traffic      map[string]*Traffic // by method name
+	links        endpointLinks
+	receiveTimes map[string]time.Time // of the last response, by address
 }
 
 var _ rpc.Transport = (*Endpoint)(nil)
@@ -87,6 +88,20 @@ func (e *Endpoint) GetTrafficByMethod() map[string]Traffic {
 		result[name] = *traffic
 	}
 	return result
+}
+
+// GetLastReceiveTime implements rpc.Transport.
+func (e *Endpoint) GetLastReceiveTime(address string) time.Time {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	return e.receiveTimes[address]
+}
+
+func (e *Endpoint) recordArrivalLocked(from *Endpoint, incoming *message, wireBytes int) {
+	e.getTrafficLocked(incoming.method.Name).ReceivedBytes += uint64(wireBytes)
+	if incoming.isResponse {
+		e.receiveTimes[from.address] = time.Now()
+	}
 }
 
 func (e *Endpoint) getTrafficLocked(methodName string) *Traffic {
@@ -153,6 +168,13 @@ func (e *Endpoint) Send(address string, method *rpc.Method, request rpc.Message)
 	return nil
 }
 
+// pongMethod names the reports of progress in Traffic.
+var pongMethod = &rpc.Method{Name: "rpc.Pong", Bulk: true}
+
+func (e *Endpoint) sendPong(dialer *Endpoint, deliver func()) {
+	e.network.transmit(e, dialer, message{method: pongMethod, isResponse: true, deliver: deliver, drop: func() {}})
+}
+
 type callResult struct {
 	data       []byte
 	handlerErr error
@@ -184,7 +206,16 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 	handlerContext, cancelHandler := context.WithCancel(target.lifetime)
 	deadline, hasDeadline := ctx.Deadline()
 	timeout := time.Until(deadline)
-	e.network.transmit(e, target, message{method: method, size: e.network.getWireSize(data), drop: reportLoss, deliver: func() {
+	observer, requestSize := rpc.GetProgressObserver(ctx, method), e.network.getWireSize(data)
+	var recordProgress func()
+	if observer != nil {
+		recordProgress = observer.RecordProgress
+		handlerContext = rpc.WithProgressReporter(handlerContext, func() { target.sendPong(e, recordProgress) })
+	}
+	e.network.transmit(e, target, message{method: method, size: requestSize, drop: reportLoss, deliverPart: recordProgress, deliver: func() {
+		if observer != nil && requestSize > rpc.DeliveryReportSize {
+			target.sendPong(e, observer.RecordDelivery)
+		}
 		requestContext, releaseTimer := handlerContext, func() {}
 		if hasDeadline {
 			requestContext, releaseTimer = context.WithTimeout(handlerContext, timeout)
@@ -194,9 +225,10 @@ func (e *Endpoint) Call(ctx context.Context, address string, method *rpc.Method,
 			if err != nil {
 				err = errkind.Of(err).Errorf("%s", err.Error())
 			}
-			e.network.transmit(target, e, message{method: method, size: e.network.getWireSize(data), isResponse: true, drop: reportLoss, deliver: func() {
-				results <- callResult{data: data, handlerErr: err}
-			}})
+			e.network.transmit(target, e, message{method: method, size: e.network.getWireSize(data), isResponse: true, drop: reportLoss,
+				deliverPart: recordProgress, deliver: func() {
+					results <- callResult{data: data, handlerErr: err}
+				}})
 		})
 	}})
 

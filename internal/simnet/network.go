@@ -48,6 +48,8 @@ type message struct {
 	arrivalTime time.Time
 	deliver     func() // runs on the link's goroutine
 	drop        func() // runs instead of deliver if the message is lost
+	// deliverPart, unless it is nil, runs when a segment other than the last arrives. It requires EnableLinkRates.
+	deliverPart func()
 }
 
 // New returns a network without delay or loss, whose random choices derive from seed.
@@ -67,7 +69,7 @@ func (n *Network) NewEndpoint(address string, role rpc.Role) *Endpoint {
 	if previous := n.endpoints[address]; previous != nil && !previous.isClosed() {
 		panic("simnet: address " + address + " is in use")
 	}
-	endpoint := &Endpoint{network: n, address: address, traffic: map[string]*Traffic{}}
+	endpoint := &Endpoint{network: n, address: address, traffic: map[string]*Traffic{}, receiveTimes: map[string]time.Time{}}
 	endpoint.lifetime, endpoint.endLifetime = context.WithCancel(context.Background())
 	endpoint.caller = &rpc.Caller{Name: address, Role: role, Disconnected: endpoint.lifetime.Done()}
 	n.endpoints[address] = endpoint
@@ -184,7 +186,7 @@ func (n *Network) deliverMessages(key linkKey, queue *link) {
 			continue
 		}
 		n.mutex.Lock()
-		key.to.getTrafficLocked(next.method.Name).ReceivedBytes += uint64(next.size + rpc.FrameHeaderSize)
+		key.to.recordArrivalLocked(key.from, &next, next.size+rpc.FrameHeaderSize)
 		n.mutex.Unlock()
 		next.deliver()
 	}

@@ -57,6 +57,7 @@ type transfer struct {
 	stream                    *stream
 	next                      *transfer
 	delay                     time.Duration
+	wireBytes                 int // zero if it only stands for the arrival of a segment
 	unsentBytes, pendingBytes int // the second have not reached the downlink
 	isLost                    bool
 }
@@ -97,7 +98,7 @@ func (s *shaper) enqueueLocked(from, to *Endpoint, outgoing message, delay time.
 	now := time.Since(s.startTime)
 	s.processEvents(now)
 	size := outgoing.size + rpc.FrameHeaderSize
-	t := &transfer{message: outgoing, delay: delay, unsentBytes: size, pendingBytes: size}
+	t := &transfer{message: outgoing, delay: delay, wireBytes: size, unsentBytes: size, pendingBytes: size}
 	if outgoing.isResponse {
 		t.stream = &s.getConnection(to, from, outgoing.method, now).responses
 	} else {
@@ -195,6 +196,9 @@ func (s *shaper) forwardSegment(e event, now time.Duration) {
 	st.acknowledgments = append(st.acknowledgments, acknowledgment{st.lastArrivalTime + t.delay, size})
 	if t.pendingBytes -= size; t.pendingBytes == 0 {
 		s.events.push(event{time: st.lastArrivalTime, stage: arrivalStage, transfer: t})
+	} else if t.deliverPart != nil {
+		part := message{method: t.method, isResponse: t.isResponse, deliver: t.deliverPart, drop: func() {}}
+		s.events.push(event{time: st.lastArrivalTime, stage: arrivalStage, transfer: &transfer{message: part, stream: st}})
 	}
 }
 
@@ -236,7 +240,7 @@ func (s *shaper) runEventLoop() {
 		sleepDuration := s.wakeTime - now
 		for _, t := range arrivals {
 			if t.isLost = t.isLost || t.stream.to.isClosed(); !t.isLost {
-				t.stream.to.getTrafficLocked(t.method.Name).ReceivedBytes += uint64(t.size + rpc.FrameHeaderSize)
+				t.stream.to.recordArrivalLocked(t.stream.from, &t.message, t.wireBytes)
 			}
 		}
 		s.network.mutex.Unlock()

@@ -14,10 +14,22 @@ const probeInterval = 5 * time.Second
 
 // CallPeer calls target, and records whether it is down.
 func (t *Table) CallPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message) error {
-	err := t.transport.Call(ctx, target.Address, method, request, response)
+	return t.callPeer(ctx, target, method, request, response, nil)
+}
+
+func (t *Table) callPeer(ctx context.Context, target *Peer, method *rpc.Method, request, response rpc.Message, onDelivery func()) (err error) {
+	if method.Bulk {
+		call := target.bulkCalls.beginCall(t, method, onDelivery)
+		defer func() { target.bulkCalls.endCall(call, err == nil) }()
+		ctx = rpc.WithProgressObserver(ctx, call)
+	}
+	startTime := time.Now()
+	err = t.transport.Call(ctx, target.Address, method, request, response)
 	switch {
 	case err != nil && ctx.Err() != nil:
-		t.startProbe(target) // a hedge that wins must not hide a silent peer
+		if !t.transport.GetLastReceiveTime(target.Address).After(startTime) {
+			t.startProbe(target) // a hedge that wins must not hide a silent peer
+		}
 	case errors.Is(err, rpc.ErrTransport):
 		t.markDown(target)
 	default:
@@ -61,10 +73,13 @@ func (t *Table) startProbe(target *Peer) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.lifetime, probeInterval)
 		defer cancel()
+		startTime := time.Now()
 		err := t.transport.Call(ctx, target.Address, replicationpb.StoreMethod, &replicationpb.StoreRequest{Target: target.ID[:]}, &replicationpb.StoreResponse{})
-		if err == nil {
+		switch {
+		case err == nil:
 			target.isDown.Store(false)
-		} else if t.lifetime.Err() == nil {
+		case ctx.Err() != nil && t.transport.GetLastReceiveTime(target.Address).After(startTime): // it waited behind large messages
+		case t.lifetime.Err() == nil:
 			t.markDown(target)
 		}
 	}()

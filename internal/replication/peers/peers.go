@@ -42,6 +42,7 @@ type Peer struct {
 
 	isDown                    atomic.Bool
 	nextProbeTime, answerTime atomic.Int64 // uptimes
+	bulkCalls                 bulkCalls
 }
 
 // Table has the Peer of each contact that is in use. It is safe for concurrent use.

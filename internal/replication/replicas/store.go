@@ -28,8 +28,20 @@ import (
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
-// StoreTimeout limits one request that carries blocks.
-const StoreTimeout = 30 * time.Second
+const (
+	// StoreTimeout is how long a request that carries blocks may make no progress.
+	StoreTimeout = 30 * time.Second
+
+	// maxBypassBytes limits a request that uses the connection for small messages.
+	maxBypassBytes = 64 << 10
+)
+
+// bypassStoreMethod is replicationpb.StoreMethod on the connection for small messages.
+var bypassStoreMethod = func() *rpc.Method {
+	method := *replicationpb.StoreMethod
+	method.Bulk = false
+	return &method
+}()
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -70,29 +82,37 @@ func (s *Service) GetUploadToken() purgefence.Token {
 
 // StoreAtPeer returns once target has synced blocks and published their buckets.
 func (s *Service) StoreAtPeer(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token) (isSubstitute bool, err error) {
-	return s.StoreWithReceipts(target, blocks, token, nil)
+	return s.StoreWithReceipts(target, blocks, token, nil, nil)
 }
 
-// StoreWithReceipts is StoreAtPeer, after which target also sends receipts if it is a member or always on.
+// StoreWithReceipts is StoreAtPeer, after which target also sends receipts if it is a member or always on. It may
+// call onDelivery, unless that is nil, once large blocks have arrived and only wait for their sync.
 func (s *Service) StoreWithReceipts(target *peers.Peer, blocks []blockstore.Block, token purgefence.Token,
-	receipts map[receipt.Ticket]receipt.Copies,
+	receipts map[receipt.Ticket]receipt.Copies, onDelivery func(),
 ) (isSubstitute bool, err error) {
 	if s.Lifetime.Err() != nil {
 		return false, peers.ErrClosed
 	}
-	ctx, cancel := context.WithTimeout(s.Lifetime, StoreTimeout)
-	defer cancel()
 	var receiptRequests []*replicationpb.ReceiptRequest
 	for ticket, copies := range receipts {
 		receiptRequests = append(receiptRequests, &replicationpb.ReceiptRequest{Ticket: ticket.ID[:], LeaderAddress: ticket.LeaderAddress, Copies: uint64(copies)})
 	}
 	if target == s.Peers.Self {
+		if onDelivery != nil {
+			onDelivery()
+		}
+		ctx, cancel := context.WithTimeout(s.Lifetime, StoreTimeout)
+		defer cancel()
 		return s.storeAndSendReceipts(ctx, blocks, token, receiptRequests)
 	}
 	request := encodeStoreRequest(target, blocks)
 	request.Receipts, request.PurgeToken = receiptRequests, token.Encode()
+	method := replicationpb.StoreMethod
+	if s.Peers.IsBacklogged(target) && request.SizeVT() <= maxBypassBytes {
+		method = bypassStoreMethod
+	}
 	var response replicationpb.StoreResponse
-	if err = s.Peers.CallPeer(ctx, target, replicationpb.StoreMethod, request, &response); err == nil {
+	if err = s.Peers.CallUntilStalled(s.Lifetime, target, method, request, &response, StoreTimeout, onDelivery); err == nil {
 		target.IsAlwaysOn.Store(response.IsAlwaysOn)
 	}
 	if err == nil && response.RequiredPurgeToken != 0 {

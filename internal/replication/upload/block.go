@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
@@ -38,17 +40,6 @@ const (
 	directoryMaxAge = time.Second
 )
 
-// After one copy is synced, the others may take at least minimumStoreHedgeDelay. Those of a large block may also take
-// transferTimePerByte for each byte that this peer has in flight, up to maximumBacklogHedgeDelay in all.
-const (
-	minimumStoreHedgeDelay   = 30 * time.Millisecond
-	transferTimePerByte      = 30 * time.Nanosecond // three copies at 100 MB/s
-	maximumBacklogHedgeDelay = 500 * time.Millisecond
-)
-
-// unansweredHedgeDelays is how long, by lane, a block waits for its first copy before it is sent to substitutes.
-var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
-
 // alwaysOnTimeouts is how long, by lane, a block with three copies waits for its always-on ones.
 var alwaysOnTimeouts = [laneCount]time.Duration{smallLane: time.Second, largeLane: 3 * time.Second}
 
@@ -62,11 +53,12 @@ const (
 )
 
 type copyAttempt struct {
-	target      *peers.Peer
-	status      copyStatus
-	startTime   time.Duration
-	copyBit     receipt.Copies // zero if the target sends no receipt
-	isForMember bool           // the cached locations listed the target as a member
+	target           *peers.Peer
+	status           copyStatus
+	startTime        time.Duration  // when it was queued; for a large block, when its request began
+	isAwaitingWindow bool           // the request of a large block has not begun
+	copyBit          receipt.Copies // zero if the target sends no receipt
+	isForMember      bool           // the cached locations listed the target as a member
 }
 
 func (a copyAttempt) isAlwaysOn() bool { return a.target.IsAlwaysOn.Load() }
@@ -75,33 +67,39 @@ func (a copyAttempt) isPending() bool  { return a.status <= copyLate }
 // outgoingBlock is the state machine that obtains three synced copies of one block. It has no goroutine: the senders
 // and its timer drive it.
 type outgoingBlock struct {
-	upload    *Upload
-	bucket    bucket.Number
-	lane      int
-	startTime time.Duration
-	done      chan struct{}
+	upload  *Upload
+	bucket  bucket.Number
+	lane    int
+	dueTime time.Duration       // orders the queues of large blocks
+	budget  *semaphore.Weighted // has been charged for the block
+	done    chan struct{}
 	// ticket, unless it is zero, asks the first targets for receipts, whose bits start at firstCopyBit.
 	ticket       receipt.Ticket
 	firstCopyBit int
 
 	mu          sync.Mutex
 	block       blockstore.Block
+	startTime   time.Duration // when it was put; for a large block, when its first request began
+	isSent      bool
 	isFinished  bool
 	attempts    []copyAttempt // of the current round
 	syncedCount int
 	hedgeTimer  *time.Timer
-	lastError   error // of the current round; errkind.NoSpace takes precedence
+	hedgeDelay  time.Duration // how long a copy may make no progress
+	lastError   error         // of the current round; errkind.NoSpace takes precedence
 
 	requiredAlwaysOnCount int
 	alwaysOnDeadline      time.Duration // zero until three copies are synced
 	isAwaitingDirectory   bool
 }
 
-func newOutgoingBlock(upload *Upload, block blockstore.Block) *outgoingBlock {
+// newOutgoingBlock requires the lock of upload.
+func newOutgoingBlock(upload *Upload, block blockstore.Block, budget *semaphore.Weighted) *outgoingBlock {
 	uploader := upload.uploader
+	now := uploader.Peers.GetUptime()
 	return &outgoingBlock{
-		upload: upload, block: block, bucket: uploader.Layout.GetBucket(block.Hash), lane: getLane(block.Data), startTime: uploader.Peers.GetUptime(),
-		done: make(chan struct{}),
+		upload: upload, block: block, bucket: uploader.Layout.GetBucket(block.Hash), lane: getLane(block.Data), startTime: now,
+		dueTime: now + min(time.Duration(upload.pendingBytes)*queueDelayPerByte, maxQueueDelay), budget: budget, done: make(chan struct{}),
 	}
 }
 
@@ -149,18 +147,27 @@ func (b *outgoingBlock) resolveAndStartRound() {
 func (b *outgoingBlock) startRoundLocked(resolveErr error) {
 	b.attempts, b.lastError = make([]copyAttempt, 0, bucket.CopyCount), resolveErr
 	b.syncedCount, b.requiredAlwaysOnCount = 0, b.upload.uploader.countRequiredAlwaysOnCopies(b.bucket)
-	b.hedgeTimer = time.AfterFunc(unansweredHedgeDelays[b.lane], b.hedgeLateCopies)
+	b.hedgeDelay = unansweredHedgeDelays[b.lane]
+	b.hedgeTimer = time.AfterFunc(b.hedgeDelay, b.hedgeLateCopies)
+	b.upload.uploader.retryBudget.RecordRequests(bucket.CopyCount)
 	b.advanceLocked()
 }
 
-// getBlock returns the block and the bit of its receipt from target, unless it needs no further copy.
-func (b *outgoingBlock) getBlock(target *peers.Peer) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
+// beginCopy returns the block and the bit of its receipt from target, unless it needs no further copy.
+func (b *outgoingBlock) beginCopy(target *peers.Peer) (block blockstore.Block, copyBit receipt.Copies, isNeeded bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.isFinished {
 		return block, 0, false
 	}
-	return b.block, b.attempts[b.findAttemptLocked(target)].copyBit, true
+	attempt := &b.attempts[b.findAttemptLocked(target)]
+	if attempt.isAwaitingWindow {
+		attempt.isAwaitingWindow, attempt.startTime = false, b.upload.uploader.Peers.GetUptime()
+		if !b.isSent {
+			b.isSent, b.startTime = true, attempt.startTime
+		}
+	}
+	return b.block, attempt.copyBit, true
 }
 
 // recordResult is called once for each attempt. isSubstitute is what target answered for the whole request.
@@ -197,7 +204,8 @@ func (b *outgoingBlock) recordResult(target *peers.Peer, isSubstitute bool, err 
 			estimator.AddSample(min(latency, max(b.getMinimumHedgeDelay(), estimator.GetUpperBound())))
 		}
 		// A copy is late only relative to a synced one, so a stall that affects all peers causes no substitution.
-		b.hedgeTimer.Reset(max(b.getMinimumHedgeDelay(), 2*latency, 2*estimator.GetUpperBound()))
+		b.hedgeDelay = max(b.getMinimumHedgeDelay(), 2*latency, 2*estimator.GetUpperBound())
+		b.hedgeTimer.Reset(b.hedgeDelay)
 	}
 	b.advanceLocked()
 }
@@ -218,30 +226,6 @@ func (b *outgoingBlock) waitForDirectory() {
 		b.requiredAlwaysOnCount = max(b.requiredAlwaysOnCount, uploader.countPossibleAlwaysOnCopies())
 		b.advanceLocked()
 	}
-}
-
-func (b *outgoingBlock) getMinimumHedgeDelay() time.Duration {
-	if b.lane == smallLane {
-		return minimumStoreHedgeDelay
-	}
-	return min(minimumStoreHedgeDelay+time.Duration(b.upload.uploader.uploadingBytes.Load())*transferTimePerByte, maximumBacklogHedgeDelay)
-}
-
-func (b *outgoingBlock) hedgeLateCopies() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.isFinished || len(b.attempts) == 0 {
-		return
-	}
-	now := b.upload.uploader.Peers.GetUptime()
-	for index := range b.attempts {
-		if attempt := &b.attempts[index]; attempt.status == copyInFlight {
-			attempt.status = copyLate
-			attempt.target.WriteBackoff.RecordFailure(now)
-		}
-	}
-	b.hedgeTimer.Reset(now - b.startTime)
-	b.advanceLocked()
 }
 
 // advanceLocked finishes the block, or sends it to further peers until three copies are synced or on time.
@@ -307,7 +291,7 @@ func (b *outgoingBlock) endRoundLocked(syncedCount int) {
 
 func (b *outgoingBlock) finishLocked(err error) {
 	b.hedgeTimer.Stop()
-	b.upload.finishBlock(b.block, err)
+	b.upload.finishBlock(b.block, b.budget, err)
 	b.isFinished, b.block.Data = true, nil
 	close(b.done)
 }

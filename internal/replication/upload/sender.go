@@ -21,13 +21,12 @@ const (
 
 const (
 	smallBlockLimit = 32 << 10
+	// maxSmallSenderCount limits the concurrent requests with small blocks to one peer. Blocks that arrive beyond it form
+	// batches. A second request would only wait for the first one's sync (journal/save-path.md).
+	maxSmallSenderCount = 1
 	// maxUncorkedSenderCount lets the blocks of a transaction pass a request with the same save's last data block.
 	maxUncorkedSenderCount = 2
 )
-
-// maxSenderCounts limits, by lane, the concurrent requests to one peer. Blocks that arrive beyond it form batches. A
-// second request with small blocks would only wait for the first one's sync (journal/save-path.md).
-var maxSenderCounts = [laneCount]int{smallLane: 1, largeLane: 8}
 
 func getLane(data []byte) int {
 	if len(data) <= smallBlockLimit {
@@ -36,12 +35,15 @@ func getLane(data []byte) int {
 	return largeLane
 }
 
-// laneTable has the lanes that have a sender.
+// laneTable has the lanes that have a block or a sender.
 type laneTable struct {
 	mu    sync.Mutex // also guards the lanes
 	byKey map[laneKey]*sendLane
 	// heldLanes has, for each upload that is being uncorked, the lanes that are to get a sender afterwards.
 	heldLanes map[*Upload][]laneKey
+
+	largeLanes       []*sendLane
+	undeliveredBytes int64 // their sum
 }
 
 type laneKey struct {
@@ -51,8 +53,10 @@ type laneKey struct {
 
 // sendLane is a queue of blocks for one peer. maxUploadingBytes bounds it.
 type sendLane struct {
-	queue       []queuedBlock
-	senderCount int
+	laneKey
+	queue            []queuedBlock
+	senderCount      int
+	undeliveredBytes int64 // see maxUndeliveredBytes
 }
 
 type queuedBlock struct {
@@ -62,20 +66,36 @@ type queuedBlock struct {
 
 // enqueueBlock queues block, whose lock the caller holds, for target.
 func (uploader *Uploader) enqueueBlock(target *peers.Peer, block *outgoingBlock) {
-	uploader.lanes.mu.Lock()
-	defer uploader.lanes.mu.Unlock()
+	t := &uploader.lanes
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	key := laneKey{target, block.lane}
-	lane := uploader.lanes.byKey[key]
+	lane := t.byKey[key]
 	if lane == nil {
-		lane = new(sendLane)
-		uploader.lanes.byKey[key] = lane
+		lane = &sendLane{laneKey: key}
+		if t.byKey[key] = lane; key.lane == largeLane {
+			t.largeLanes = append(t.largeLanes, lane)
+		}
 	}
-	lane.queue = append(lane.queue, queuedBlock{block, getBudgetCost(block.block.Data)})
-	if held, isHeld := uploader.lanes.heldLanes[block.upload]; isHeld {
-		uploader.lanes.heldLanes[block.upload] = append(held, key)
-	} else if lane.senderCount < maxSenderCounts[block.lane] {
+	if queued := (queuedBlock{block, getBudgetCost(block.block.Data)}); key.lane == largeLane {
+		lane.insertByDueTime(queued)
+	} else {
+		lane.queue = append(lane.queue, queued)
+	}
+	if held, isHeld := t.heldLanes[block.upload]; isHeld {
+		t.heldLanes[block.upload] = append(held, key)
+	} else {
+		uploader.startSenderLocked(lane, maxSmallSenderCount)
+	}
+}
+
+// startSenderLocked starts a sender for lane if its limit allows one. smallLimit is that of a small lane.
+func (uploader *Uploader) startSenderLocked(lane *sendLane, smallLimit int) {
+	if lane.lane == largeLane {
+		uploader.startLargeSendersLocked()
+	} else if lane.senderCount < smallLimit {
 		lane.senderCount++
-		go uploader.runSender(key)
+		go uploader.runSmallSender(lane)
 	}
 }
 
@@ -90,76 +110,85 @@ func (uploader *Uploader) holdSenders(upload *Upload) (release func()) {
 		defer t.mu.Unlock()
 		isStarted := map[laneKey]bool{}
 		for _, key := range t.heldLanes[upload] {
-			if lane := t.byKey[key]; !isStarted[key] && lane != nil && len(lane.queue) > 0 && lane.senderCount < max(maxUncorkedSenderCount, maxSenderCounts[key.lane]) {
-				lane.senderCount, isStarted[key] = lane.senderCount+1, true
-				go uploader.runSender(key)
+			if lane := t.byKey[key]; !isStarted[key] && lane != nil && len(lane.queue) > 0 {
+				isStarted[key] = true
+				uploader.startSenderLocked(lane, maxUncorkedSenderCount)
 			}
 		}
 		delete(t.heldLanes, upload)
 	}
 }
 
-// takeBatch removes blocks from the head of the queue. If there are none, the calling sender must exit.
-func (t *laneTable) takeBatch(key laneKey) []queuedBlock {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l := t.byKey[key]
+// takeBatch removes the blocks of one request from the head of the queue.
+func (l *sendLane) takeBatch() (batch []queuedBlock, size int64) {
 	count := 0
-	for size := int64(0); count < len(l.queue) && size < replicationpb.MaxBatchBytes; count++ {
+	for ; count < len(l.queue) && size < replicationpb.MaxBatchBytes; count++ {
 		size += l.queue[count].cost
 	}
-	batch := l.queue[:count:count]
+	batch = l.queue[:count:count]
 	if l.queue = l.queue[count:]; len(l.queue) == 0 {
 		l.queue = nil
 	}
-	if count == 0 {
-		if l.senderCount--; l.senderCount == 0 {
-			delete(t.byKey, key)
+	return batch, size
+}
+
+// takeSmallBatch returns the blocks of the next request. If there are none, the calling sender must exit.
+func (t *laneTable) takeSmallBatch(lane *sendLane) []queuedBlock {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	batch, _ := lane.takeBatch()
+	if len(batch) == 0 {
+		if lane.senderCount--; lane.senderCount == 0 {
+			delete(t.byKey, lane.laneKey)
 		}
 	}
 	return batch
 }
 
-func (t *laneTable) takeAll(key laneKey) []queuedBlock {
+func (t *laneTable) takeAll(lane *sendLane) []queuedBlock {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.byKey[key]
-	queue := l.queue
-	l.queue = nil
+	queue := lane.queue
+	lane.queue = nil
 	return queue
 }
 
-func (uploader *Uploader) runSender(key laneKey) {
-	target := key.target
+func (uploader *Uploader) runSmallSender(lane *sendLane) {
+	for batch := uploader.lanes.takeSmallBatch(lane); len(batch) > 0; batch = uploader.lanes.takeSmallBatch(lane) {
+		uploader.sendBatch(lane, batch, nil)
+	}
+}
+
+// sendBatch makes one request, and reports its result to the blocks. See replicas.Service.StoreWithReceipts for onDelivery.
+func (uploader *Uploader) sendBatch(lane *sendLane, batch []queuedBlock, onDelivery func()) {
+	target := lane.target
 	goroutine.GrowStack()
-	for batch := uploader.lanes.takeBatch(key); len(batch) > 0; batch = uploader.lanes.takeBatch(key) {
-		blocks := make([]blockstore.Block, 0, len(batch))
-		receipts := map[receipt.Ticket]receipt.Copies{}
-		token := uploader.Replicas.GetUploadToken()
-		for _, queued := range batch {
-			block, copyBit, isNeeded := queued.getBlock(target)
-			if isNeeded {
-				blocks = append(blocks, block)
-			}
-			if copyBit != 0 {
-				receipts[queued.ticket] |= copyBit
-			}
+	blocks := make([]blockstore.Block, 0, len(batch))
+	receipts := map[receipt.Ticket]receipt.Copies{}
+	token := uploader.Replicas.GetUploadToken()
+	for _, queued := range batch {
+		block, copyBit, isNeeded := queued.beginCopy(target)
+		if isNeeded {
+			blocks = append(blocks, block)
 		}
-		if len(blocks) == 0 {
-			continue
+		if copyBit != 0 {
+			receipts[queued.ticket] |= copyBit
 		}
-		isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, token, receipts)
-		if err != nil {
-			target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
+	}
+	if len(blocks) == 0 {
+		return
+	}
+	isSubstitute, err := uploader.Replicas.StoreWithReceipts(target, blocks, token, receipts, onDelivery)
+	if err != nil {
+		target.WriteBackoff.RecordFailure(uploader.Peers.GetUptime())
+	}
+	if errors.Is(err, rpc.ErrTransport) {
+		batch = append(batch, uploader.lanes.takeAll(lane)...)
+	}
+	for _, queued := range batch {
+		if isSubstitute {
+			uploader.Locator.MarkStale(queued.bucket)
 		}
-		if errors.Is(err, rpc.ErrTransport) {
-			batch = append(batch, uploader.lanes.takeAll(key)...)
-		}
-		for _, queued := range batch {
-			if isSubstitute {
-				uploader.Locator.MarkStale(queued.bucket)
-			}
-			queued.recordResult(target, isSubstitute, err)
-		}
+		queued.recordResult(target, isSubstitute, err)
 	}
 }

@@ -22,7 +22,7 @@ func (b *outgoingBlock) sendToFurtherTargetsLocked(counted []*peers.Peer) {
 	uploader := b.upload.uploader
 	trySend := func(target *peers.Peer) bool {
 		if target != nil {
-			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isForMember: uploader.isCachedMember(b.bucket, target)}
+			attempt := copyAttempt{target: target, startTime: uploader.Peers.GetUptime(), isAwaitingWindow: b.lane == largeLane, isForMember: uploader.isCachedMember(b.bucket, target)}
 			counted, b.attempts = append(counted, target), append(b.attempts, attempt)
 			uploader.enqueueBlock(target, b)
 		}

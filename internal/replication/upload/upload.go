@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/blockstore"
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -19,6 +21,8 @@ import (
 const (
 	// maxUploadingBytes limits the blocks of all uploads of a peer that are not yet durable.
 	maxUploadingBytes = 96 << 20
+	// The first shortUploadBytes of each upload may use a reserve beyond that, so that a short save does not queue behind long ones.
+	shortUploadBytes, shortUploadReserveBytes = 4 << 20, 32 << 20
 	// Beyond maxCachedUploadBytes, an upload caches only small blocks, so that saving a large file evicts nothing.
 	maxCachedUploadBytes = 64 << 20
 )
@@ -27,10 +31,10 @@ var errUploadClosed = errkind.Canceled.Errorf("the upload is closed")
 
 // Upload stores the blocks of one save. It is safe for concurrent use.
 type Upload struct {
-	uploader     *Uploader
-	durableBytes atomic.Int64
-	hasNoTimeout atomic.Bool
-	localCopies  localCopies
+	uploader               *Uploader
+	putBytes, durableBytes atomic.Int64
+	hasNoTimeout           atomic.Bool
+	localCopies            localCopies
 
 	mu sync.Mutex
 	// blocks has every hash that was put. The value is nil once the block is durable or has failed.
@@ -41,7 +45,8 @@ type Upload struct {
 	// corkedBlocks wait for the end of Cork, and are nil without one.
 	corkedBlocks []*outgoingBlock
 	firstFailure error
-	pendingCount int // of the values of blocks that are not nil
+	pendingCount int   // of the values of blocks that are not nil
+	pendingBytes int64 // of those blocks
 }
 
 // UseReserve admits the blocks of later Puts to the stores' reserves. It is for operations that release space.
@@ -78,23 +83,23 @@ func (u *Upload) Put(ctx context.Context, data []byte) (id.Hash, error) {
 func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isResend bool) error {
 	uploader := u.uploader
 	cost := getBudgetCost(data)
-	if !uploader.uploadBudget.TryAcquire(cost) {
-		if u.Uncork(receipt.Ticket{}); uploader.uploadBudget.Acquire(ctx, cost) != nil {
-			return errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
-		}
+	budget, err := u.acquireBudget(ctx, cost)
+	if err != nil {
+		return err
 	}
 	u.mu.Lock()
 	if pending, isKnown := u.blocks[hash]; u.firstFailure != nil || pending != nil || isKnown && !isResend {
 		defer u.mu.Unlock()
-		uploader.uploadBudget.Release(cost)
+		budget.Release(cost)
 		return u.firstFailure
 	}
-	block := newOutgoingBlock(u, blockstore.Block{Hash: hash, Data: data, Epoch: u.putEpoch, UseReserve: u.usesReserve})
+	block := newOutgoingBlock(u, blockstore.Block{Hash: hash, Data: data, Epoch: u.putEpoch, UseReserve: u.usesReserve}, budget)
 	if len(u.blocks) == 0 {
 		uploader.openUploads.Store(u, nil)
 	}
 	u.blocks[hash] = block
 	u.pendingCount++
+	u.pendingBytes += cost
 	uploader.Pending.addBlock(hash, data)
 	uploader.uploadingBytes.Add(cost)
 	if u.corkedBlocks != nil {
@@ -105,6 +110,22 @@ func (u *Upload) sendBlock(ctx context.Context, hash id.Hash, data []byte, isRes
 	u.mu.Unlock()
 	block.start()
 	return nil
+}
+
+// acquireBudget returns the semaphore from which it has taken cost.
+func (u *Upload) acquireBudget(ctx context.Context, cost int64) (*semaphore.Weighted, error) {
+	budget, reserve := u.uploader.uploadBudget, u.uploader.shortUploadReserve
+	isShort := u.putBytes.Add(cost) <= shortUploadBytes
+	if budget.TryAcquire(cost) {
+		return budget, nil
+	}
+	if isShort && reserve.TryAcquire(cost) {
+		return reserve, nil
+	}
+	if u.Uncork(receipt.Ticket{}); budget.Acquire(ctx, cost) != nil {
+		return nil, errkind.NewContextError(ctx, "wait for earlier blocks to be stored")
+	}
+	return budget, nil
 }
 
 // Cork holds back the blocks of later Puts until Uncork, so that each holder gets its share in one request.
@@ -149,7 +170,7 @@ func (u *Upload) IsDurable() bool {
 func getBudgetCost(data []byte) int64 { return int64(len(data)) + replicationpb.BlockOverheadBytes }
 
 // finishBlock records the outcome of a block, and releases its memory.
-func (u *Upload) finishBlock(block blockstore.Block, err error) {
+func (u *Upload) finishBlock(block blockstore.Block, budget *semaphore.Weighted, err error) {
 	uploader := u.uploader
 	if err == nil {
 		if u.durableBytes.Add(int64(len(block.Data))) <= maxCachedUploadBytes || getLane(block.Data) == smallLane {
@@ -159,13 +180,14 @@ func (u *Upload) finishBlock(block blockstore.Block, err error) {
 	}
 	u.mu.Lock()
 	u.pendingCount--
+	u.pendingBytes -= getBudgetCost(block.Data)
 	if u.blocks[block.Hash] = nil; u.firstFailure == nil {
 		u.firstFailure = err
 	}
 	u.mu.Unlock()
 	uploader.Pending.removeBlock(block.Hash)
 	uploader.uploadingBytes.Add(-getBudgetCost(block.Data))
-	uploader.uploadBudget.Release(getBudgetCost(block.Data))
+	budget.Release(getBudgetCost(block.Data))
 }
 
 // Wait returns once every block that was put before the call is synced on three distinct peers. If a block cannot be

@@ -20,6 +20,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication/locator"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/replication/replicas"
+	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/storage"
 )
 
@@ -49,14 +50,16 @@ type Uploader struct {
 	Config
 	EpochHolds EpochHolds
 
-	uploadBudget    *semaphore.Weighted // bytes of blocks that are not yet durable
-	uploadingBytes  atomic.Int64        // the part of uploadBudget that is in use
-	localCopyBudget *semaphore.Weighted // bytes of localCopies in memory
-	openUploads     sync.Map            // set of the *Upload that have a block
-	storeLatencies  [laneCount]peers.LatencyEstimator
-	lanes           laneTable
+	uploadBudget       *semaphore.Weighted // bytes of blocks that are not yet durable
+	shortUploadReserve *semaphore.Weighted // further ones
+	uploadingBytes     atomic.Int64        // the part of those two that is in use
+	localCopyBudget    *semaphore.Weighted // bytes of localCopies in memory
+	openUploads        sync.Map            // set of the *Upload that have a block
+	storeLatencies     [laneCount]peers.LatencyEstimator
+	lanes              laneTable
+	retryBudget        rpc.RetryBudget
 
-	uploadedBytes, missedAlwaysOnCopies prometheus.Counter
+	uploadedBytes, hedgedCopies, missedAlwaysOnCopies prometheus.Counter
 
 	directoryRefresh singleflight.Group
 }
@@ -65,10 +68,14 @@ type Uploader struct {
 func New(config Config) *Uploader {
 	return &Uploader{
 		Config: config, uploadBudget: semaphore.NewWeighted(maxUploadingBytes), lanes: laneTable{byKey: map[laneKey]*sendLane{}, heldLanes: map[*Upload][]laneKey{}},
-		EpochHolds:      EpochHolds{Changed: goroutine.NewSignal(), holds: map[*Upload]*epochHold{}},
-		localCopyBudget: semaphore.NewWeighted(maxLocalCopyMemory),
+		EpochHolds:         EpochHolds{Changed: goroutine.NewSignal(), holds: map[*Upload]*epochHold{}},
+		shortUploadReserve: semaphore.NewWeighted(shortUploadReserveBytes),
+		localCopyBudget:    semaphore.NewWeighted(maxLocalCopyMemory),
 		uploadedBytes: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "uploaded_bytes_total", Help: "Bytes of blocks that this peer wrote, counted once when three copies are synced.",
+		}),
+		hedgedCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "hedged_copies_total", Help: "Copies of new blocks that made no progress, so that another peer was asked in their place.",
 		}),
 		missedAlwaysOnCopies: config.Metrics.NewCounter(prometheus.CounterOpts{
 			Name: "missed_always_on_copies_total", Help: "Blocks acknowledged with fewer always-on copies than their bucket has.",

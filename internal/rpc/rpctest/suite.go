@@ -50,6 +50,9 @@ func RunSuite(t *testing.T, newPair func(*testing.T) (client, server Transport))
 		"DeadlineReachesHandler":              testDeadline,
 		"ClosedServer":                        testClosedServer,
 		"ClosedClientDisconnectsCaller":       testClosedClient,
+		"DeliveryOfALargeRequestIsReported":   testDeliveryReport,
+		"AdvancingQueueIsReported":            testQueueReports,
+		"LastReceiveTime":                     testLastReceiveTime,
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := newPair(t)

@@ -48,11 +48,30 @@ func (t *transport) Send(address string, method *rpc.Method, request rpc.Message
 	return t.Endpoint.Send(address, method, request)
 }
 
+// processObserver runs an observer in the process that made the call.
+type processObserver struct {
+	observer  rpc.ProgressObserver
+	processID int
+}
+
+func (o processObserver) RecordProgress() {
+	defer scheduler.enterProcess(scheduler.enterProcess(o.processID))
+	o.observer.RecordProgress()
+}
+
+func (o processObserver) RecordDelivery() {
+	defer scheduler.enterProcess(scheduler.enterProcess(o.processID))
+	o.observer.RecordDelivery()
+}
+
 // Call fails once its target has been paused for rpc.SilenceTimeout, as a call over TLS does.
 func (t *transport) Call(ctx context.Context, address string, method *rpc.Method, request, response rpc.Message) error {
 	defer scheduler.enterProcess(scheduler.enterProcess(simulatorProcess))
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if observer := rpc.GetProgressObserver(ctx, method); observer != nil {
+		ctx = rpc.WithProgressObserver(ctx, processObserver{observer, t.processID})
+	}
 	var watchdog *time.Timer
 	watchdog = time.AfterFunc(rpc.SilenceTimeout, func() {
 		if target := t.cluster.findMachine(address); target != nil && target.getPausedDuration() >= rpc.SilenceTimeout {

@@ -1,0 +1,76 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+	"github.com/pumalo/pumalo/internal/rpc"
+)
+
+// This file decides when a copy is late, and another peer is asked in its place.
+
+// After one copy is synced, the others may make no progress for at least minimumStoreHedgeDelay. Those of a large block may
+// also take transferTimePerByte for each byte that this peer has in flight, up to maximumBacklogHedgeDelay in all.
+const (
+	minimumStoreHedgeDelay   = 30 * time.Millisecond
+	transferTimePerByte      = 30 * time.Nanosecond // three copies at 100 MB/s
+	maximumBacklogHedgeDelay = 500 * time.Millisecond
+)
+
+// unansweredHedgeDelays is how long, by lane, a copy may make no progress while its block has no synced one.
+var unansweredHedgeDelays = [laneCount]time.Duration{smallLane: time.Second, largeLane: 5 * time.Second}
+
+func (b *outgoingBlock) getMinimumHedgeDelay() time.Duration {
+	if b.lane == smallLane {
+		return minimumStoreHedgeDelay
+	}
+	return min(minimumStoreHedgeDelay+time.Duration(b.upload.uploader.uploadingBytes.Load())*transferTimePerByte, maximumBacklogHedgeDelay)
+}
+
+// getProgressTime returns the uptime of the last progress of attempt. One that waits for its turn in this process advances
+// as long as the requests to its target do.
+func (a *copyAttempt) getProgressTime(now time.Duration) time.Duration {
+	startTime := a.startTime
+	if a.isAwaitingWindow {
+		var hasCall bool
+		if startTime, hasCall = a.target.FindOldestCall(replicationpb.StoreMethod); !hasCall {
+			return now
+		}
+	}
+	return max(a.startTime, a.target.GetProgressTime(replicationpb.StoreMethod, startTime))
+}
+
+// hedgeLateCopies replaces the copies that have made no progress for hedgeDelay, as far as the budget allows. Leaving a
+// peer that is down, or that another block has just found late, costs nothing.
+func (b *outgoingBlock) hedgeLateCopies() {
+	uploader := b.upload.uploader
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.isFinished || len(b.attempts) == 0 {
+		return
+	}
+	now := uploader.Peers.GetUptime()
+	age, hasHedged := now-b.startTime, false
+	nextDelay := max(age, b.hedgeDelay)
+	for index := range b.attempts {
+		attempt := &b.attempts[index]
+		if attempt.status != copyInFlight {
+			continue
+		}
+		switch remaining := attempt.getProgressTime(now) + b.hedgeDelay - now; {
+		case remaining > 0:
+			nextDelay = min(nextDelay, remaining)
+		case attempt.target.WriteBackoff.IsActive(now) || uploader.Peers.IsDown(attempt.target) || uploader.retryBudget.TryRetry():
+			attempt.status, hasHedged = copyLate, true
+			attempt.target.WriteBackoff.RecordFailure(now)
+			uploader.hedgedCopies.Inc()
+		default:
+			nextDelay = min(nextDelay, b.hedgeDelay, rpc.RetryRefillInterval)
+		}
+	}
+	if hasHedged {
+		b.hedgeDelay = max(b.hedgeDelay, age)
+	}
+	b.hedgeTimer.Reset(nextDelay)
+	b.advanceLocked()
+}

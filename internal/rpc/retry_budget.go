@@ -1,0 +1,45 @@
+package rpc
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// requestsPerRetry first attempts earn one retry, and at most maxSavedRetries are kept.
+	requestsPerRetry = 20
+	maxSavedRetries  = 16
+
+	// RetryRefillInterval after the last retry even an empty budget allows one, so it delays a retry and never prevents it.
+	RetryRefillInterval = 250 * time.Millisecond
+)
+
+// RetryBudget limits the hedges and retries of requests that are only late. When many are late the cause is load, which
+// further requests would raise (journal/overload-feedback.md). The zero value is a full budget. It is safe for
+// concurrent use.
+type RetryBudget struct {
+	mutex         sync.Mutex
+	debt          int // in requests
+	lastRetryTime time.Time
+}
+
+// RecordRequests credits count first attempts.
+func (b *RetryBudget) RecordRequests(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.debt = max(b.debt-count, 0)
+}
+
+// TryRetry reports whether one retry may start now, and if so debits it.
+func (b *RetryBudget) TryRetry() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	if b.debt+requestsPerRetry <= maxSavedRetries*requestsPerRetry {
+		b.debt += requestsPerRetry
+	} else if now.Sub(b.lastRetryTime) < RetryRefillInterval {
+		return false
+	}
+	b.lastRetryTime = now
+	return true
+}
