@@ -12,6 +12,7 @@ import (
 	"github.com/pumalo/pumalo/client"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/history"
+	"github.com/pumalo/pumalo/internal/node"
 	"github.com/pumalo/pumalo/internal/quantity"
 )
 
@@ -88,13 +89,27 @@ func (f quantityFlag[Quantity]) Set(text string) error {
 	return f.Value.Set(fmt.Sprint(value))
 }
 
-// wrapQuantityFlags makes every duration and number flag that command defines a quantityFlag.
-func wrapQuantityFlags(command *cobra.Command) {
+// pathFlag is a local path. Most shells leave the "~" of --dir=~/data as it is.
+type pathFlag struct{ pflag.Value }
+
+func (f pathFlag) Set(text string) error {
+	if err := node.CheckLiteralPath(text); err != nil {
+		return err
+	}
+	return f.Value.Set(text)
+}
+
+// wrapFlagValues makes every duration and number flag that command defines a quantityFlag, and every path a pathFlag.
+func wrapFlagValues(command *cobra.Command) {
 	for _, flags := range []*pflag.FlagSet{command.Flags(), command.PersistentFlags()} {
 		flags.VisitAll(func(flag *pflag.Flag) {
 			switch flag.Value.Type() {
 			case "int", "int32", "int64", "uint", "uint32", "uint64":
 				flag.Value = quantityFlag[uint64]{flag.Value, quantity.ParseCount}
+			case "string":
+				if placeholder, _ := pflag.UnquoteUsage(flag); placeholder == "path" || placeholder == "directory" || placeholder == "file" {
+					flag.Value = pathFlag{flag.Value}
+				}
 			case "float64":
 				flag.Value = quantityFlag[float64]{flag.Value, quantity.ParseNumber}
 			case "duration":

@@ -12,7 +12,7 @@ func TestNumberFlagsAreDecimalAndFinite(t *testing.T) {
 	count := command.Flags().Int("count", 0, "")
 	command.Flags().Float64("rate", 0, "")
 	command.Flags().Duration("timeout", 0, "")
-	wrapQuantityFlags(command)
+	wrapFlagValues(command)
 	require.NoError(t, command.Flags().Set("count", "010"))
 	require.Equal(t, 10, *count)
 	require.ErrorContains(t, command.Flags().Set("count", "1,000"), "has a comma")

@@ -41,6 +41,9 @@ Running it again replaces an expired certificate, and leaves an existing configu
 	command.Flag("capacity").DefValue = "" // keeps "(default 0B)" out of the help text
 	isAlwaysOn := command.Flags().Bool("always-on", false, "peer: whether this machine stays on at night (default: its observed uptime decides)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("capacity") && peer.Capacity == 0 {
+			return newUsageError("--capacity is 0, expected at least 1MiB; omit it to select the default")
+		}
 		token, err := readToken(env.stdin, arguments[0])
 		if err != nil {
 			return err

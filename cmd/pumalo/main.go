@@ -94,7 +94,7 @@ or starts at the tree's root. WHEN is an RFC 3339 or local time, a duration ago 
 	flags := root.PersistentFlags()
 	flags.StringVar(&env.socketPath, "socket", "", "`path` of the peer's Unix socket")
 	flags.DurationVar(&env.timeout, "timeout", client.DefaultTimeout, "how long each request waits through a failover")
-	wrapQuantityFlags(root)
+	wrapFlagValues(root)
 	for _, registration := range commandRegistrations {
 		command := registration.newCommand(env)
 		command.GroupID = registration.groupID
@@ -110,7 +110,7 @@ func prepareCommand(env *environment, command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		prepareCommand(env, subcommand)
 	}
-	wrapQuantityFlags(command)
+	wrapFlagValues(command)
 	run := command.RunE
 	if run == nil {
 		command.Args = cobra.NoArgs

@@ -21,7 +21,7 @@ import (
 const configFormatVersion = 1
 
 // Config is a node's configuration file, which docs/formats/configuration.md describes. Exactly one of Ring and Peer
-// is set. The node's name is in its certificate. Zero values select the defaults.
+// is set. The node's name is in its certificate. Zero values select the defaults, and are not written.
 type Config struct {
 	FormatVersion int `toml:"format_version"`
 
@@ -104,6 +104,9 @@ func (c *Config) resolvePaths(configPath string) (*Config, error) {
 		paths = append(paths, &resolved.Peer.Socket, &resolved.Peer.Mount)
 	}
 	for _, field := range paths {
+		if err := CheckLiteralPath(*field); err != nil {
+			return nil, err
+		}
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(baseDirectory, *field)
 		}
@@ -150,6 +153,9 @@ func decodeConfig(text []byte) (*Config, error) {
 	if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
 		line, _ := malformed.Position()
 		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err == nil {
+		err = checkExplicitZeros(text)
 	}
 	return &config, err
 }

@@ -1,9 +1,15 @@
 package node
 
 import (
+	"fmt"
+	"reflect"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/quantity"
 )
 
@@ -54,3 +60,36 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// checkExplicitZeros fails if the configuration text sets a size, rate or duration to 0, which a Config cannot tell from a
+// missing key. It decodes text over values that are not zero.
+func checkExplicitZeros(text []byte) error {
+	config, quantities := Config{Ring: &RingConfig{}, Peer: &PeerConfig{}}, map[string]reflect.Value{}
+	for tableName, table := range map[string]any{"ring": config.Ring, "peer": config.Peer} {
+		for field, value := range reflect.ValueOf(table).Elem().Fields() {
+			switch value.Interface().(type) {
+			case ByteSize, ByteRate, Duration:
+				key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+				value.SetInt(1)
+				quantities[tableName+"."+key] = value
+			}
+		}
+	}
+	if err := toml.Unmarshal(text, &config); err != nil {
+		return err
+	}
+	for key, value := range quantities {
+		if value.IsZero() {
+			return fmt.Errorf("%s is 0, expected a positive value; remove the key to select its default", key)
+		}
+	}
+	return nil
+}
+
+// CheckLiteralPath fails for a path whose first character only a shell expands. It would name a directory called "~" or "$HOME".
+func CheckLiteralPath(path string) error {
+	if strings.HasPrefix(path, "~") || strings.HasPrefix(path, "$") {
+		return errkind.Invalid.Errorf("the path %q starts with %q, which is not expanded; write an absolute path, or %q for that literal name", path, path[:1], "./"+path)
+	}
+	return nil
+}

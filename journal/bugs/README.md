@@ -277,6 +277,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A known version ID opened a hard link in a private directory, if 0.2.0 had made it and `pumalo du` had not run since the upgrade](version-id-of-an-old-link-skips-directories.md) |
 | 2 | [A task's view counted as idle while a process in a container still used it](view-in-a-container-counts-as-idle.md) |
 | 2 | [An `inotify` watch missed a local save while the old version was open](watch-misses-a-save.md) |
+| 2 | [A size of 0 selected the default, and `~` in a path made a directory of that name](zero-size-selects-the-default.md) |
 | 3 | [For over ten minutes after three holders had died, `fsck` listed no file although their loss was accepted](accepted-loss-applies-late.md) |
 | 3 | [One always-on peer that failed at night made up to two thirds of the files unreadable](always-on-peer-fails-at-night.md) |
 | 3 | [Shrinking the ring to one voter could hang `ring backup`](backup-hangs-after-shrinking-to-one-voter.md) |
