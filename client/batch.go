@@ -151,17 +151,17 @@ func (b *openBatch) commitOnce(ctx context.Context) error {
 			if modes[directory] == nil {
 				modes[directory] = map[string]uint32{}
 			}
-			modes[directory][string(entry.Name)] = entry.Mode &^ syscall.S_IFMT
+			modes[directory][string(entry.Name)] = (entry.Mode | entry.AclDeniedMode) &^ syscall.S_IFMT
 		}
 		if entry.HasDroppedXattrs {
 			b.recorder.addResult(TransferResult{DroppedXattrCount: 1})
 		}
 	}
 	for index, entry := range b.entries {
-		saved := transfer.SavedDirectory{Result: &result, Base: result.Bases[uint32(index)], Modes: modes[path.Clean(entry.Path)]}
-		if saved.Modes != nil && (result.CommitIndex != 0 || saved.Base != nil) {
+		saved := transfer.SavedDirectory{Result: &result, EntryIndex: uint32(index), Modes: modes[path.Clean(entry.Path)], IsPublished: b.isAtomic}
+		if saved.Modes != nil && (result.CommitIndex != 0 || result.Bases[uint32(index)] != nil) {
 			saved.HasOutdatedAttributes = slices.Contains(b.outdatedDirectories, uint32(index))
-			// Without the record, a later publish of changed files is refused.
+			// Without the record, a later publish of changed files through another peer is refused.
 			_ = transfer.RecordOwnCommit(b.localDirectory+"/"+entry.Path, saved)
 		}
 	}
@@ -172,7 +172,8 @@ func (b *openBatch) recordResult(result *localapipb.BatchResult) {
 	for _, refusal := range result.Refusals {
 		b.recorder.addSkip(b.entries[refusal.EntryIndex].Path, errkind.Kind(refusal.ErrorKind).Errorf("%s", refusal.Message))
 	}
-	b.recorder.addResult(TransferResult{CommitIndex: CommitIndex(result.CommitIndex), WrittenCount: result.WrittenCount, UnchangedCount: result.UnchangedCount})
+	b.recorder.addResult(TransferResult{CommitIndex: CommitIndex(result.CommitIndex), WrittenCount: result.WrittenCount, UnchangedCount: result.UnchangedCount,
+		ByteCount: result.WrittenByteCount})
 }
 
 func (b *openBatch) sendFiles(ctx context.Context, indexes []uint32) error {
@@ -196,7 +197,7 @@ func (b *openBatch) sendFiles(ctx context.Context, indexes []uint32) error {
 func (b *openBatch) sendChunks(ctx context.Context, byteCount int, chunks ...*localapipb.FileChunk) error {
 	err := b.call(ctx, localapipb.WriteBatchMethod, &localapipb.WriteBatchRequest{Handle: b.number, Chunks: chunks}, &localapipb.Empty{}, true)
 	if err == nil {
-		b.recorder.addResult(TransferResult{ByteCount: int64(byteCount)})
+		b.recorder.addTransferredBytes(byteCount)
 	}
 	return err
 }

@@ -38,16 +38,20 @@ func (c *Client) Export(ctx context.Context, path, localDirectory string, option
 			return names, nil
 		},
 		OnFile: func(event *localapipb.StreamEvent, wasUnchanged bool) {
-			if wasUnchanged {
+			if recorder.addTransferredBytes(len(event.Data)); wasUnchanged {
 				recorder.addResult(TransferResult{UnchangedCount: 1})
-			} else {
-				recorder.addResult(TransferResult{WrittenCount: 1, ByteCount: int64(len(event.Data))})
+				return
 			}
+			byteCount := int64(len(event.Data))
+			for _, extent := range event.Extents {
+				byteCount += extent.End - extent.Offset
+			}
+			recorder.addResult(TransferResult{WrittenCount: 1, ByteCount: byteCount})
 		},
 		ReadExtent: func(ctx context.Context, version []byte, extent *localapipb.Extent, consume func([]byte) error) error {
 			file := &File{ctx: ctx, client: c, info: &FileInfo{VersionID: VersionID(version)}}
 			return file.streamRange(extent.Offset, extent.End-extent.Offset, func(data []byte) error {
-				recorder.addResult(TransferResult{ByteCount: int64(len(data))})
+				recorder.addTransferredBytes(len(data))
 				return consume(data)
 			})
 		},

@@ -116,13 +116,16 @@ func replaceFile(directory, name string, write func(*os.File) error) error {
 }
 
 // PutLocalFile is Put for a regular local file that was just opened. It does not read the file's holes, and fails if the
-// file changes meanwhile. A later Publish or Import from the file's directory may replace the saved version.
+// file changes meanwhile. A new file lacks the permissions that the local one's ACL denies.
+// A later Publish or Import from the file's directory may replace the saved version.
 func (c *Client) PutLocalFile(ctx context.Context, path string, file *os.File, options PutOptions) (*FileInfo, error) {
 	source, sourceErr := transfer.NewSource(file)
 	info, err := file.Stat()
-	if err := cmp.Or(sourceErr, err); err != nil {
+	deniedMode, aclErr := transfer.FindACLDeniedMode(file)
+	if err := cmp.Or(sourceErr, err, aclErr); err != nil {
 		return nil, err
 	}
+	options.Mode = cmp.Or(options.Mode, defaultFileMode) &^ fs.FileMode(deniedMode)
 	var saved *localapipb.FileInfo
 	if info.Size() < chunkSize {
 		saved, err = c.putSmallFile(ctx, path, source, info, options)

@@ -31,7 +31,7 @@ type TransferResult struct {
 	WrittenCount   int64 // everything but directories
 	UnchangedCount int64 // the same, if the destination had it already
 	SkippedCount   int64 // entries that were left out; a directory counts once
-	ByteCount      int64 // the file content that was sent
+	ByteCount      int64 // the content of the written files, without holes
 	// DroppedXattrCount is the number of entries with ACLs or extended attributes that the destination cannot store.
 	DroppedXattrCount int64
 }
@@ -55,7 +55,16 @@ func (r *transferRecorder) addResult(part TransferResult) {
 	r.result.ByteCount += part.ByteCount
 	r.result.DroppedXattrCount += part.DroppedXattrCount
 	if r.options.OnProgress != nil {
-		r.options.OnProgress(part.WrittenCount+part.UnchangedCount, part.ByteCount)
+		r.options.OnProgress(part.WrittenCount+part.UnchangedCount, 0)
+	}
+}
+
+// addTransferredBytes reports content that has passed to or from the peer, also if it is only compared.
+func (r *transferRecorder) addTransferredBytes(byteCount int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(0, int64(byteCount))
 	}
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 )
 
+const defaultFileMode = 0o644
+
 // PutOptions states what a save replaces.
 type PutOptions struct {
 	// Replaces is the version that the caller read. The save fails with ErrStale unless it is still current.
@@ -63,7 +65,7 @@ func (c *Client) putContent(ctx context.Context, path string, content io.Reader,
 }
 
 func newPutRequest(path string, options PutOptions) *localapipb.PutRequest {
-	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, 0o644))}}
+	request := &localapipb.PutRequest{Destination: &localapipb.Destination{Path: []byte(path), Mode: uint32(cmp.Or(options.Mode, defaultFileMode))}}
 	if !options.Replaces.IsZero() {
 		request.Destination.Replaces = options.Replaces[:]
 	}

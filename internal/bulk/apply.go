@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,10 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 		parents = parents[:entry.Depth+1]
 		isApplied := entry.Action != Skip && parents[entry.Depth].Exists()
 		if isApplied {
-			node, err = a.applyEntry(ctx, parents[entry.Depth], &entry)
+			previousCount := a.result.WrittenCount
+			if node, err = a.applyEntry(ctx, parents[entry.Depth], &entry); a.result.WrittenCount > previousCount && entry.LinkPath == "" {
+				a.result.WrittenIndexes = append(a.result.WrittenIndexes, index)
+			}
 			if err == nil && index < len(a.OpenDirectories) && !a.OpenDirectories[index].IsZero() && node.Identity != a.OpenDirectories[index] {
 				err = ErrDirectoryMoved
 			}
@@ -71,6 +75,9 @@ func (a *application) applyEntries(ctx context.Context, target destination) erro
 			a.result.OpenDirectories = append(a.result.OpenDirectories, node.Identity)
 		} else if entry.coversDirectory && (entry.Base.Identity.IsZero() || entry.Base.Identity == node.Identity) {
 			a.result.CoveredDirectories[index] = node.Identity
+		}
+		if !entry.IsIncomplete && node.IsDirectory() {
+			a.result.CompleteDirectories[index] = node.Identity
 		}
 		parents = append(parents, node)
 		a.top = parents[1]
@@ -149,7 +156,7 @@ func (a *application) putDirectory(ctx context.Context, target namespace.Locatio
 	if directory = target.Node; isNew {
 		directory, err = a.createNode(ctx, target, entry.Template, false)
 	} else if err = checkKinds(directory, entry.Template); err == nil && !directory.IsLost() {
-		err = a.checkDirectoryRestore(directory.Root, entry.Template)
+		err = cmp.Or(a.checkDirectoryRestore(directory.Root, entry.Template), a.checkPermissionMerge(directory.Root, entry))
 	}
 	if err != nil {
 		return directory, err

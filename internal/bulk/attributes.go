@@ -14,6 +14,7 @@ import (
 
 const (
 	ownerAccess           = 0o700
+	groupAndOthersAccess  = 0o077
 	groupRead, othersRead = 0o040, 0o004
 	setIDBits             = syscall.S_ISUID | syscall.S_ISGID
 )
@@ -155,6 +156,33 @@ func (a *application) planDirectoryEdit(parent tree.Node, entry *Entry, director
 		}
 	case !isIncomplete && !template.Identity.IsZero() && !a.hasPermissions(directory.Root, parent, template):
 		return func(root *version.Root) { a.setPermissions(root, parent, template) }
+	case entry.MergePermissions != nil:
+		merged := *directory.Root
+		if a.mergePermissions(&merged, entry); !merged.HasSameAttributes(directory.Root) {
+			return func(root *version.Root) { a.mergePermissions(root, entry) }
+		}
+	}
+	return nil
+}
+
+// mergePermissions applies entry.MergePermissions to a directory that the caller owns. That can still add the entries of a later batch.
+func (a *application) mergePermissions(directory *version.Root, entry *Entry) {
+	merged := *directory
+	if merged.Mode, merged.UID, merged.GID = entry.MergePermissions(directory); entry.IsIncomplete {
+		merged.Mode |= directory.Mode & ownerAccess
+	}
+	if !merged.HasSameAttributes(directory) {
+		a.setPermissions(directory, tree.Node{}, &merged)
+	}
+}
+
+// checkPermissionMerge refuses to add entries to a directory that the caller cannot close as its source was closed.
+func (a *application) checkPermissionMerge(directory *version.Root, entry *Entry) error {
+	if entry.MergePermissions == nil || a.Credentials.IsOwnerOrRoot(directory) {
+		return nil
+	}
+	if mode, _, _ := entry.MergePermissions(directory); directory.Mode&^mode&groupAndOthersAccess != 0 {
+		return errkind.NotPermitted.Errorf("the local directory has mode %#o, and only the owner can restrict the destination's mode %#o", entry.Template.Mode, directory.Mode)
 	}
 	return nil
 }

@@ -47,8 +47,7 @@ func (c *comparer) checkBaseTree(ctx context.Context, index int) (err error) {
 		c.baseDirectories[index] = earlier
 		return nil
 	case earlier.Exists() && hasSameBase(earlier, existing):
-		origin := c.FindOrigin(parentIndex, c.Existing[parentIndex].Identity, entry.Name)
-		entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, origin.Fetched)
+		entry.kept = findKeptAttributes(c.Credentials, entry.Template, earlier.Root, c.findEntryOrigin(index).Fetched)
 		return nil
 	}
 	return c.refuseUnseen(entry, existing, FetchedAttributes{}, fmt.Sprintf("after the base @%d", c.BaseIndex))

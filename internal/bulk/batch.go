@@ -27,7 +27,7 @@ type Action uint8
 
 // The actions.
 const (
-	// Put creates the entry or replaces a file. An existing directory keeps its attributes.
+	// Put creates the entry or replaces a file. An existing directory keeps its attributes, except as in MergePermissions.
 	Put Action = iota
 	// Enter changes nothing. It names an existing directory as the parent of the entries that follow.
 	Enter
@@ -58,6 +58,10 @@ type Entry struct {
 	LinkPath string
 	// IsIncomplete marks a directory to which a later batch adds entries. That batch sets its mode and times.
 	IsIncomplete bool
+	// ACLDeniedMode has the bits that the local file shows in its mode, and that Template lacks because of its ACL.
+	ACLDeniedMode uint32
+	// MergePermissions, which may be nil, returns the mode and owner that an existing directory is to have.
+	MergePermissions func(current *version.Root) (mode, uid, gid uint32)
 
 	// The rest is set by Compare.
 	// contentRefusal, if not nil, refuses the entry unless its content is that of the file at its name, which then stays as it is.
@@ -98,6 +102,10 @@ type Result struct {
 	WrittenCount, RemovedCount int64          // of anything but directories
 	UnchangedCount             int64
 	Refusals                   map[int]error // by entry index, with SkipsRefusals
+	// WrittenIndexes are the entries of the regular and special files in WrittenCount, without further hard links.
+	WrittenIndexes []int
+	// CompleteDirectories has, by entry index, the directories that no later batch continues.
+	CompleteDirectories map[int]id.Identity
 	// OpenDirectories has the incomplete directories by depth, and zero for one that was left out.
 	OpenDirectories []id.Identity
 	// CoveredDirectories has, by entry index, the directories in which Compare found no other names than the batch's.
@@ -187,7 +195,8 @@ func (b *Batch) Commit(ctx context.Context) (Result, error) {
 		}
 		attempt = &application{Batch: b, change: change, keptIdentities: map[id.Identity]bool{}, leftOutPaths: map[string]bool{},
 			hasLeftOutEntry: map[id.Identity]bool{},
-			linkedSources:   map[id.Identity]id.Identity{}, result: Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}}}
+			linkedSources:   map[id.Identity]id.Identity{},
+			result:          Result{Refusals: map[int]error{}, CoveredDirectories: map[int]id.Identity{}, CompleteDirectories: map[int]id.Identity{}}}
 		maps.Copy(attempt.linkedSources, b.linkedSources)
 		return attempt.applyEntries(ctx, target)
 	})

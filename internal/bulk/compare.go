@@ -102,7 +102,7 @@ func (c *comparer) compareChild(ctx context.Context, index int) error {
 	if c.BaseIndex != 0 {
 		return c.checkBaseTree(ctx, index)
 	}
-	origin := c.FindOrigin(parentIndex, parent.Identity, entry.Name)
+	origin := c.findEntryOrigin(index)
 	if err := c.dropForeignFetchIndex(ctx, &origin); err != nil {
 		return err
 	}

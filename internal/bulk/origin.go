@@ -57,6 +57,19 @@ func (o Origin) listSeenIndexes(ownCommitCount int) []uint64 {
 	return append([]uint64{uint64(o.FetchIndex)}, o.OwnCommits[max(len(o.OwnCommits)-ownCommitCount, 0):]...)
 }
 
+// findEntryOrigin is FindOrigin for the entry at index. The ACL that a fetched copy inherits from its directory is no change of its mode.
+func (c *comparer) findEntryOrigin(index int) Origin {
+	entry, parentIndex := &c.Entries[index], c.parentIndexes[index]
+	origin := c.FindOrigin(parentIndex, c.Existing[parentIndex].Identity, entry.Name)
+	if origin.IsFetched && entry.ACLDeniedMode != 0 {
+		shownMode := entry.Template.Mode | entry.ACLDeniedMode
+		if origin.Fetched.Modes = append(slices.Clip(origin.Fetched.Modes), FetchedValue{shownMode &^ setIDBits, entry.Template.Mode}); origin.Fetched.Mode != nil {
+			origin.Fetched.Mode = new(*origin.Fetched.Mode &^ entry.ACLDeniedMode)
+		}
+	}
+	return origin
+}
+
 // dropForeignFetchIndex clears a FetchIndex of a restored ring that another restore has replaced. That tree may lack commits
 // of this one that have lower indexes. A lost index of the first ring continues this one's history, and so stays.
 func (c *comparer) dropForeignFetchIndex(ctx context.Context, origin *Origin) error {

@@ -38,19 +38,21 @@ type stagedBatch struct {
 	files         map[uint32]*stagedFile // by entry index; nil after a commit
 	editorCount   atomic.Int32
 	releaseBudget func()
-	// compareIndex is the tree that the entries were compared with, and directoryPaths is as in listDirectoryPaths.
-	compareIndex   id.CommitIndex
-	directoryPaths map[int]string
+	// compareIndex is the tree that the entries were compared with, and outdatedDirectories is from that bulk.Comparison.
+	compareIndex        id.CommitIndex
+	outdatedDirectories map[int]bool
+	sources             batchSources
 }
 
 type stagedFile struct {
-	mu         sync.Mutex
-	size       int64
-	putter     *filePutter
-	editor     *version.FileEditor
-	isClosed   bool // also after a failure, so that content with a missing part is never saved
-	isComplete bool
-	failure    error // answers the chunks that were in flight
+	mu                sync.Mutex
+	size              int64
+	receivedByteCount int64
+	putter            *filePutter
+	editor            *version.FileEditor
+	isClosed          bool // also after a failure, so that content with a missing part is never saved
+	isComplete        bool
+	failure           error // answers the chunks that were in flight
 }
 
 func (b *stagedBatch) release() {
@@ -85,8 +87,11 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		batch.Entries[index] = decodeTransferEntry(entry)
 	}
 	const defaultUmask = 0o022
-	batch.ParentMode, batch.directoryPaths = 0o777&^*cmp.Or(request.Umask, new(uint32(defaultUmask))), listDirectoryPaths(request)
-	policy := bulk.Policy{Overwrites: request.Overwrites, FindOrigin: newOriginFinder(request, batch.directoryPaths)}
+	batch.ParentMode, batch.sources = 0o777&^*cmp.Or(request.Umask, new(uint32(defaultUmask))), s.loadBatchSources(batch.Credentials.UID, request)
+	if !request.IsAtomic {
+		batch.sources.planPermissionMerges(&batch.Batch, request.Overwrites)
+	}
+	policy := bulk.Policy{Overwrites: request.Overwrites, FindOrigin: batch.sources.newOriginFinder()}
 	var err error
 	if len(request.BaseWhen) > 0 {
 		if policy.BaseIndex, err = s.ResolveWhen(ctx, string(request.BaseWhen)); err != nil {
@@ -101,6 +106,7 @@ func (s *Server) handleOpenBatch(ctx context.Context, caller *rpc.Caller, reques
 		return nil, err
 	}
 	response, inlineBytes := &localapipb.OpenBatchResponse{Result: encodeBatchResult(comparison.Result)}, int64(0)
+	batch.outdatedDirectories = comparison.OutdatedDirectories
 	for index := range comparison.OutdatedDirectories {
 		response.OutdatedDirectories = append(response.OutdatedDirectories, uint32(index))
 	}
@@ -179,6 +185,7 @@ func (b *stagedBatch) writeChunk(ctx context.Context, chunk *localapipb.FileChun
 			return err
 		}
 	}
+	file.receivedByteCount += int64(len(chunk.Data))
 	if err := file.editor.WriteAt(ctx, chunk.Data, chunk.Offset); err != nil || !chunk.IsLast {
 		return err
 	}
@@ -206,6 +213,7 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 			batch.Entries[index].Action = bulk.Skip
 		}
 	}
+	files := batch.files
 	batch.closeFiles()
 	s.recordActivity(activity.Change, []byte(batch.Path), 0)
 	for _, field := range request.OpenDirectories {
@@ -219,13 +227,25 @@ func (s *Server) handleCommitBatch(ctx context.Context, caller *rpc.Caller, requ
 	if err == nil && result.Index == 0 { // No commit has waited for the blocks that repair an unchanged file.
 		err = batch.Upload.Wait(ctx)
 	}
+	if err != nil {
+		return nil, err
+	}
 	message := encodeBatchResult(result)
+	message.ClusterId = s.ClusterID
+	for _, index := range result.WrittenIndexes {
+		if file := files[uint32(index)]; file != nil {
+			message.WrittenByteCount += file.receivedByteCount
+		}
+	}
 	if !batch.SkipsRefusals {
 		message.Bases = map[uint32]*localapipb.FetchBase{}
 		for index, directory := range result.CoveredDirectories {
-			base := localapipb.NewFetchBase(directory, batch.directoryPaths[index], batch.compareIndex)
+			base := localapipb.NewFetchBase(directory, batch.sources[index].destinationPath, batch.compareIndex)
 			base.IsSaved, message.Bases[uint32(index)] = true, base
 		}
 	}
-	return message, err
+	if err := s.recordBatch(batch, result, message); err != nil {
+		s.Logger.Warn("recording the source of a transfer failed; repeating it will need --base", "error", err)
+	}
+	return message, nil
 }

@@ -3,6 +3,7 @@ package localapi_test
 import (
 	"context"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,12 +20,13 @@ import (
 // testCluster is an in-memory cluster whose peers are reached through real sockets.
 type testCluster struct {
 	*namespacetest.Cluster
-	t *testing.T
+	t                     *testing.T
+	sourceRecordDirectory string
 }
 
 func startCluster(t *testing.T) testCluster {
 	t.Parallel()
-	return testCluster{namespacetest.Start(t, namespacetest.Options{PeerCount: 4}), t}
+	return testCluster{namespacetest.Start(t, namespacetest.Options{PeerCount: 4}), t, t.TempDir()}
 }
 
 // fixedUserRegistry gives every request the credentials of user, so that the tests need no privileges.
@@ -45,6 +47,7 @@ func (r fixedUserRegistry) Register(method *rpc.Method, handler rpc.Handler) {
 func (c testCluster) listen(peerIndex int, user rpc.Caller) (socketPath string) {
 	namespace, methods := c.Namespaces[peerIndex], new(rpc.Mux)
 	config := localapi.Config{Namespace: namespace, ResolveWhen: history.New(history.Config{Namespace: namespace}).ResolveWhen}
+	config.SourceRecordDirectory = filepath.Join(c.sourceRecordDirectory, strconv.Itoa(peerIndex))
 	api := localapi.Register(fixedUserRegistry{methods, user}, config)
 	socketPath = filepath.Join(c.t.TempDir(), "peer.sock")
 	socket, err := rpc.ServeLocal(socketPath, methods)

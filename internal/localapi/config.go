@@ -35,5 +35,10 @@ type Config struct {
 
 	Node Node
 
+	// ClusterID tells this cluster's commit indexes from another's in the records of local directories.
+	ClusterID uint64
+	// SourceRecordDirectory, if not empty, is where the peer records what was saved from each local directory.
+	SourceRecordDirectory string
+
 	Logger *slog.Logger
 }

@@ -38,7 +38,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 		}
 		// The client reads content after the last event, so the pin lasts until the handle is released.
 		context.AfterFunc(ctx, unpin)
-		encoder := exportEncoder{Request: request, index: index, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
+		encoder := exportEncoder{Request: request, index: index, clusterID: s.ClusterID, versions: s.Namespace.Tree.Versions, linkPaths: map[id.Identity][]byte{}}
 		return s.getHistory().Walk(ctx, request, index, location, history.Visitor{Enter: func(pair *history.Pair) error {
 			event, err := encoder.encodePair(ctx, pair)
 			if err != nil {
@@ -52,6 +52,7 @@ func (s *Server) handleOpenExport(ctx context.Context, caller *rpc.Caller, messa
 type exportEncoder struct {
 	history.Request
 	index     id.CommitIndex
+	clusterID uint64
 	versions  *version.Store
 	linkPaths map[id.Identity][]byte // the first path of each file with several names
 }
@@ -73,6 +74,7 @@ func (e *exportEncoder) encodePair(ctx context.Context, pair *history.Pair) (eve
 	switch data, isInline := root.Content.GetInline(); {
 	case root.Kind == version.KindDirectory:
 		event.Base = localapipb.NewFetchBase(root.Identity, e.Path+"/"+pair.Path, e.index)
+		event.Base.ClusterId = e.clusterID
 	case root.Kind != version.KindFile:
 	case isInline:
 		event.Data = data

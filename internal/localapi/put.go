@@ -139,7 +139,7 @@ func (s *Server) handlePut(ctx context.Context, caller *rpc.Caller, request *loc
 	}
 	s.recordActivity(activity.Change, request.Destination.GetPath(), int64(len(request.Data)))
 	info := encodeFileInfo(credentials, location.Name, saved)
-	info.Base = newFileBase(location.Parent, string(request.Destination.GetPath()), location.Name, saved)
+	info.Base = s.newFileBase(location.Parent, string(request.Destination.GetPath()), location.Name, saved)
 	info.Base.IsSaved, info.ReplacedIndex = true, uint64(location.Node.Pointer.Index)
 	return info, nil
 }

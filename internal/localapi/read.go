@@ -104,7 +104,7 @@ func (s *Server) handleOpen(ctx context.Context, caller *rpc.Caller, request *lo
 	}
 	response := &localapipb.OpenResponse{Info: encodeFileInfo(credentials, location.Name, node), ObservedIndex: resolvedIndex}
 	if location.Parent.Exists() {
-		response.Base = newFileBase(location.Parent, string(target.GetPath()), location.Name, node)
+		response.Base = s.newFileBase(location.Parent, string(target.GetPath()), location.Name, node)
 		if len(target.GetWhen()) == 0 { // The version was current then too, and a later index loses less when bases merge.
 			response.Base.CommitIndex = max(response.Base.CommitIndex, uint64(observedIndex))
 		}

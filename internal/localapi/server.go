@@ -20,8 +20,9 @@ const maxReplyMargin = time.Second
 // Server holds what the handlers share.
 type Server struct {
 	Config
-	handles     handleTable
-	batchBudget batchBudget
+	handles       handleTable
+	batchBudget   batchBudget
+	sourceRecords sourceRecordStore
 }
 
 var registrations []func(*Server, rpc.Registry)
@@ -63,7 +64,7 @@ func Register(registry rpc.Registry, config Config) *Server {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	server := &Server{Config: config}
+	server := &Server{Config: config, sourceRecords: sourceRecordStore{directory: config.SourceRecordDirectory, clusterID: config.ClusterID}}
 	for _, register := range registrations {
 		register(server, registry)
 	}

@@ -8,10 +8,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/bulk"
 	"github.com/pumalo/pumalo/internal/errkind"
-	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
 	"github.com/pumalo/pumalo/internal/namespace"
-	"github.com/pumalo/pumalo/internal/sliceutil"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -49,67 +47,8 @@ func decodeTransferEntry(entry *localapipb.TransferEntry) bulk.Entry {
 	for _, xattr := range entry.Xattrs {
 		root.Xattrs = append(root.Xattrs, version.Xattr{Name: string(xattr.Name), Value: xattr.Value})
 	}
-	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath), IsIncomplete: entry.IsIncomplete}
-}
-
-// listDirectoryPaths returns the destination of each directory of request, by entry index.
-func listDirectoryPaths(request *localapipb.OpenBatchRequest) map[int]string {
-	directoryPaths, names := map[int]string{}, []string{string(request.Path)}
-	for index, entry := range request.Entries {
-		if depth := int(entry.Depth); depth > 0 && depth <= len(names) { // Compare refuses any other depth
-			names = append(names[:depth], string(entry.Name))
-		}
-		if version.GetKind(entry.Mode) == version.KindDirectory {
-			directoryPaths[index] = path.Join(names...)
-		}
-	}
-	return directoryPaths
-}
-
-// newOriginFinder returns the bulk.Policy.FindOrigin for the fetch records in request.
-func newOriginFinder(request *localapipb.OpenBatchRequest, directoryPaths map[int]string) func(int, id.Identity, string) bulk.Origin {
-	exactCommits, fetchedAttributes := map[int][]uint64{}, map[int]bulk.FetchedAttributes{}
-	for index, entry := range request.Entries {
-		if entry.FetchRecord != nil {
-			exactCommits[index], fetchedAttributes[index] = entry.FetchRecord.ListExactCommits(), decodeFetchedAttributes(entry.FetchRecord)
-		}
-	}
-	return func(directoryIndex int, directory id.Identity, name string) bulk.Origin {
-		record := request.Entries[directoryIndex].FetchRecord
-		if record == nil {
-			return bulk.Origin{}
-		}
-		origin := bulk.Origin{OwnCommits: record.OwnCommits, EarlierExports: record.EarlierExports,
-			ExactCommits: exactCommits[directoryIndex], HasOutdatedAttributes: record.HasOutdatedAttributes,
-			IsDeleted: record.HasDeletedName(name), Fetched: fetchedAttributes[directoryIndex]}
-		if record.ExportUnixNano != 0 {
-			origin.ExportTime = time.Unix(0, record.ExportUnixNano)
-		}
-		key := localapipb.NewFetchBase(directory, directoryPaths[directoryIndex], 0).WithName(name)
-		if base := record.FindBase(key); base != nil {
-			origin.IsFetched, origin.IsReplaced, origin.HasName = !base.IsSaved, base.Directory != key.Directory, base.NameHash != 0
-			if origin.Fetched.Mode, origin.Fetched.LacksXattrs = base.LocalMode, base.LacksXattrs; origin.HasName {
-				origin.Fetched.Modes = nil
-			}
-			if !base.LacksXattrs { // Only a copy that get has made differs in these ways.
-				origin.Fetched.Modes, origin.Fetched.Groups = nil, nil
-			}
-			if !origin.IsReplaced {
-				origin.FetchIndex, origin.InodeNumber, origin.AttributeIndex = id.CommitIndex(base.CommitIndex), base.File, id.CommitIndex(base.AttributeIndex)
-			}
-		}
-		return origin
-	}
-}
-
-func decodeFetchedAttributes(record *localapipb.FetchRecord) bulk.FetchedAttributes {
-	decode := func(fetched *localapipb.FetchedAttribute) bulk.FetchedValue {
-		return bulk.FetchedValue{Tree: fetched.GetTreeValue(), Local: fetched.GetLocalValue()}
-	}
-	return bulk.FetchedAttributes{
-		Modes: sliceutil.Map(record.FetchedModes, decode), Groups: sliceutil.Map(record.FetchedGroups, decode),
-		UIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetUid), GIDs: sliceutil.Map(record.Users, (*localapipb.FetchingUser).GetGid),
-	}
+	return bulk.Entry{Depth: int(entry.Depth), Name: string(entry.Name), Template: root, Size: entry.Size, LinkPath: string(entry.LinkPath),
+		IsIncomplete: entry.IsIncomplete, ACLDeniedMode: entry.AclDeniedMode}
 }
 
 func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {
@@ -127,8 +66,8 @@ func encodeBatchResult(result bulk.Result) *localapipb.BatchResult {
 
 // newFileBase returns the base of file, which filePath has led to as name in directory. One commit can save a name twice,
 // so the base also has the inode.
-func newFileBase(directory tree.Node, filePath, name string, file tree.Node) *localapipb.FetchBase {
+func (s *Server) newFileBase(directory tree.Node, filePath, name string, file tree.Node) *localapipb.FetchBase {
 	base := localapipb.NewFetchBase(directory.Identity, path.Dir(filePath), file.Pointer.Index).WithName(name)
-	base.File = file.Identity.InodeNumber()
+	base.File, base.ClusterId = file.Identity.InodeNumber(), s.ClusterID
 	return base
 }

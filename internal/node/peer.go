@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -92,16 +93,18 @@ func (p *peer) start(ctx context.Context) error {
 	p.profiles = profile.New(profile.Config{Transport: p.wrapTransport(p.endpoint), Overlay: p.overlay, Tree: p.namespace.Tree, Metrics: p.metrics})
 	p.addCleanup(p.profiles.Close)
 	apiConfig := localapi.Config{
-		Namespace:     p.namespace,
-		ResolveWhen:   history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
-		Activity:      activity.NewRecorder(p.overlay),
-		Collector:     p.collector,
-		Checker:       fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
-		Purger:        purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
-		Quotas:        quotas,
-		CheckUpgraded: p.checkUpgraded,
-		Node:          p,
-		Logger:        p.logger,
+		Namespace:             p.namespace,
+		ResolveWhen:           history.New(history.Config{Namespace: p.namespace}).ResolveWhen,
+		Activity:              activity.NewRecorder(p.overlay),
+		Collector:             p.collector,
+		Checker:               fsck.New(fsck.Config{Ring: p.ring, Transport: p.endpoint, Overlay: p.overlay, Blocks: p.blocks, Store: p.store, Archive: p.archive}),
+		Purger:                purge.New(purge.Config{Namespace: p.namespace, Collector: p.collector, Fetch: p.blocks.FetchUncached, Quotas: quotas}),
+		Quotas:                quotas,
+		CheckUpgraded:         p.checkUpgraded,
+		Node:                  p,
+		ClusterID:             binary.BigEndian.Uint64(p.credentials.GetAuthorityKey()),
+		SourceRecordDirectory: filepath.Join(p.config.DataDirectory, "sources"),
+		Logger:                p.logger,
 	}
 
 	// Every handler for other peers is registered by now.

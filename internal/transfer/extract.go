@@ -29,7 +29,7 @@ const (
 	// directory's lock, so goroutines gain most in different directories.
 	maxRunLength = 64
 	// incompleteMode is the mode of a directory until it is finished. The sticky bit has no effect on a private
-	// directory, so a resumed export takes it as a mark. Directories that existed before keep their attributes.
+	// directory, so a resumed export takes it as a mark. Directories that existed before keep their other attributes.
 	incompleteMode = unix.S_ISVTX | 0o700
 )
 
@@ -66,7 +66,9 @@ type localDirectory struct {
 	event      *localapipb.StreamEvent
 	parent     *localDirectory
 	isCreated  bool // by this export, or by one that was interrupted
-	userCount  atomic.Int32
+	// mergedPermissions, if not nil, are those that a directory which existed before is changed to.
+	mergedPermissions *localapipb.Permissions
+	userCount         atomic.Int32
 
 	// olderNames are those that the directory had before this export. keptNames are the ones that it leaves as they are.
 	olderNames map[string]bool
@@ -113,7 +115,7 @@ func (d *localDirectory) beginFetch(isEmpty bool) error {
 	if d.event.Base == nil { // from a peer of an earlier release
 		return nil
 	}
-	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
+	return updateFetchRecord(getDescriptorPath(d.descriptor), d.event.Base.ClusterId, startAnywhere, func(record *localapipb.FetchRecord) {
 		d.earlierRecord, record.ExportUnixNano = proto.CloneOf(record), time.Now().UnixNano()
 		record.AddUser(uint32(os.Geteuid()), uint32(os.Getegid()))
 		record.BeginFetch(d.event.Base, len(d.olderNames) > 0)
@@ -126,9 +128,14 @@ func (x *Extractor) finishFetch(ctx context.Context, d *localDirectory) error {
 		return nil
 	}
 	deletedNames := x.findDeletedNames(ctx, d)
-	return updateFetchRecord(getDescriptorPath(d.descriptor), true, func(record *localapipb.FetchRecord) {
+	directoryBase, err := d.newDirectoryBase()
+	if err != nil {
+		return err
+	}
+	return updateFetchRecord(getDescriptorPath(d.descriptor), d.event.Base.ClusterId, startAnywhere, func(record *localapipb.FetchRecord) {
 		record.FinishFetch(d.event.Base, d.keptNames)
 		record.SetDeletedNames(deletedNames)
+		record.SetDirectory(directoryBase)
 		record.ExportedNames = d.nameFilter[:]
 		if record.OnlyFetchedUnixNano = 0; len(d.exportedNames)+len(deletedNames) == len(d.olderNames) {
 			record.OnlyFetchedUnixNano = time.Now().UnixNano()
@@ -219,7 +226,7 @@ func (x *Extractor) addEvent(ctx context.Context, event *localapipb.StreamEvent)
 		var directory *localDirectory
 		if parent := x.openDirectories[depth-1]; parent != nil {
 			var err error
-			directory, err = openDirectory(parent, string(entry.Name), event)
+			directory, err = x.openDirectory(parent, string(entry.Name), event)
 			x.reportError(event, err)
 		}
 		x.openDirectories = append(x.openDirectories, directory)
@@ -255,7 +262,7 @@ func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
 	if err := os.MkdirAll(parentPath+".", 0o777); err != nil {
 		return err
 	}
-	top, err := openDirectory(nil, x.Directory, event)
+	top, err := x.openDirectory(nil, x.Directory, event)
 	if err != nil {
 		return &fs.PathError{Op: "create directory", Path: x.Directory, Err: err}
 	}
@@ -264,7 +271,7 @@ func (x *Extractor) enterTop(event *localapipb.StreamEvent) error {
 }
 
 // openDirectory creates the directory if it is missing. Without a parent, name is a path.
-func openDirectory(parent *localDirectory, name string, event *localapipb.StreamEvent) (*localDirectory, error) {
+func (x *Extractor) openDirectory(parent *localDirectory, name string, event *localapipb.StreamEvent) (*localDirectory, error) {
 	parentDescriptor, flags := unix.AT_FDCWD, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC
 	if parent != nil {
 		parentDescriptor, flags = parent.descriptor, flags|unix.O_NOFOLLOW
@@ -280,7 +287,10 @@ func openDirectory(parent *localDirectory, name string, event *localapipb.Stream
 	var status unix.Stat_t
 	directory := &localDirectory{descriptor: descriptor, event: event, parent: parent,
 		isCreated: createErr == nil || (unix.Fstat(descriptor, &status) == nil && status.Mode&(unix.S_ISVTX|0o777) == incompleteMode)}
-	if err := directory.beginFetch(createErr == nil); err != nil {
+	if err = directory.beginFetch(createErr == nil); err == nil && !directory.isCreated {
+		err = directory.mergePermissions(x.Overwrites)
+	}
+	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	if directory.userCount.Store(1); parent != nil {
@@ -304,6 +314,8 @@ func (x *Extractor) releaseDirectory(ctx context.Context, directory *localDirect
 		}
 		if directory.isCreated && ctx.Err() == nil {
 			x.reportError(directory.event, x.setAttributes(directory.descriptor, directory.event.Entry))
+		} else if directory.mergedPermissions != nil && ctx.Err() == nil {
+			x.reportError(directory.event, unix.Fchmod(directory.descriptor, directory.mergedPermissions.Mode))
 		}
 		_ = unix.Close(directory.descriptor) // it was only read
 	}

@@ -76,7 +76,7 @@ func hasAttributes(descriptor int, entry *localapipb.TransferEntry) bool {
 	if unix.Fstat(descriptor, &status) != nil || !matchesStatus(entry, &status) || (status.Mode^entry.Mode)&0o777 != 0 {
 		return false
 	}
-	if groups, _ := os.Getgroups(); status.Gid != entry.Gid && (isRoot || slices.Contains(append(groups, os.Getegid()), int(entry.Gid))) {
+	if status.Gid != entry.Gid && canSetGroup(entry.Gid) {
 		return false
 	}
 	if isRoot && (status.Uid != entry.Uid || status.Mode != entry.Mode) {
@@ -85,8 +85,8 @@ func hasAttributes(descriptor int, entry *localapipb.TransferEntry) bool {
 	if _, err := unix.Fgetxattr(descriptor, fetchRecordXattrName, nil); errors.Is(err, unix.ENOTSUP) {
 		return true
 	}
-	local := Entry{TransferEntry: &localapipb.TransferEntry{}}
-	if local.readXattrs(getDescriptorPath(descriptor), unix.Listxattr, unix.Getxattr) != nil {
+	local, err := readOpenEntry(descriptor, &localapipb.TransferEntry{})
+	if err != nil {
 		return false
 	}
 	slices.SortFunc(local.Xattrs, func(a, b *localapipb.Xattr) int { return bytes.Compare(a.Name, b.Name) })

@@ -2,9 +2,12 @@ package transfer
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
 // A local directory records which versions were fetched into it, so that saving its files never replaces a later one.
@@ -46,17 +50,48 @@ func readFetchRecord(directory string) (record *localapipb.FetchRecord, isInFile
 	return record, isInFile, nil
 }
 
+// getSourceKey identifies an open local directory through renames and remounts. Not every file system has the birth time.
+func getSourceKey(descriptor int, inodeNumber uint64) uint64 {
+	var status unix.Statx_t
+	if unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		status.Btime = unix.StatxTimestamp{}
+	}
+	hash := id.HashBlock(fmt.Append(nil, inodeNumber, status.Btime.Sec, status.Btime.Nsec))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// recordAccess is how far an update may go in a directory that has no record of its cluster.
+type recordAccess uint8
+
+const (
+	updateOnly recordAccess = iota
+	// startInXattr starts a record unless the directory has one of another cluster, or is in the tree, where it would be a change.
+	startInXattr
+	// startAnywhere replaces the record of another cluster, and may create fetchRecordFileName.
+	startAnywhere
+)
+
+func isInTree(directory string) bool {
+	var system unix.Statfs_t
+	if unix.Statfs(directory, &system) != nil || system.Type != unix.FUSE_SUPER_MAGIC {
+		return false
+	}
+	table, tableErr := mounttable.Load()
+	absolutePath, err := filepath.Abs(directory)
+	mount, _, isInMount := table.FindMount(absolutePath)
+	return tableErr == nil && err == nil && isInMount && mount.SocketPath != ""
+}
+
 // updateFetchRecord changes the record of a local directory, unless the caller has no permission to store it, as in /tmp.
-// mayCreateFile allows a new record in fetchRecordFileName.
-func updateFetchRecord(directory string, mayCreateFile bool, edit func(*localapipb.FetchRecord)) error {
-	err := writeFetchRecord(directory, mayCreateFile, edit)
+func updateFetchRecord(directory string, clusterID uint64, access recordAccess, edit func(*localapipb.FetchRecord)) error {
+	err := writeFetchRecord(directory, clusterID, access, edit)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		return nil
 	}
 	return err
 }
 
-func writeFetchRecord(directory string, mayCreateFile bool, edit func(*localapipb.FetchRecord)) error {
+func writeFetchRecord(directory string, clusterID uint64, access recordAccess, edit func(*localapipb.FetchRecord)) error {
 	lock, err := os.Open(directory)
 	if err != nil {
 		return err
@@ -69,9 +104,14 @@ func writeFetchRecord(directory string, mayCreateFile bool, edit func(*localapip
 	if err != nil {
 		return err
 	}
-	if mayCreateFile = mayCreateFile || record != nil; record == nil {
+	mayCreateFile, isForeign := access == startAnywhere || record != nil, record.IsOfOtherCluster(clusterID)
+	if record == nil || isForeign {
+		if access == updateOnly || access == startInXattr && (isForeign || isInTree(directory)) {
+			return nil
+		}
 		record = &localapipb.FetchRecord{FormatVersion: fetchRecordFormatVersion}
 	}
+	record.ClusterId = cmp.Or(clusterID, record.ClusterId)
 	edit(record)
 	data, err := record.MarshalVT()
 	if err != nil {
@@ -111,7 +151,7 @@ func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, local
 	statErr := unix.Lstat(directory+"/"+localName, &status)
 	_, err := os.Lstat(directory + "/" + name)
 	hasSameName, isUnused := name == localName, err != nil
-	return updateFetchRecord(directory, true, func(record *localapipb.FetchRecord) {
+	return updateFetchRecord(directory, base.ClusterId, startAnywhere, func(record *localapipb.FetchRecord) {
 		if hasSameName || record.FindBase(base) == nil && isUnused {
 			record.SetBase(base)
 			record.AddUser(uint32(os.Geteuid()), uint32(os.Getegid()))
@@ -125,29 +165,28 @@ func RecordFetchedFile(directory string, base *localapipb.FetchBase, name, local
 
 // RecordSavedFile records in directory that the result of a put was saved from there.
 func RecordSavedFile(directory string, saved *localapipb.FileInfo) error {
-	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) { record.SetSavedBase(saved.Base, saved.ReplacedIndex) })
+	return updateFetchRecord(directory, saved.Base.ClusterId, startInXattr, func(record *localapipb.FetchRecord) { record.SetSavedBase(saved.Base, saved.ReplacedIndex) })
 }
 
 // SavedDirectory is what a batch has saved from one local directory.
 type SavedDirectory struct {
-	Result *localapipb.BatchResult
-	// Base, which may be nil, is the tree of which the batch had every file.
-	Base *localapipb.FetchBase
+	Result     *localapipb.BatchResult
+	EntryIndex uint32
 	// Modes has the permissions of the files by name.
 	Modes                 map[string]uint32
 	HasOutdatedAttributes bool
+	// IsPublished is false for an import, which starts no record in its source.
+	IsPublished bool
 }
 
-// RecordOwnCommit records saved in directory.
+// RecordOwnCommit records saved in directory, for other workstations and for copies of it. The peer has its own record.
 func RecordOwnCommit(directory string, saved SavedDirectory) error {
-	return updateFetchRecord(directory, false, func(record *localapipb.FetchRecord) {
-		if index := id.CommitIndex(saved.Result.CommitIndex); index != 0 {
-			record.AddBatchCommit(index, saved.Result.ReplacesLink)
-		}
+	access := updateOnly
+	if saved.IsPublished {
+		access = startInXattr
+	}
+	return updateFetchRecord(directory, saved.Result.ClusterId, access, func(record *localapipb.FetchRecord) {
 		record.ForgetChangedModes(saved.Modes)
-		// Outdated attributes are recognized by the tree of the fetch.
-		if record.HasOutdatedAttributes = record.HasOutdatedAttributes || saved.HasOutdatedAttributes; saved.Base != nil && !record.HasOutdatedAttributes {
-			record.AdvanceBase(saved.Base)
-		}
+		record.AddBatch(saved.Result, saved.EntryIndex, saved.HasOutdatedAttributes)
 	})
 }

@@ -116,8 +116,9 @@ func (s *Scanner) addEntry(entry Entry, localPath string) error {
 	return nil
 }
 
-// readDirectory sets the names and the FetchRecord of e. The record is read before the files are, so it describes no later fetch.
+// readDirectory sets the names, the SourceKey and the FetchRecord of e. The record is read before the files are, so it describes no later fetch.
 func (e *Entry) readDirectory(directory *os.File) (err error) {
+	e.SourceKey = getSourceKey(int(directory.Fd()), e.inode.number)
 	if e.names, err = listNames(directory); err == nil && len(e.names) > 0 { // An empty directory needs no record, and may not be searchable.
 		e.FetchRecord, _, err = readFetchRecord(getDescriptorPath(int(directory.Fd())))
 	}
@@ -224,6 +225,10 @@ func (e *Entry) readXattrs(localPath string, list func(string, []byte) (int, err
 				return err
 			}
 			e.Xattrs = append(e.Xattrs, &localapipb.Xattr{Name: name, Value: value})
+		case aclDecoders[string(name)] != nil:
+			if err := e.readACL(string(name), func(buffer []byte) (int, error) { return get(localPath, string(name), buffer) }); err != nil {
+				return err
+			}
 		case len(name) > 0 && string(name) != "security.selinux": // a label belongs to the mount, not to the file
 			e.HasDroppedXattrs = true
 		}

@@ -7,7 +7,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 
 | Rank | Bug |
 |---|---|
-| 1 | [A repeated `import --overwrite` of another cluster's root directory can replace a later save of a file directly in it](export-of-another-cluster-counts-as-a-base.md) |
 | 1 | [A kill loses the only unsynced commit of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
 | 2 | [A bind mount of one file can show a size and time that are a second old](bind-mounted-file-is-outdated.md) |
 | 2 | [`cp` from two workstations at once onto one name with the log rule can leave it empty](concurrent-copies-empty-a-log.md) |
@@ -97,6 +96,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 1 | [An unlock or a rename published old bytes, `cp` copied zeros, and `futimens` was undone, while a mapping had dirty pages](dirty-mapped-pages-are-missed.md) |
 | 1 | [A purge by a peer of 0.3.0 on a trial ring deleted the original ring's current files from upgraded peers](earlier-release-collects-for-a-trial-ring.md) |
 | 1 | [Two `O_EXCL` opens of one name both succeeded](exclusive-create-has-two-winners.md) |
+| 1 | [A repeated `import --overwrite` of another cluster's root directory could replace a later save of a file directly in it](export-of-another-cluster-counts-as-a-base.md) |
 | 1 | [A running peer whose disk had failed or filled still counted as a copy, and `status` said "No problems."](failed-disk-counts-as-a-copy.md) |
 | 1 | [A failed save could corrupt an SQLite database in WAL mode](failed-save-corrupts-sqlite-wal.md) |
 | 1 | [After a failed sync the archive listed fragments that were not on disk, and could lose durable ones](fragments-lost-after-failed-sync.md) |
@@ -186,6 +186,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [`diff` and `restore` reported no change through a symlink](history-through-symlink.md) |
 | 2 | [`import --base` reported missing files as unchanged, could not be repeated, and showed names in a private directory](import-base-compares-old-tree.md) |
 | 2 | [`import --overwrite` of a good copy left a file with a lost block unreadable, or stopped at it](import-does-not-repair-a-damaged-file.md) |
+| 2 | [`import` gave a group the rights of an ACL's mask, which the ACL denied it](import-grants-the-mask-of-an-acl.md) |
 | 2 | [`import` made a hard link to another user's private file](import-links-private-file.md) |
 | 2 | [An import finished a read-only directory too early, and a later publish undid a `chmod` of an unfinished one](incomplete-directory-mark.md) |
 | 2 | [A waiting `mkdir` or `chmod` returned `EINTR`, and its change committed](interrupted-change-commits.md) |
@@ -241,6 +242,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [The Go client's `Rename` replaced a colleague's save that its caller had not read](rename-replaces-unread-version.md) |
 | 2 | [A program that had read a file under an earlier name replaced a colleague's later save, unrefused and unlisted](renamed-file-is-saved-unchecked.md) |
 | 2 | [A repeated `publish` reverted a colleague's attributes, or dropped the user's own `chmod`](repeated-publish-changes-attributes.md) |
+| 2 | [A repeated `import` or `export` left open a directory that had been closed since, and ignored its new owner](repeated-transfer-leaves-a-directory-open.md) |
 | 2 | [`restore` gave linked files the wrong content, or separated them](restore-and-hard-links.md) |
 | 2 | [After a ring restore, restoring a collected old version exited 0 and made the current file unreadable](restore-copies-a-collected-version.md) |
 | 2 | [`restore` of one file recreated its private directory as 0755](restore-opens-private-parent.md) |
@@ -312,6 +314,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A second reader could use the settings of a mount while `INIT` stored them](fuse-init-race.md) |
 | 3 | [A peer that missed a sweep handed its garbage back, and the recipients could not be drained](garbage-blocks-a-drain.md) |
 | 3 | [An ordinary user's `diff`, `restore` or `warm` of a tree 2,000 directories deep took tens of seconds](history-of-deep-trees-is-slow.md) |
+| 3 | [`import` wrote an extended attribute to its source's directories](import-writes-to-its-source.md) |
 | 3 | [Under umask 077, `init` created a configuration directory that the member's user could not read](init-follows-umask.md) |
 | 3 | [An `init --backup` that was killed could not be repeated](interrupted-restore-cannot-be-repeated.md) |
 | 3 | [A large publish over slow links between ring members stopped all commits until it gave up](large-entry-delays-heartbeats.md) |
@@ -370,6 +373,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
 | 3 | [`publish` and `import` uploaded everything if their peer had not yet read the quota](transfer-misses-a-new-quota.md) |
 | 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |
+| 3 | [`import` and `export` counted the bytes of unchanged files as written](unchanged-bytes-count-as-written.md) |
 | 3 | [An unlock, the `close` of a locked file and `F_GETLK` got `EIO` in a short outage of the ring](unlock-fails-in-a-short-outage.md) |
 | 3 | [Fault tests passed without their faults, and two had been loosened](weakened-fault-tests.md) |
 | 3 | [Witnesses that returned at new addresses did not unblock a running majority](witnesses-at-new-addresses-block-ring.md) |

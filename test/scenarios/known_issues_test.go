@@ -4,7 +4,6 @@ package scenarios
 var knownIssues = map[string]string{
 	"caveats/locks_on_a_directory_have_one_holder":                                             "directory-locks-are-local",
 	"directory_modes/remote_chmod_opens_a_directory_beside_other_readers":                      "opened-directory-briefly-refuses",
-	"foreign_exports/repeated_import_into_a_new_cluster_keeps_a_later_save":                    "export-of-another-cluster-counts-as-a-base",
 	"guarded_files/append_above_the_join_limit_is_one_version":                                 "huge-append-is-split",
 	"guarded_files/appends_after_a_first_truncation_are_committed":                             "appends-after-a-truncation-wait",
 	"guarded_files/appends_after_a_truncating_open_are_committed":                              "appends-after-a-truncation-wait",

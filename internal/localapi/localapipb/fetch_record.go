@@ -18,6 +18,7 @@ const (
 	maxOwnCommits     = 128
 	maxEarlierExports = 8
 	maxFetchedValues  = 16
+	maxDirectoryBases = 4
 )
 
 // maxDeletedNames bounds the record where it is a file.
@@ -36,7 +37,12 @@ func NewFetchBase(directory id.Identity, directoryPath string, index id.CommitIn
 
 // WithName returns the base for one file of the directory.
 func (b *FetchBase) WithName(name string) *FetchBase {
-	return &FetchBase{Directory: b.Directory, PathHash: b.PathHash, NameHash: hashText(name), CommitIndex: b.CommitIndex, IsSaved: b.IsSaved}
+	return &FetchBase{Directory: b.Directory, PathHash: b.PathHash, NameHash: hashText(name), CommitIndex: b.CommitIndex, IsSaved: b.IsSaved, ClusterId: b.ClusterId}
+}
+
+// IsOfOtherCluster reports that the commit indexes and inode numbers of r, which may be nil, mean nothing in a cluster.
+func (r *FetchRecord) IsOfOtherCluster(clusterID uint64) bool {
+	return r.GetClusterId() != 0 && clusterID != 0 && r.ClusterId != clusterID
 }
 
 // hasSameDirectory also matches a directory that was renamed, and one that took another's path.
@@ -65,7 +71,9 @@ func (r *FetchRecord) SetBase(base *FetchBase) {
 }
 
 func (r *FetchRecord) appendBase(base *FetchBase) {
-	for r.Bases = append(r.Bases, proto.CloneOf(base)); len(r.Bases) > maxFetchBases || (&FetchRecord{Bases: r.Bases}).SizeVT() > maxFetchBaseBytes; {
+	base = proto.CloneOf(base)
+	base.ClusterId = 0
+	for r.Bases = append(r.Bases, base); len(r.Bases) > maxFetchBases || (&FetchRecord{Bases: r.Bases}).SizeVT() > maxFetchBaseBytes; {
 		r.shrinkBases()
 	}
 }
@@ -236,8 +244,20 @@ func (r *FetchRecord) AddOwnCommit(index id.CommitIndex) {
 	r.OwnCommits = keepLast(append(r.OwnCommits, uint64(index)), maxOwnCommits)
 }
 
-// AddBatchCommit is AddOwnCommit for a commit of which the peer has said whether it replaced a name of a hard link.
-func (r *FetchRecord) AddBatchCommit(index id.CommitIndex, replacesLink bool) {
+// AddBatch records that the batch with result has saved files of the local directory, which is its entry at entryIndex.
+// keptAttributes states that one of them has kept attributes that changed in the tree after its fetch.
+func (r *FetchRecord) AddBatch(result *BatchResult, entryIndex uint32, keptAttributes bool) {
+	if result.CommitIndex != 0 {
+		r.addBatchCommit(id.CommitIndex(result.CommitIndex), result.ReplacesLink)
+	}
+	// Outdated attributes are recognized by the tree of the fetch.
+	if r.HasOutdatedAttributes = r.HasOutdatedAttributes || keptAttributes; result.Bases[entryIndex] != nil && !r.HasOutdatedAttributes {
+		r.AdvanceBase(result.Bases[entryIndex])
+	}
+}
+
+// addBatchCommit is AddOwnCommit for a commit of which the peer has said whether it replaced a name of a hard link.
+func (r *FetchRecord) addBatchCommit(index id.CommitIndex, replacesLink bool) {
 	r.AddOwnCommit(index)
 	if r.FirstExactCommit = cmp.Or(r.FirstExactCommit, uint64(index)); replacesLink {
 		r.InexactCommits = append(r.InexactCommits, uint64(index))

@@ -735,6 +735,7 @@ type FetchBase struct {
 	LocalMode      *uint32                `protobuf:"varint,7,opt,name=local_mode,json=localMode,proto3,oneof" json:"local_mode,omitempty"`          // with name_hash: the permissions that the local copy was given
 	LacksXattrs    bool                   `protobuf:"varint,8,opt,name=lacks_xattrs,json=lacksXattrs,proto3" json:"lacks_xattrs,omitempty"`          // the local copy was given no extended attributes
 	AttributeIndex uint64                 `protobuf:"varint,9,opt,name=attribute_index,json=attributeIndex,proto3" json:"attribute_index,omitempty"` // if not zero, the local attributes are from this earlier commit
+	ClusterId      uint64                 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`              // only in a peer's reply; a FetchRecord has it once
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -832,6 +833,143 @@ func (x *FetchBase) GetAttributeIndex() uint64 {
 	return 0
 }
 
+func (x *FetchBase) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+// Permissions are the mode, without the type, and the owner of a directory.
+type Permissions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mode          uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permissions) Reset() {
+	*x = Permissions{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permissions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permissions) ProtoMessage() {}
+
+func (x *Permissions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
+func (*Permissions) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Permissions) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Permissions) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Permissions) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+// DirectoryBase has the permissions of a directory of the tree and of a local one, at the last transfer between them.
+type DirectoryBase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"` // the inode number in the tree
+	Tree          *Permissions           `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`             // absent after an import
+	Local         *Permissions           `protobuf:"bytes,3,opt,name=local,proto3" json:"local,omitempty"`
+	UnixNano      int64                  `protobuf:"varint,4,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"` // when local was recorded
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryBase) Reset() {
+	*x = DirectoryBase{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryBase) ProtoMessage() {}
+
+func (x *DirectoryBase) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryBase.ProtoReflect.Descriptor instead.
+func (*DirectoryBase) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DirectoryBase) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *DirectoryBase) GetTree() *Permissions {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *DirectoryBase) GetLocal() *Permissions {
+	if x != nil {
+		return x.Local
+	}
+	return nil
+}
+
+func (x *DirectoryBase) GetUnixNano() int64 {
+	if x != nil {
+		return x.UnixNano
+	}
+	return 0
+}
+
 // FetchedAttribute states that a fetch gave local_value to the copy of a file that had tree_value.
 type FetchedAttribute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +981,7 @@ type FetchedAttribute struct {
 
 func (x *FetchedAttribute) Reset() {
 	*x = FetchedAttribute{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +993,7 @@ func (x *FetchedAttribute) String() string {
 func (*FetchedAttribute) ProtoMessage() {}
 
 func (x *FetchedAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[11]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1006,7 @@ func (x *FetchedAttribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchedAttribute.ProtoReflect.Descriptor instead.
 func (*FetchedAttribute) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{11}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchedAttribute) GetTreeValue() uint32 {
@@ -896,7 +1034,7 @@ type FetchingUser struct {
 
 func (x *FetchingUser) Reset() {
 	*x = FetchingUser{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1046,7 @@ func (x *FetchingUser) String() string {
 func (*FetchingUser) ProtoMessage() {}
 
 func (x *FetchingUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[12]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1059,7 @@ func (x *FetchingUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchingUser.ProtoReflect.Descriptor instead.
 func (*FetchingUser) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{12}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchingUser) GetUid() uint32 {
@@ -955,13 +1093,15 @@ type FetchRecord struct {
 	FetchedGroups         []*FetchedAttribute    `protobuf:"bytes,12,rep,name=fetched_groups,json=fetchedGroups,proto3" json:"fetched_groups,omitempty"`
 	Users                 []*FetchingUser        `protobuf:"bytes,13,rep,name=users,proto3" json:"users,omitempty"`                                      // other than root
 	ExportedNames         []byte                 `protobuf:"bytes,14,opt,name=exported_names,json=exportedNames,proto3" json:"exported_names,omitempty"` // a Bloom filter of the names that the last export had
+	ClusterId             uint64                 `protobuf:"fixed64,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`           // of every commit index and inode number; zero in a record of 0.3.0 or earlier
+	Directories           []*DirectoryBase       `protobuf:"bytes,16,rep,name=directories,proto3" json:"directories,omitempty"`                          // oldest first
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FetchRecord) Reset() {
 	*x = FetchRecord{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1113,7 @@ func (x *FetchRecord) String() string {
 func (*FetchRecord) ProtoMessage() {}
 
 func (x *FetchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[13]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1126,7 @@ func (x *FetchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRecord.ProtoReflect.Descriptor instead.
 func (*FetchRecord) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{13}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchRecord) GetFormatVersion() uint32 {
@@ -1087,6 +1227,117 @@ func (x *FetchRecord) GetExportedNames() []byte {
 	return nil
 }
 
+func (x *FetchRecord) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FetchRecord) GetDirectories() []*DirectoryBase {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+// SourceRecords is one file of a peer's records of local directories.
+type SourceRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*SourceRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"` // the one that changed last is last
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceRecords) Reset() {
+	*x = SourceRecords{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceRecords) ProtoMessage() {}
+
+func (x *SourceRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceRecords.ProtoReflect.Descriptor instead.
+func (*SourceRecords) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SourceRecords) GetRecords() []*SourceRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type SourceRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceKey     uint64                 `protobuf:"fixed64,1,opt,name=source_key,json=sourceKey,proto3" json:"source_key,omitempty"`
+	Record        *FetchRecord           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceRecord) Reset() {
+	*x = SourceRecord{}
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceRecord) ProtoMessage() {}
+
+func (x *SourceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceRecord.ProtoReflect.Descriptor instead.
+func (*SourceRecord) Descriptor() ([]byte, []int) {
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SourceRecord) GetSourceKey() uint64 {
+	if x != nil {
+		return x.SourceKey
+	}
+	return 0
+}
+
+func (x *SourceRecord) GetRecord() *FetchRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       []byte                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1099,7 +1350,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1362,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[14]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1375,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{14}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRequest) GetVersion() []byte {
@@ -1165,7 +1416,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1428,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[15]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1441,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{15}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetSlices() [][]byte {
@@ -1216,7 +1467,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1479,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[16]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1492,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{16}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -1263,7 +1514,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1526,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[17]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1539,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{17}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Destination) GetPath() []byte {
@@ -1321,7 +1572,7 @@ type OpenUploadResponse struct {
 
 func (x *OpenUploadResponse) Reset() {
 	*x = OpenUploadResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1584,7 @@ func (x *OpenUploadResponse) String() string {
 func (*OpenUploadResponse) ProtoMessage() {}
 
 func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[18]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1597,7 @@ func (x *OpenUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadResponse.ProtoReflect.Descriptor instead.
 func (*OpenUploadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{18}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenUploadResponse) GetHandle() uint64 {
@@ -1367,7 +1618,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1630,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[19]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1643,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{19}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteRequest) GetHandle() uint64 {
@@ -1427,7 +1678,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1690,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[20]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1703,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{20}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutRequest) GetDestination() *Destination {
@@ -1487,7 +1738,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1750,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[21]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1763,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{21}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MkdirRequest) GetPath() []byte {
@@ -1548,7 +1799,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1811,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[22]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1824,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{22}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenameRequest) GetOldPath() []byte {
@@ -1616,7 +1867,7 @@ type LastRead struct {
 
 func (x *LastRead) Reset() {
 	*x = LastRead{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1879,7 @@ func (x *LastRead) String() string {
 func (*LastRead) ProtoMessage() {}
 
 func (x *LastRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[23]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1892,7 @@ func (x *LastRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRead.ProtoReflect.Descriptor instead.
 func (*LastRead) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{23}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LastRead) GetIdentity() []byte {
@@ -1676,7 +1927,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1939,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[24]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1952,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{24}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveRequest) GetPath() []byte {
@@ -1736,7 +1987,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1999,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[25]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2012,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{25}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveResponse) GetRemovedCount() int64 {
@@ -1796,7 +2047,7 @@ type BlockPageRequest struct {
 
 func (x *BlockPageRequest) Reset() {
 	*x = BlockPageRequest{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2059,7 @@ func (x *BlockPageRequest) String() string {
 func (*BlockPageRequest) ProtoMessage() {}
 
 func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[26]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2072,7 @@ func (x *BlockPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockPageRequest.ProtoReflect.Descriptor instead.
 func (*BlockPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{26}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BlockPageRequest) GetTarget() *Target {
@@ -1848,7 +2099,7 @@ type BlockLocation struct {
 
 func (x *BlockLocation) Reset() {
 	*x = BlockLocation{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2111,7 @@ func (x *BlockLocation) String() string {
 func (*BlockLocation) ProtoMessage() {}
 
 func (x *BlockLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[27]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2124,7 @@ func (x *BlockLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockLocation.ProtoReflect.Descriptor instead.
 func (*BlockLocation) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{27}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BlockLocation) GetHash() []byte {
@@ -1901,7 +2152,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2164,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[28]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2177,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{28}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LocateResponse) GetVersion() []byte {
@@ -1960,7 +2211,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2223,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[29]
+	mi := &file_internal_localapi_localapipb_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2236,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{29}
+	return file_internal_localapi_localapipb_files_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WarmResponse) GetBlockCount() int64 {
@@ -2060,7 +2311,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\x0fabsence_message\x18\a \x01(\fR\x0eabsenceMessage\"2\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xb4\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd3\x02\n" +
 	"\tFetchBase\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
 	"\tpath_hash\x18\x02 \x01(\x06R\bpathHash\x12\x1b\n" +
@@ -2071,8 +2322,20 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\n" +
 	"local_mode\x18\a \x01(\rH\x00R\tlocalMode\x88\x01\x01\x12!\n" +
 	"\flacks_xattrs\x18\b \x01(\bR\vlacksXattrs\x12'\n" +
-	"\x0fattribute_index\x18\t \x01(\x04R\x0eattributeIndexB\r\n" +
-	"\v_local_mode\"R\n" +
+	"\x0fattribute_index\x18\t \x01(\x04R\x0eattributeIndex\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterIdB\r\n" +
+	"\v_local_mode\"E\n" +
+	"\vPermissions\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xb0\x01\n" +
+	"\rDirectoryBase\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x120\n" +
+	"\x04tree\x18\x02 \x01(\v2\x1c.pumalo.localapi.PermissionsR\x04tree\x122\n" +
+	"\x05local\x18\x03 \x01(\v2\x1c.pumalo.localapi.PermissionsR\x05local\x12\x1b\n" +
+	"\tunix_nano\x18\x04 \x01(\x03R\bunixNano\"R\n" +
 	"\x10FetchedAttribute\x12\x1d\n" +
 	"\n" +
 	"tree_value\x18\x01 \x01(\rR\ttreeValue\x12\x1f\n" +
@@ -2080,7 +2343,7 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"localValue\"2\n" +
 	"\fFetchingUser\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xb1\x05\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\x92\x06\n" +
 	"\vFetchRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x05bases\x18\x02 \x03(\v2\x1a.pumalo.localapi.FetchBaseR\x05bases\x12\x1f\n" +
@@ -2097,7 +2360,16 @@ const file_internal_localapi_localapipb_files_proto_rawDesc = "" +
 	"\rfetched_modes\x18\v \x03(\v2!.pumalo.localapi.FetchedAttributeR\ffetchedModes\x12H\n" +
 	"\x0efetched_groups\x18\f \x03(\v2!.pumalo.localapi.FetchedAttributeR\rfetchedGroups\x123\n" +
 	"\x05users\x18\r \x03(\v2\x1d.pumalo.localapi.FetchingUserR\x05users\x12%\n" +
-	"\x0eexported_names\x18\x0e \x01(\fR\rexportedNames\"o\n" +
+	"\x0eexported_names\x18\x0e \x01(\fR\rexportedNames\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0f \x01(\x06R\tclusterId\x12@\n" +
+	"\vdirectories\x18\x10 \x03(\v2\x1e.pumalo.localapi.DirectoryBaseR\vdirectories\"H\n" +
+	"\rSourceRecords\x127\n" +
+	"\arecords\x18\x01 \x03(\v2\x1d.pumalo.localapi.SourceRecordR\arecords\"c\n" +
+	"\fSourceRecord\x12\x1d\n" +
+	"\n" +
+	"source_key\x18\x01 \x01(\x06R\tsourceKey\x124\n" +
+	"\x06record\x18\x02 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\x06record\"o\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2173,7 +2445,7 @@ func file_internal_localapi_localapipb_files_proto_rawDescGZIP() []byte {
 	return file_internal_localapi_localapipb_files_proto_rawDescData
 }
 
-var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_localapi_localapipb_files_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: pumalo.localapi.Empty
 	(*RequestHeader)(nil),      // 1: pumalo.localapi.RequestHeader
@@ -2186,25 +2458,29 @@ var file_internal_localapi_localapipb_files_proto_goTypes = []any{
 	(*OpenResponse)(nil),       // 8: pumalo.localapi.OpenResponse
 	(*Extent)(nil),             // 9: pumalo.localapi.Extent
 	(*FetchBase)(nil),          // 10: pumalo.localapi.FetchBase
-	(*FetchedAttribute)(nil),   // 11: pumalo.localapi.FetchedAttribute
-	(*FetchingUser)(nil),       // 12: pumalo.localapi.FetchingUser
-	(*FetchRecord)(nil),        // 13: pumalo.localapi.FetchRecord
-	(*ReadRequest)(nil),        // 14: pumalo.localapi.ReadRequest
-	(*ReadResponse)(nil),       // 15: pumalo.localapi.ReadResponse
-	(*CloseRequest)(nil),       // 16: pumalo.localapi.CloseRequest
-	(*Destination)(nil),        // 17: pumalo.localapi.Destination
-	(*OpenUploadResponse)(nil), // 18: pumalo.localapi.OpenUploadResponse
-	(*WriteRequest)(nil),       // 19: pumalo.localapi.WriteRequest
-	(*PutRequest)(nil),         // 20: pumalo.localapi.PutRequest
-	(*MkdirRequest)(nil),       // 21: pumalo.localapi.MkdirRequest
-	(*RenameRequest)(nil),      // 22: pumalo.localapi.RenameRequest
-	(*LastRead)(nil),           // 23: pumalo.localapi.LastRead
-	(*RemoveRequest)(nil),      // 24: pumalo.localapi.RemoveRequest
-	(*RemoveResponse)(nil),     // 25: pumalo.localapi.RemoveResponse
-	(*BlockPageRequest)(nil),   // 26: pumalo.localapi.BlockPageRequest
-	(*BlockLocation)(nil),      // 27: pumalo.localapi.BlockLocation
-	(*LocateResponse)(nil),     // 28: pumalo.localapi.LocateResponse
-	(*WarmResponse)(nil),       // 29: pumalo.localapi.WarmResponse
+	(*Permissions)(nil),        // 11: pumalo.localapi.Permissions
+	(*DirectoryBase)(nil),      // 12: pumalo.localapi.DirectoryBase
+	(*FetchedAttribute)(nil),   // 13: pumalo.localapi.FetchedAttribute
+	(*FetchingUser)(nil),       // 14: pumalo.localapi.FetchingUser
+	(*FetchRecord)(nil),        // 15: pumalo.localapi.FetchRecord
+	(*SourceRecords)(nil),      // 16: pumalo.localapi.SourceRecords
+	(*SourceRecord)(nil),       // 17: pumalo.localapi.SourceRecord
+	(*ReadRequest)(nil),        // 18: pumalo.localapi.ReadRequest
+	(*ReadResponse)(nil),       // 19: pumalo.localapi.ReadResponse
+	(*CloseRequest)(nil),       // 20: pumalo.localapi.CloseRequest
+	(*Destination)(nil),        // 21: pumalo.localapi.Destination
+	(*OpenUploadResponse)(nil), // 22: pumalo.localapi.OpenUploadResponse
+	(*WriteRequest)(nil),       // 23: pumalo.localapi.WriteRequest
+	(*PutRequest)(nil),         // 24: pumalo.localapi.PutRequest
+	(*MkdirRequest)(nil),       // 25: pumalo.localapi.MkdirRequest
+	(*RenameRequest)(nil),      // 26: pumalo.localapi.RenameRequest
+	(*LastRead)(nil),           // 27: pumalo.localapi.LastRead
+	(*RemoveRequest)(nil),      // 28: pumalo.localapi.RemoveRequest
+	(*RemoveResponse)(nil),     // 29: pumalo.localapi.RemoveResponse
+	(*BlockPageRequest)(nil),   // 30: pumalo.localapi.BlockPageRequest
+	(*BlockLocation)(nil),      // 31: pumalo.localapi.BlockLocation
+	(*LocateResponse)(nil),     // 32: pumalo.localapi.LocateResponse
+	(*WarmResponse)(nil),       // 33: pumalo.localapi.WarmResponse
 }
 var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	2,  // 0: pumalo.localapi.RequestHeader.path_conditions:type_name -> pumalo.localapi.PathCondition
@@ -2216,19 +2492,24 @@ var file_internal_localapi_localapipb_files_proto_depIdxs = []int32{
 	3,  // 6: pumalo.localapi.OpenResponse.info:type_name -> pumalo.localapi.FileInfo
 	10, // 7: pumalo.localapi.OpenResponse.base:type_name -> pumalo.localapi.FetchBase
 	9,  // 8: pumalo.localapi.OpenResponse.extents:type_name -> pumalo.localapi.Extent
-	10, // 9: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
-	11, // 10: pumalo.localapi.FetchRecord.fetched_modes:type_name -> pumalo.localapi.FetchedAttribute
-	11, // 11: pumalo.localapi.FetchRecord.fetched_groups:type_name -> pumalo.localapi.FetchedAttribute
-	12, // 12: pumalo.localapi.FetchRecord.users:type_name -> pumalo.localapi.FetchingUser
-	17, // 13: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
-	23, // 14: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
-	4,  // 15: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
-	27, // 16: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 9: pumalo.localapi.DirectoryBase.tree:type_name -> pumalo.localapi.Permissions
+	11, // 10: pumalo.localapi.DirectoryBase.local:type_name -> pumalo.localapi.Permissions
+	10, // 11: pumalo.localapi.FetchRecord.bases:type_name -> pumalo.localapi.FetchBase
+	13, // 12: pumalo.localapi.FetchRecord.fetched_modes:type_name -> pumalo.localapi.FetchedAttribute
+	13, // 13: pumalo.localapi.FetchRecord.fetched_groups:type_name -> pumalo.localapi.FetchedAttribute
+	14, // 14: pumalo.localapi.FetchRecord.users:type_name -> pumalo.localapi.FetchingUser
+	12, // 15: pumalo.localapi.FetchRecord.directories:type_name -> pumalo.localapi.DirectoryBase
+	17, // 16: pumalo.localapi.SourceRecords.records:type_name -> pumalo.localapi.SourceRecord
+	15, // 17: pumalo.localapi.SourceRecord.record:type_name -> pumalo.localapi.FetchRecord
+	21, // 18: pumalo.localapi.PutRequest.destination:type_name -> pumalo.localapi.Destination
+	27, // 19: pumalo.localapi.RenameRequest.last_read:type_name -> pumalo.localapi.LastRead
+	4,  // 20: pumalo.localapi.BlockPageRequest.target:type_name -> pumalo.localapi.Target
+	31, // 21: pumalo.localapi.LocateResponse.blocks:type_name -> pumalo.localapi.BlockLocation
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_localapi_localapipb_files_proto_init() }
@@ -2243,7 +2524,7 @@ func file_internal_localapi_localapipb_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_localapi_localapipb_files_proto_rawDesc), len(file_internal_localapi_localapipb_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

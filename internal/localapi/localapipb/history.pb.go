@@ -525,9 +525,11 @@ type TransferEntry struct {
 	Xattrs            []*Xattr               `protobuf:"bytes,12,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
 	SymlinkTarget     []byte                 `protobuf:"bytes,13,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	HasLinks          bool                   `protobuf:"varint,14,opt,name=has_links,json=hasLinks,proto3" json:"has_links,omitempty"`
-	LinkPath          []byte                 `protobuf:"bytes,15,opt,name=link_path,json=linkPath,proto3" json:"link_path,omitempty"`              // the earlier entry to which this is a hard link
-	IsIncomplete      bool                   `protobuf:"varint,16,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // a directory that continues in the next batch
-	FetchRecord       *FetchRecord           `protobuf:"bytes,17,opt,name=fetch_record,json=fetchRecord,proto3" json:"fetch_record,omitempty"`     // of a local directory
+	LinkPath          []byte                 `protobuf:"bytes,15,opt,name=link_path,json=linkPath,proto3" json:"link_path,omitempty"`                   // the earlier entry to which this is a hard link
+	IsIncomplete      bool                   `protobuf:"varint,16,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`      // a directory that continues in the next batch
+	FetchRecord       *FetchRecord           `protobuf:"bytes,17,opt,name=fetch_record,json=fetchRecord,proto3" json:"fetch_record,omitempty"`          // of a local directory
+	SourceKey         uint64                 `protobuf:"fixed64,18,opt,name=source_key,json=sourceKey,proto3" json:"source_key,omitempty"`              // identifies a local directory, for the record that the peer keeps of it
+	AclDeniedMode     uint32                 `protobuf:"varint,19,opt,name=acl_denied_mode,json=aclDeniedMode,proto3" json:"acl_denied_mode,omitempty"` // the bits that were cleared in mode, because the local ACL denies them to some user
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -679,6 +681,20 @@ func (x *TransferEntry) GetFetchRecord() *FetchRecord {
 		return x.FetchRecord
 	}
 	return nil
+}
+
+func (x *TransferEntry) GetSourceKey() uint64 {
+	if x != nil {
+		return x.SourceKey
+	}
+	return 0
+}
+
+func (x *TransferEntry) GetAclDeniedMode() uint32 {
+	if x != nil {
+		return x.AclDeniedMode
+	}
+	return 0
 }
 
 type Xattr struct {
@@ -1066,17 +1082,19 @@ func (x *CommitBatchRequest) GetOpenDirectories() [][]byte {
 }
 
 type BatchResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex     uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	WrittenCount    int64                  `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
-	RemovedCount    int64                  `protobuf:"varint,3,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
-	UnchangedCount  int64                  `protobuf:"varint,4,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
-	Refusals        []*Refusal             `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	OpenDirectories [][]byte               `protobuf:"bytes,6,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`                                 // the identity of each directory that continues in the next batch, by depth
-	Bases           map[uint32]*FetchBase  `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by entry index: the directories of an atomic batch that have no other names
-	ReplacesLink    bool                   `protobuf:"varint,8,opt,name=replaces_link,json=replacesLink,proto3" json:"replaces_link,omitempty"`                                         // the commit gave a version to a file that only lost a name
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex      uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	WrittenCount     int64                  `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	RemovedCount     int64                  `protobuf:"varint,3,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	UnchangedCount   int64                  `protobuf:"varint,4,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
+	Refusals         []*Refusal             `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	OpenDirectories  [][]byte               `protobuf:"bytes,6,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`                                 // the identity of each directory that continues in the next batch, by depth
+	Bases            map[uint32]*FetchBase  `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by entry index: the directories of an atomic batch that have no other names
+	ReplacesLink     bool                   `protobuf:"varint,8,opt,name=replaces_link,json=replacesLink,proto3" json:"replaces_link,omitempty"`                                         // the commit gave a version to a file that only lost a name
+	ClusterId        uint64                 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	WrittenByteCount int64                  `protobuf:"varint,10,opt,name=written_byte_count,json=writtenByteCount,proto3" json:"written_byte_count,omitempty"` // the content that was sent for the files of written_count
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BatchResult) Reset() {
@@ -1163,6 +1181,20 @@ func (x *BatchResult) GetReplacesLink() bool {
 		return x.ReplacesLink
 	}
 	return false
+}
+
+func (x *BatchResult) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *BatchResult) GetWrittenByteCount() int64 {
+	if x != nil {
+		return x.WrittenByteCount
+	}
+	return 0
 }
 
 type Refusal struct {
@@ -1270,7 +1302,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\fR\aversion\x121\n" +
 	"\aextents\x18\v \x03(\v2\x17.pumalo.localapi.ExtentR\aextents\x12.\n" +
-	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"\xc0\x04\n" +
+	"\x04base\x18\f \x01(\v2\x1a.pumalo.localapi.FetchBaseR\x04base\"\x87\x05\n" +
 	"\rTransferEntry\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1289,7 +1321,10 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\thas_links\x18\x0e \x01(\bR\bhasLinks\x12\x1b\n" +
 	"\tlink_path\x18\x0f \x01(\fR\blinkPath\x12#\n" +
 	"\ris_incomplete\x18\x10 \x01(\bR\fisIncomplete\x12?\n" +
-	"\ffetch_record\x18\x11 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\vfetchRecord\"1\n" +
+	"\ffetch_record\x18\x11 \x01(\v2\x1c.pumalo.localapi.FetchRecordR\vfetchRecord\x12\x1d\n" +
+	"\n" +
+	"source_key\x18\x12 \x01(\x06R\tsourceKey\x12&\n" +
+	"\x0facl_denied_mode\x18\x13 \x01(\rR\raclDeniedMode\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x01\n" +
@@ -1320,7 +1355,7 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\"W\n" +
 	"\x12CommitBatchRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12)\n" +
-	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\xbe\x03\n" +
+	"\x10open_directories\x18\x02 \x03(\fR\x0fopenDirectories\"\x8b\x04\n" +
 	"\vBatchResult\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rwritten_count\x18\x02 \x01(\x03R\fwrittenCount\x12#\n" +
@@ -1329,7 +1364,11 @@ const file_internal_localapi_localapipb_history_proto_rawDesc = "" +
 	"\brefusals\x18\x05 \x03(\v2\x18.pumalo.localapi.RefusalR\brefusals\x12)\n" +
 	"\x10open_directories\x18\x06 \x03(\fR\x0fopenDirectories\x12=\n" +
 	"\x05bases\x18\a \x03(\v2'.pumalo.localapi.BatchResult.BasesEntryR\x05bases\x12#\n" +
-	"\rreplaces_link\x18\b \x01(\bR\freplacesLink\x1aT\n" +
+	"\rreplaces_link\x18\b \x01(\bR\freplacesLink\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterId\x12,\n" +
+	"\x12written_byte_count\x18\n" +
+	" \x01(\x03R\x10writtenByteCount\x1aT\n" +
 	"\n" +
 	"BasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +

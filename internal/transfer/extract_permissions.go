@@ -1,0 +1,86 @@
+package transfer
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pumalo/pumalo/internal/localapi/localapipb"
+)
+
+const ownerBits = 0o700
+
+func canSetGroup(groupID uint32) bool {
+	groups, _ := os.Getgroups()
+	return isRoot || slices.Contains(append(groups, os.Getegid()), int(groupID))
+}
+
+// limitOwner returns expected with the owner and group of current, where the caller cannot set them.
+func limitOwner(expected, current *localapipb.Permissions) *localapipb.Permissions {
+	limited := proto.CloneOf(expected)
+	if !isRoot {
+		limited.Uid = current.Uid
+	}
+	if !canSetGroup(expected.Gid) {
+		limited.Gid = current.Gid
+	}
+	return limited
+}
+
+func (d *localDirectory) readPermissions() (*localapipb.Permissions, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(d.descriptor, &status)
+	return encodeStatus(&status).GetPermissions(), err
+}
+
+// mergePermissions gives a directory that existed before the changes that its source has had since the last export. It
+// precedes the first file, and leaves the owner able to add those.
+func (d *localDirectory) mergePermissions(overwrites bool) error {
+	current, err := d.readPermissions()
+	if err != nil {
+		return err
+	}
+	source, base := d.event.Entry.GetPermissions(), d.earlierRecord.FindDirectory(d.event.Base.GetDirectory()).GetTree()
+	// The top may be any directory, such as the caller's home.
+	if base == nil && overwrites && d.parent != nil && (isRoot || int(current.Uid) == os.Geteuid()) {
+		base = localapipb.InferPermissionBase(source, current)
+	}
+	if base == nil {
+		return nil
+	}
+	merged := limitOwner(localapipb.MergePermissions(base, source, current), current)
+	if proto.Equal(merged, current) {
+		return nil
+	}
+	if err := cmp.Or(unix.Fchown(d.descriptor, int(merged.Uid), int(merged.Gid)), unix.Fchmod(d.descriptor, merged.Mode|current.Mode&ownerBits)); err != nil {
+		return fmt.Errorf("set the mode %#o and the owner %d:%d of the directory: %w", merged.Mode, merged.Uid, merged.Gid, err)
+	}
+	d.mergedPermissions = merged
+	return nil
+}
+
+// newDirectoryBase returns the permissions that the directory has at the end of the export. A local change that the export
+// has left as it is stays one for the next import.
+func (d *localDirectory) newDirectoryBase() (*localapipb.DirectoryBase, error) {
+	base := &localapipb.DirectoryBase{Directory: d.event.Base.Directory, Tree: d.event.Entry.GetPermissions(), UnixNano: time.Now().UnixNano()}
+	if earlier := d.earlierRecord.FindDirectory(base.Directory); earlier != nil && !d.isCreated && d.mergedPermissions == nil {
+		base.Local, base.UnixNano = earlier.Local, earlier.UnixNano
+		return base, nil
+	}
+	local, err := d.readPermissions()
+	if err != nil {
+		return nil, err
+	}
+	if d.isCreated {
+		local = limitOwner(base.Tree, local)
+	}
+	local = cmp.Or(d.mergedPermissions, local)
+	entry, err := readOpenEntry(d.descriptor, &localapipb.TransferEntry{Mode: local.Mode, Uid: local.Uid, Gid: local.Gid}) // as an import will see it
+	base.Local = entry.GetPermissions()
+	return base, err
+}
