@@ -258,6 +258,14 @@ linters:
             - github.com/pumalo/pumalo/internal/taskview
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
+        mount-nodes:
+          files: ["**/internal/mount/{fusechannel,nodes}/**", "!$test"]
+          deny: [{pkg: github.com/pumalo/pumalo/internal/mount, desc: it is not below this layer}]
+        mount-file-systems:
+          files: ["**/internal/mount/**", "!$test"]
+          deny:
+            - {pkg: github.com/pumalo/pumalo/internal/mount$, desc: the live and the pinned file system share only packages nodes and treefs}
+            - {pkg: github.com/pumalo/pumalo/internal/mount/pinned, desc: the live and the pinned file system share only packages nodes and treefs}
         fuse:
           files: ["$all", "!**/internal/mount/**", "!**/internal/bench/**", "!**/test/**"]
           deny:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
 )
@@ -52,10 +53,10 @@ type appendState struct {
 
 // append serves a WRITE on a descriptor with O_APPEND.
 func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []byte) error {
-	state, offset := &r.inode.appends, int64(input.Offset)
+	state, offset := &r.Inode.State.appends, int64(input.Offset)
 	state.mu.Lock()
 	defer state.mu.Unlock()
-	if p := state.partial.Load(); p != nil && p.handle == handle && p.caller.ThreadID == r.caller.Pid && p.offset+int64(len(p.data)) == offset {
+	if p := state.partial.Load(); p != nil && p.handle == handle && p.caller.ThreadID == r.Caller.Pid && p.offset+int64(len(p.data)) == offset {
 		if len(p.data)+len(data) < cap(p.data) {
 			p.data, p.requestTime = append(p.data, data...), time.Now()
 			return nil
@@ -68,7 +69,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 		if state.partial.Store(nil); handle.Caching != openfile.BypassPages {
 			// A READ between the requests has cached zeros for the earlier ones. The kernel locks only pages of this request.
 			r.fs.startExitMonitor()
-			r.fs.kernel.InodeNotify(r.inode.nodeID, p.offset, int64(len(p.data)))
+			r.fs.Kernel.InodeNotify(r.Inode.ID, p.offset, int64(len(p.data)))
 		}
 		return r.syncAfterWrite(handle, input)
 	}
@@ -78,7 +79,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 	isFull := len(data) > fusechannel.MaxTransferBytes-pageSize || (handle.Caching != openfile.BypassPages && end%int64(pageSize) == 0)
 	mayBeContinuation := offset > 0 && offset == state.unjoinedEnd
 	if state.unjoinedEnd = 0; isFull || len(data) >= minSplitBytes || offset != handle.GetState().Size {
-		switch call := process.ReadWriteCall(r.caller.Pid, offset); {
+		switch call := process.ReadWriteCall(r.Caller.Pid, offset); {
 		case call.Flags&unix.RWF_NOAPPEND != 0:
 			mode = openfile.WriteAtOffset
 		case call.Length <= int64(len(data)) && call.Length > 0, call.Length > maxPartialAppendBytes, !isFull && !call.IsVectored:
@@ -95,7 +96,7 @@ func (r *request) append(handle *openfile.Handle, input *fuse.WriteIn, data []by
 }
 
 func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process.WriteCall, data []byte, offset int64) error {
-	state, length := &r.inode.appends, call.Length
+	state, length := &r.Inode.State.appends, call.Length
 	if err := handle.CheckAppend(r, length); err != nil {
 		return err
 	}
@@ -107,15 +108,15 @@ func (r *request) beginPartialAppendLocked(handle *openfile.Handle, call process
 	partial := &partialAppend{handle, r.getCaller(), call.Text, offset, append(make([]byte, 0, length), data...), time.Now()}
 	state.partial.Store(partial)
 	state.reservedBytes = length
-	go r.fs.watchPartialAppend(r.inode, partial)
+	go r.fs.watchPartialAppend(r.Inode, partial)
 	return nil
 }
 
 // watchPartialAppend passes on the bytes of p if its call ends early, and its process makes no further request.
 func (fs *fileSystem) watchPartialAppend(file *inode, p *partialAppend) {
-	state := &file.appends
-	for goroutine.Sleep(fs.lifetime, interruptPollInterval) && state.partial.Load() == p {
-		fs.serveSave(nil, &fuse.InHeader{NodeId: file.nodeID}, "write", func(r *request) error {
+	state := &file.State.appends
+	for goroutine.Sleep(fs.Lifetime, treefs.InterruptPollInterval) && state.partial.Load() == p {
+		fs.serveSave(nil, &fuse.InHeader{NodeId: file.ID}, "write", func(r *request) error {
 			state.mu.Lock()
 			defer state.mu.Unlock()
 			if state.partial.Load() == p && (time.Since(p.requestTime) > partialAppendTimeout || process.HasLeftSystemCall(p.caller.ThreadID, p.systemCall)) {
@@ -128,13 +129,13 @@ func (fs *fileSystem) watchPartialAppend(file *inode, p *partialAppend) {
 }
 
 func (r *request) releaseAppendBytesLocked() {
-	r.fs.partialAppendBytes.Release(r.inode.appends.reservedBytes)
-	r.inode.appends.reservedBytes = 0
+	r.fs.partialAppendBytes.Release(r.Inode.State.appends.reservedBytes)
+	r.Inode.State.appends.reservedBytes = 0
 }
 
 // writePartialAppendLocked passes on the bytes of a call that has ended early, as after a fault in its buffer.
 func (r *request) writePartialAppendLocked() {
-	if p := r.inode.appends.partial.Swap(nil); p != nil {
+	if p := r.Inode.State.appends.partial.Swap(nil); p != nil {
 		p.handle.AppendOrFail(r, p.caller, p.data, p.offset)
 		r.releaseAppendBytesLocked()
 	}
@@ -142,14 +143,14 @@ func (r *request) writePartialAppendLocked() {
 
 // finishPartialAppend precedes a close, sync or release of handle. It leaves a call alone that is still running.
 func (r *request) finishPartialAppend(handle *openfile.Handle, isRelease bool) {
-	state := &r.inode.appends
+	state := &r.Inode.State.appends
 	if p := state.partial.Load(); p == nil || p.handle != handle {
 		return // mu is held during another handle's slow write.
 	}
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	if p := state.partial.Load(); p != nil && p.handle == handle &&
-		(isRelease || p.caller.ThreadID == r.caller.Pid || process.HasLeftSystemCall(p.caller.ThreadID, p.systemCall)) {
+		(isRelease || p.caller.ThreadID == r.Caller.Pid || process.HasLeftSystemCall(p.caller.ThreadID, p.systemCall)) {
 		r.writePartialAppendLocked()
 	}
 }

@@ -1,70 +1,21 @@
 package mount
 
 import (
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
-	"github.com/pumalo/pumalo/internal/tree"
-	"github.com/pumalo/pumalo/internal/version"
 )
-
-const (
-	// preferredIOSize is st_blksize, the buffer size of stdio. A larger one would make its sparse reads fetch more.
-	preferredIOSize = 64 << 10
-	sectorSize      = 512
-	directorySize   = 4096
-)
-
-func newAttributes(state openfile.State, inodeNumber uint64) fuse.Attr {
-	root := state.Node.Root
-	attributes := fuse.Attr{
-		Ino: inodeNumber, Size: uint64(state.Size), Mode: root.Kind.GetTypeBits() | root.Mode, Nlink: root.LinkCount,
-		Owner: fuse.Owner{Uid: root.UID, Gid: root.GID}, Rdev: uint32(root.Device), Blksize: preferredIOSize,
-	}
-	allocatedBytes := root.Content.GetAllocatedBytes()
-	accessTime, modifyTime, changeTime := root.AccessTime, root.ModifyTime, root.ChangeTime
-	if state.HasUnsavedContent {
-		allocatedBytes = state.Size
-		accessTime, modifyTime, changeTime = overrideTime(accessTime, state.AccessTime), overrideTime(modifyTime, state.ModifyTime), overrideTime(changeTime, state.ChangeTime)
-	}
-	if state.MayBeMapped {
-		allocatedBytes = max(allocatedBytes, min(state.Size, 1)) // tar does not read a file without blocks.
-	}
-	if root.Kind == version.KindDirectory {
-		attributes.Size = directorySize
-	}
-	if state.IsUnlinked || state.RemovalIndex != 0 {
-		attributes.Nlink = 0
-	}
-	attributes.Blocks = (uint64(allocatedBytes) + sectorSize - 1) / sectorSize
-	attributes.SetTimes(&accessTime, &modifyTime, &changeTime)
-	return attributes
-}
-
-func overrideTime(committed, uncommitted time.Time) time.Time {
-	if uncommitted.IsZero() {
-		return committed
-	}
-	return uncommitted
-}
 
 // readState returns what the request's inode shows: a file's own version, or the current one of a directory.
-func (r *request) readState() (state openfile.State, err error) {
-	if r.inode.isFile() {
-		return r.getFileState(r.inode)
+func (r *request) readState() (openfile.State, error) {
+	if r.Inode.Kind == nodes.CurrentFile {
+		return r.getFileState(r.Inode)
 	}
-	err = r.readDirectory(func(_ *tree.Snapshot, directory tree.Node) error {
-		if !directory.Exists() {
-			return errkind.NotFound
-		}
-		state = openfile.NewState(directory)
-		return nil
-	})
-	return state, err
+	return r.ReadStoredState()
 }
 
 // GetAttr implements fuse.RawFileSystem.
@@ -73,23 +24,22 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 		return status
 	}
 	return fs.serve(interrupt, &input.InHeader, "getattr", func(r *request) error {
-		if r.inode.isSynthetic() {
-			out.Attr = r.inode.getSyntheticAttributes()
+		if r.Inode.IsSynthetic() {
+			out.Attr = getSyntheticAttributes(r.Inode)
 			return nil
 		}
-		if r.inode.kind == currentDirectory {
+		if r.Inode.Kind == nodes.CurrentDirectory {
 			return r.getDirectoryAttributes(out)
 		}
-		readState := r.readState
-		if r.inode.kind == currentFile {
-			readState = func() (openfile.State, error) { return r.getCurrentFileState(input) }
+		if r.Inode.IsPast() {
+			return r.ReplyWithPastAttributes(out)
 		}
-		state, err := readState()
-		if err == nil && r.inode.kind == currentFile && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+		state, err := r.getCurrentFileState(input)
+		if err == nil && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			state, err = r.getBindMountState(state)
 		}
-		if err == nil && r.inode.kind == currentFile {
-			if r.inode.file.DropPadding(state.Size); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+		if err == nil {
+			if r.Inode.State.file.DropPadding(state.Size); input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 				r.waitForKernelSize(state.Size, state.InodeNumber)
 			}
 		}
@@ -107,48 +57,40 @@ func (fs *fileSystem) GetAttr(interrupt <-chan struct{}, input *fuse.GetAttrIn, 
 // The inode has one size, which belongs to the descriptors. The kernel passes a reply on to stat without caching it, if a
 // notification has come since the request.
 func (r *request) getBindMountState(state openfile.State) (openfile.State, error) {
-	file, threadID := r.inode.file, r.caller.Pid
+	file, threadID := r.Inode.State.file, r.Caller.Pid
 	if !file.IsOpen() || state.HasUnsavedContent || !process.ReadPathCall(threadID, process.ReadSystemCall(threadID)).IsStat ||
-		!(workstation{r.fs}).UsesBindMount(threadID, r.fs.inodes.getPath(r.inode)) {
+		!(workstation{r.fs}).UsesBindMount(threadID, r.fs.inodes.GetPath(r.Inode)) {
 		return state, nil
 	}
 	current, err := r.readCurrentNode()
 	if err != nil || !current.Exists() || current.Root.Sequence <= state.Node.Root.Sequence {
 		return state, err
 	}
-	if status := r.fs.kernel.InodeNotify(r.inode.nodeID, -1, 0); !status.Ok() {
+	if status := r.fs.Kernel.InodeNotify(r.Inode.ID, -1, 0); !status.Ok() {
 		return state, errkind.Stale.Errorf("an older version of the file is open through the same bind mount")
 	}
 	return openfile.NewState(current), nil
 }
 
+// replyWithAttributes answers with the state of the request's current file or directory.
 func (r *request) replyWithAttributes(state openfile.State, out *fuse.AttrOut) {
-	inodeNumber := r.inode.identity.InodeNumber()
-	switch {
-	case r.inode.kind == currentFile:
-		inodeNumber = state.InodeNumber
-		out.SetTimeout(r.inode.attributes.recordReply(state, r.inode.file.IsOpen()))
-	case r.inode.kind != currentDirectory:
-		inodeNumber = r.fs.getPastInodeNumber(state.Node, r.inode.view)
-		out.SetTimeout(unlimitedTimeout)
+	if r.Inode.Kind == nodes.CurrentFile {
+		out.Attr = treefs.NewAttributes(state, state.InodeNumber)
+		out.SetTimeout(r.Inode.State.attributes.recordReply(state, r.Inode.State.file.IsOpen()))
+		return
 	}
-	out.Attr = newAttributes(state, inodeNumber)
-	r.inode.past.adjustAttributes(&out.Attr)
-	if r.inode.kind == currentDirectory {
-		r.inode.lastAttributes.Store(new(out.Attr))
-	}
+	out.Attr = treefs.NewAttributes(state, r.Inode.Identity.InodeNumber())
+	r.Inode.State.lastAttributes.Store(new(out.Attr))
 }
 
 // Readlink implements fuse.RawFileSystem.
 func (fs *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
-	status = fs.serve(interrupt, header, "readlink", func(r *request) error {
-		if target = []byte(r.inode.getLinkTarget()); len(target) > 0 {
+	status = fs.serve(interrupt, header, "readlink", func(r *request) (err error) {
+		if r.Inode.Kind == nodes.TimeLink {
+			target = []byte(formatIndex(r.Inode.View))
 			return nil
 		}
-		state, err := r.getFileState(r.inode)
-		if err == nil {
-			target, _ = state.Node.Root.Content.GetInline()
-		}
+		target, err = r.ReadLinkTarget(r.readState)
 		return err
 	})
 	return target, status

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -32,7 +33,7 @@ const (
 	minRunTime = time.Millisecond
 )
 
-// cachedEntry is the entry of a directory that the kernel may use without a request. inodeTable.mu guards it.
+// cachedEntry is the entry of a directory that the kernel may use without a request. The lock of inodeTable guards it.
 type cachedEntry struct {
 	identity id.Identity
 	// parentVersion is a version of the parent that has this entry.
@@ -54,7 +55,7 @@ type pendingReply struct {
 	runTime time.Duration
 }
 
-// entryCache is the state of the cached entries in one directory. inodeTable.mu guards it.
+// entryCache is the state of the cached entries in one directory. The lock of inodeTable guards it.
 type entryCache struct {
 	entries map[string]*cachedEntry
 	// checkedVersion is the version that the last GETATTR found, and changeCount is how often that has changed.
@@ -64,10 +65,10 @@ type entryCache struct {
 
 // beginWalkStep notes a thread's request on directory, and returns the changeCount that cacheEntry expects.
 func (t *inodeTable) beginWalkStep(directory *inode, threadID uint32) (changeCount uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	t.confirmReplyLocked(threadID)
-	return directory.entryCache.changeCount
+	return directory.State.entryCache.changeCount
 }
 
 // confirmReplyLocked records that the timeout of the thread's pending reply has started, if it has one.
@@ -83,15 +84,15 @@ func (t *inodeTable) confirmReplyLocked(threadID uint32) {
 // checkPendingReplies precedes each tick. It confirms the old replies whose threads have run, and keeps the entries of the
 // others from expiring: a thread of low priority can get no CPU for any time.
 func (t *inodeTable) checkPendingReplies() {
-	t.mu.Lock()
+	t.Lock()
 	tick, replies := t.clock.getTick(), maps.Clone(t.pendingReplies)
-	t.mu.Unlock()
+	t.Unlock()
 	for threadID, reply := range replies {
 		if reply.expiryTick > tick+checkedTicks {
 			continue
 		}
 		runTime, isRunnable := process.ReadRunTime(threadID)
-		t.mu.Lock()
+		t.Lock()
 		switch {
 		case t.pendingReplies[threadID] != reply:
 		case !isRunnable || (reply.runTime != 0 && runTime-reply.runTime > minRunTime):
@@ -100,23 +101,23 @@ func (t *inodeTable) checkPendingReplies() {
 			reply.runTime, reply.entry.expiryTick = cmp.Or(reply.runTime, runTime), t.clock.scheduleExpiry()
 			t.pendingReplies[threadID] = reply
 		}
-		t.mu.Unlock()
+		t.Unlock()
 	}
 }
 
 // cacheEntry records that the thread's reply lets the kernel keep entry for timeout. It declines if a GETATTR may have
 // checked a version of the parent that is newer than parentVersion, because that check has missed the entry.
 func (t *inodeTable) cacheEntry(entry dentry, identity id.Identity, parentVersion id.Version, changeCount uint64, threadID uint32, timeout time.Duration) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	cache := &entry.parent.entryCache
+	t.Lock()
+	defer t.Unlock()
+	cache := &entry.Parent.State.entryCache
 	if cache.changeCount != changeCount || threadID == 0 {
 		return false
 	}
-	cached := cache.entries[entry.name]
+	cached := cache.entries[entry.Name]
 	if cached == nil || cached.identity != identity {
 		cached = &cachedEntry{identity: identity}
-		cache.set(entry.name, cached)
+		cache.set(entry.Name, cached)
 	}
 	cached.parentVersion, cached.expiryTick, cached.staleAnswerCounts = parentVersion, t.clock.scheduleExpiry(), nil
 	t.pendingReplies[threadID] = pendingReply{entry: cached, timeout: timeout, expiryTick: cached.expiryTick}
@@ -136,33 +137,33 @@ func (c *entryCache) set(name string, cached *cachedEntry) {
 }
 
 func (t *inodeTable) hasCachedEntry(entry dentry) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return entry.parent.entryCache.entries[entry.name] != nil
+	t.Lock()
+	defer t.Unlock()
+	return entry.Parent.State.entryCache.entries[entry.Name] != nil
 }
 
 // dropCachedEntry records that the kernel removes entry.
 func (t *inodeTable) dropCachedEntry(entry dentry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	entry.parent.entryCache.set(entry.name, nil)
+	t.Lock()
+	defer t.Unlock()
+	entry.Parent.State.entryCache.set(entry.Name, nil)
 }
 
 // moveCachedEntryLocked records a rename by the kernel, whose entries keep their timeouts.
 func moveCachedEntryLocked(source, target dentry, isExchange bool) {
-	moved, displaced := source.parent.entryCache.entries[source.name], target.parent.entryCache.entries[target.name]
+	moved, displaced := source.Parent.State.entryCache.entries[source.Name], target.Parent.State.entryCache.entries[target.Name]
 	if !isExchange {
 		displaced = nil
 	}
-	source.parent.entryCache.set(source.name, displaced)
-	target.parent.entryCache.set(target.name, moved)
+	source.Parent.State.entryCache.set(source.Name, displaced)
+	target.Parent.State.entryCache.set(target.Name, moved)
 }
 
 // listUncheckedEntries returns the cached entries of directory that are not known to be in version.
 func (t *inodeTable) listUncheckedEntries(directory *inode, version id.Version) (unchecked map[string]*cachedEntry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	cache, tick := &directory.entryCache, t.clock.getTick()
+	t.Lock()
+	defer t.Unlock()
+	cache, tick := &directory.State.entryCache, t.clock.getTick()
 	if cache.checkedVersion != version {
 		cache.checkedVersion = version
 		cache.changeCount++
@@ -182,9 +183,9 @@ func (t *inodeTable) listUncheckedEntries(directory *inode, version id.Version) 
 
 // isUsable reports whether the kernel may still use cached for entry.
 func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if entry.parent.entryCache.entries[entry.name] != cached {
+	t.Lock()
+	defer t.Unlock()
+	if entry.Parent.State.entryCache.entries[entry.Name] != cached {
 		return false
 	}
 	for _, reply := range t.pendingReplies {
@@ -198,12 +199,12 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 // readDirectoryAfterOutdatedEntries returns the request's directory once the kernel has no entry there that it lacks.
 // The node may be without its entries. It reads the directory again while it waits, because an entry may be newer than the version that it has read.
 func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err error) {
-	directory, _ = r.fs.Namespace.ReadContendedDirectory(r, r.inode.identity, "")
-	if directory.Exists() && len(r.fs.inodes.listUncheckedEntries(r.inode, directory.Pointer.Version)) == 0 {
+	directory, _ = r.fs.Namespace.ReadContendedDirectory(r, r.Inode.Identity, "")
+	if directory.Exists() && len(r.fs.inodes.listUncheckedEntries(r.Inode, directory.Pointer.Version)) == 0 {
 		return directory, nil
 	}
 	for {
-		err := r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error {
+		err := r.ReadDirectory(func(_ *tree.Snapshot, current tree.Node) error {
 			directory = current
 			return nil
 		})
@@ -221,15 +222,15 @@ func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err 
 
 func (r *request) hasOutdatedEntry(directory tree.Node) (bool, error) {
 	t := &r.fs.inodes
-	for name, cached := range t.listUncheckedEntries(r.inode, directory.Pointer.Version) {
+	for name, cached := range t.listUncheckedEntries(r.Inode, directory.Pointer.Version) {
 		switch isCurrent, err := r.hasEntry(directory, name, cached.identity); {
 		case err != nil:
 			return false, err
 		case isCurrent:
-			t.mu.Lock()
+			t.Lock()
 			cached.parentVersion = directory.Pointer.Version
-			t.mu.Unlock()
-		case t.isUsable(dentry{r.inode, name}, cached):
+			t.Unlock()
+		case t.isUsable(r.Inode.NewEntry(name), cached):
 			return true, nil
 		}
 	}
@@ -240,7 +241,7 @@ func (r *request) hasEntry(directory tree.Node, name string, identity id.Identit
 	if !directory.Exists() {
 		return false, nil
 	}
-	entry, _, err := r.fs.tree.Versions.LookupEntry(r, directory.Root.Content, name)
+	entry, _, err := r.fs.Tree.Versions.LookupEntry(r, directory.Root.Content, name)
 	return entry.Identity == identity, tree.ClassifyBlockError(err)
 }
 
@@ -250,40 +251,40 @@ func (r *request) hasEntry(directory tree.Node, name string, identity id.Identit
 // name of a LOOKUP, else empty.
 func (r *request) verifyPathAfterPause(lookupName string) error {
 	t := &r.fs.inodes
-	if r.inode.kind != currentDirectory || !t.clock.wasPaused() {
+	if r.Inode.Kind != nodes.CurrentDirectory || !t.clock.wasPaused() {
 		return nil
 	}
-	for directory, depth := r.inode, 0; depth < maxDepth; depth++ {
+	for directory, depth := r.Inode, 0; depth < nodes.MaxDepth; depth++ {
 		entry, cached := t.findCachedEntry(directory)
 		if cached == nil {
 			return nil // The walk made a request for this entry, which verified those above it.
 		}
 		var isCurrent bool
-		err := r.readTree(func(snapshot *tree.Snapshot) error {
-			parent, err := snapshot.Load(r, entry.parent.identity)
+		err := r.ReadTree(func(snapshot *tree.Snapshot) error {
+			parent, err := snapshot.Load(r, entry.Parent.Identity)
 			if err == nil {
-				isCurrent, err = r.hasEntry(parent, entry.name, directory.identity)
+				isCurrent, err = r.hasEntry(parent, entry.Name, directory.Identity)
 			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if !isCurrent && t.countStaleAnswer(cached, r.caller.Pid, dentry{r.inode, lookupName}) {
+		if !isCurrent && t.countStaleAnswer(cached, r.Caller.Pid, r.Inode.NewEntry(lookupName)) {
 			return syscall.ESTALE
 		}
-		directory = entry.parent
+		directory = entry.Parent
 	}
 	return nil
 }
 
 // findCachedEntry returns the entry of directory, and its record if it can still lead to a request.
 func (t *inodeTable) findCachedEntry(directory *inode) (dentry, *cachedEntry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if entry := directory.getDentryLocked(); entry.parent != nil {
-		cached := entry.parent.entryCache.entries[entry.name]
-		if cached != nil && cached.identity == directory.identity && t.clock.getTick() < cached.expiryTick {
+	t.Lock()
+	defer t.Unlock()
+	if entry := directory.GetEntryLocked(); entry.Parent != nil {
+		cached := entry.Parent.State.entryCache.entries[entry.Name]
+		if cached != nil && cached.identity == directory.Identity && t.clock.getTick() < cached.expiryTick {
 			return entry, cached
 		}
 	}
@@ -292,11 +293,11 @@ func (t *inodeTable) findCachedEntry(directory *inode) (dentry, *cachedEntry) {
 
 // countStaleAnswer reports whether the thread has yet to walk again because of cached. It is looking up lookup.
 func (t *inodeTable) countStaleAnswer(cached *cachedEntry, threadID uint32, lookup dentry) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	// The kernel absorbs an error from revalidating an entry, and repeats the lookup within the same walk.
 	answersPerWalk := 1
-	if len(lookup.parent.children[lookup.name]) > 0 {
+	if len(lookup.GetInodesLocked()) > 0 {
 		answersPerWalk = 2
 	}
 	if cached.staleAnswerCounts == nil {

@@ -21,7 +21,7 @@ import (
 // permissionCheckDuration is how long after a change of a directory's permissions the daemon checks them.
 const permissionCheckDuration = 10 * time.Second
 
-// sentPermissions are those of the last reply about a directory. inodeTable.mu guards them.
+// sentPermissions are those of the last reply about a directory. The lock of inodeTable guards them.
 type sentPermissions struct {
 	mode  uint32 // zero before the first reply
 	owner fuse.Owner
@@ -30,9 +30,9 @@ type sentPermissions struct {
 }
 
 func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	sent := &directory.sentPermissions
+	t.Lock()
+	defer t.Unlock()
+	sent := &directory.State.sentPermissions
 	if sent.mode != 0 && (sent.mode != attributes.Mode || sent.owner != attributes.Owner) {
 		sent.changeTime = time.Now()
 	}
@@ -40,15 +40,15 @@ func (t *inodeTable) recordPermissions(directory *inode, attributes *fuse.Attr) 
 }
 
 func (t *inodeTable) getPermissionChange(directory *inode) (changeTime time.Time, hasCachedEntries bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return directory.sentPermissions.changeTime, len(directory.entryCache.entries) > 0
+	t.Lock()
+	defer t.Unlock()
+	return directory.State.sentPermissions.changeTime, len(directory.State.entryCache.entries) > 0
 }
 
 // waitUntilSearchIsChecked delays the GETATTR of a caller whom directory has just shut out, until the kernel's entries in it
 // have expired. If the kernel discards the reply, the caller's walk then sends a LOOKUP.
 func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
-	changeTime, hasCachedEntries := r.fs.inodes.getPermissionChange(r.inode)
+	changeTime, hasCachedEntries := r.fs.inodes.getPermissionChange(r.Inode)
 	if delay := time.Until(changeTime.Add(lease.MaxHold)); delay > 0 && hasCachedEntries && r.lacksSearchPermission(directory) && !goroutine.Sleep(r, delay) {
 		return r.Err()
 	}
@@ -57,11 +57,11 @@ func (r *request) waitUntilSearchIsChecked(directory *version.Root) error {
 
 // checkChangedSearchPermission follows a lookup in the request's directory. directory is zero if that has not read it.
 func (r *request) checkChangedSearchPermission(directory tree.Node) error {
-	if changeTime, _ := r.fs.inodes.getPermissionChange(r.inode); r.caller.Uid == 0 || time.Since(changeTime) > permissionCheckDuration {
+	if changeTime, _ := r.fs.inodes.getPermissionChange(r.Inode); r.Caller.Uid == 0 || time.Since(changeTime) > permissionCheckDuration {
 		return nil
 	}
 	if !directory.Exists() {
-		if err := r.readDirectory(func(_ *tree.Snapshot, current tree.Node) error { directory = current; return nil }); err != nil {
+		if err := r.ReadDirectory(func(_ *tree.Snapshot, current tree.Node) error { directory = current; return nil }); err != nil {
 			return err
 		}
 	}
@@ -74,10 +74,10 @@ func (r *request) checkChangedSearchPermission(directory tree.Node) error {
 // lacksSearchPermission reports true only if the kernel would refuse the caller too. The cached credentials have no capabilities,
 // and their groups may be outdated.
 func (r *request) lacksSearchPermission(directory *version.Root) bool {
-	if r.getCredentials().CheckAccess(directory, namespace.AccessExecute) == nil {
+	if r.GetCredentials().CheckAccess(directory, namespace.AccessExecute) == nil {
 		return false
 	}
-	status, err := process.ReadStatus(r.caller.Pid)
-	return err == nil && !process.MaySearchAnyDirectory(r.caller.Pid) &&
-		namespace.NewCredentials(r.caller.Uid, r.caller.Gid, status.Groups).CheckAccess(directory, namespace.AccessExecute) != nil
+	status, err := process.ReadStatus(r.Caller.Pid)
+	return err == nil && !process.MaySearchAnyDirectory(r.Caller.Pid) &&
+		namespace.NewCredentials(r.Caller.Uid, r.Caller.Gid, status.Groups).CheckAccess(directory, namespace.AccessExecute) != nil
 }

@@ -4,44 +4,39 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 )
 
 // Flush implements fuse.RawFileSystem. It arrives for each close of a current file, duplicates included. It ends the
 // process's record locks, and is the acknowledgement of a save. Only a fatal signal ends its wait.
 func (fs *fileSystem) Flush(interrupt <-chan struct{}, input *fuse.FlushIn) fuse.Status {
-	if fs.isPinned() {
-		return fuse.ENOSYS
-	}
 	return fs.serveSave(interrupt, &input.InHeader, "close", func(r *request) error {
-		r.isClose = true
-		if r.inode.kind != currentFile || !fs.files.get(input.Fh).NeedsClose(input.LockOwner) {
+		r.IsClose = true
+		if r.Inode.Kind != nodes.CurrentFile || !fs.files.Get(input.Fh).NeedsClose(input.LockOwner) {
 			return nil
 		}
-		return r.countSave(input.Fh, func() error { return fs.files.get(input.Fh).Close(r, r.getCaller(), input.LockOwner) })
+		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).Close(r, r.getCaller(), input.LockOwner) })
 	})
 }
 
 // Fsync implements fuse.RawFileSystem.
 func (fs *fileSystem) Fsync(interrupt <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	if fs.isPinned() {
-		return fuse.ENOSYS
-	}
 	return fs.serveSave(interrupt, &input.InHeader, "fsync", func(r *request) error {
-		if r.inode.kind != currentFile {
+		if r.Inode.Kind != nodes.CurrentFile {
 			return nil
 		}
-		return r.countSave(input.Fh, func() error { return fs.files.get(input.Fh).Sync(r, r.getCaller()) })
+		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).Sync(r, r.getCaller()) })
 	})
 }
 
 // countSave runs acknowledge, and counts it for `pumalo top` if it gives the handle's file a new version.
 func (r *request) countSave(handleID uint64, acknowledge func() error) error {
-	handle := r.fs.files.get(handleID)
+	handle := r.fs.files.Get(handleID)
 	previous := handle.GetState().Node.Pointer
 	r.finishPartialAppend(handle, false)
 	err := acknowledge()
 	if handle.GetState().Node.Pointer != previous {
-		r.recordActivity(activity.Change, 0)
+		r.RecordActivity(activity.Change, 0)
 	}
 	return err
 }
@@ -49,16 +44,16 @@ func (r *request) countSave(handleID uint64, acknowledge func() error) error {
 // Release implements fuse.RawFileSystem.
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	fs.serveSave(nil, &input.InHeader, "release", func(r *request) error {
-		if r.inode.kind != currentFile {
-			fs.pastFiles.remove(input.Fh).unpin()
+		if r.Inode.Kind != nodes.CurrentFile {
+			fs.pastFiles.Remove(input.Fh).unpin()
 			return nil
 		}
-		handle := fs.files.remove(input.Fh)
+		handle := fs.files.Remove(input.Fh)
 		r.finishPartialAppend(handle, true)
 		err := handle.Release(r)
-		if attributes := &r.inode.attributes; attributes.hasOpenTimeout.Load() && !r.inode.file.IsOpen() {
+		if attributes := &r.Inode.State.attributes; attributes.hasOpenTimeout.Load() && !r.Inode.State.file.IsOpen() {
 			attributes.hasOpenTimeout.Store(false)
-			fs.kernel.InodeNotify(r.inode.nodeID, -1, 0)
+			fs.Kernel.InodeNotify(r.Inode.ID, -1, 0)
 		}
 		return err
 	})

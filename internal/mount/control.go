@@ -11,65 +11,30 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// controlEntries are the entries of .pumalo. They resolve without the ring.
+// controlEntries are the entries of .pumalo, in byte order. They resolve without the ring.
 var controlEntries = []struct {
 	name string
-	kind inodeKind
-}{{"at", pastTreesDirectory}, {"versions", versionsDirectory}}
+	kind nodes.Kind
+}{{"at", nodes.PastTreesDirectory}, {"versions", nodes.VersionsDirectory}}
 
-// pastView is the tree at one commit index.
-type pastView struct {
-	index id.CommitIndex
-	// inodeSalt derives from the view's name under .pumalo/at.
-	inodeSalt uint64
-	isLagging bool
-	// moving, if not nil, has the index.
-	moving *View
-}
-
-func (v pastView) getIndex() id.CommitIndex {
-	if v.moving != nil {
-		return v.moving.GetIndex()
-	}
-	return v.index
-}
-
-func (v pastView) getSnapshot(source *tree.Tree) *tree.Snapshot {
-	if v.isLagging {
-		return source.AtLagging(v.index)
-	}
-	return source.At(v.getIndex())
-}
-
-func (i *inode) isSynthetic() bool { return i.kind >= controlDirectory }
-
-func (i *inode) isCurrentRoot() bool {
-	return i.kind == currentDirectory && i.nodeID == fuse.FUSE_ROOT_ID
-}
-
-func (i *inode) isFile() bool { return i.kind == currentFile || i.kind == pastFile }
-
-func (i *inode) checkWritable() error {
-	if i.kind != currentFile && i.kind != currentDirectory {
+func checkWritable(i *inode) error {
+	if i.Kind != nodes.CurrentFile && i.Kind != nodes.CurrentDirectory {
 		return errkind.ReadOnly
 	}
 	return nil
 }
 
-// newSyntheticAttributes returns the attributes of a directory that no version describes.
-func newSyntheticAttributes(inodeNumber uint64) fuse.Attr {
-	return fuse.Attr{Ino: inodeNumber, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
-}
-
 // getPastInodeNumber keeps the versions under .pumalo apart from each other and from the current one, since cp and
 // diff take equal inode numbers on one device for the same file.
-func (fs *fileSystem) getPastInodeNumber(node tree.Node, view pastView) uint64 {
-	if fs.isPinned() || node.IsDirectory() {
-		return node.Identity.InodeNumber() ^ view.inodeSalt
+func getPastInodeNumber(node tree.Node, view nodes.PastView) uint64 {
+	if node.IsDirectory() {
+		return node.Identity.InodeNumber() ^ view.InodeSalt
 	}
 	return foldHash(id.Hash(node.Pointer.Version))
 }
@@ -79,40 +44,28 @@ func foldHash(hash id.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 
 
 // lookupSynthetic looks up .pumalo, or a name in one of its synthetic directories.
 func (r *request) lookupSynthetic(name string, out *fuse.EntryOut) error {
-	switch r.inode.kind {
-	case pastTreesDirectory:
+	switch r.Inode.Kind {
+	case nodes.PastTreesDirectory:
 		return r.lookupPastTree(name, out)
-	case versionsDirectory:
+	case nodes.VersionsDirectory:
 		return r.lookupVersion(name, out)
-	case placeholderDirectory:
-		if !r.lookupPlaceholder(name, out) {
-			return errkind.NotFound
-		}
-		return nil
-	case controlDirectory:
+	case nodes.ControlDirectory:
 		for _, entry := range controlEntries {
 			if entry.name == name {
-				r.replyWithSyntheticEntry(name, entry.kind, out)
+				r.ReplyWithSyntheticEntry(name, entry.kind, out)
 				return nil
 			}
 		}
 		return errkind.NotFound
 	}
-	r.replyWithSyntheticEntry(name, controlDirectory, out)
+	r.ReplyWithSyntheticEntry(name, nodes.ControlDirectory, out)
 	return nil
-}
-
-func (r *request) replyWithSyntheticEntry(name string, kind inodeKind, out *fuse.EntryOut) {
-	out.NodeId = r.fs.inodes.attachSynthetic(dentry{r.inode, name}, kind, pastView{})
-	out.Attr = newSyntheticAttributes(uint64(kind))
-	out.SetEntryTimeout(unlimitedTimeout)
-	out.SetAttrTimeout(unlimitedTimeout)
 }
 
 // lookupPastTree looks up a name in .pumalo/at. One that moves with the clock is a symlink to the commit index that it
 // names now, so that a program can resolve it once and stay in one tree.
 func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
-	snapshot, err := r.fs.tree.OpenResolved(r.fs.ResolveWhen(r, when))
+	snapshot, err := r.fs.Tree.OpenResolved(r.fs.ResolveWhen(r, when))
 	if errkind.Of(err) == errkind.Invalid {
 		return errkind.NotFound
 	}
@@ -123,46 +76,76 @@ func (r *request) lookupPastTree(when string, out *fuse.EntryOut) error {
 	if err != nil {
 		return err
 	}
-	view := pastView{index: snapshot.GetIndex(), inodeSalt: foldHash(id.HashBlock([]byte(when))), isLagging: snapshot.IsLagging()}
+	view := nodes.PastView{Index: snapshot.GetIndex(), InodeSalt: foldHash(id.HashBlock([]byte(when))), IsLagging: snapshot.IsLagging()}
 	var timeout time.Duration
 	if _, err := time.Parse(time.RFC3339, when); err == nil || strings.HasPrefix(when, "@") {
-		timeout = unlimitedTimeout
-	} else if r.fs.IsRelativeTime(when) && !view.isLagging && view.index != 0 { // No @INDEX names a lagging or empty tree.
-		out.NodeId = r.fs.inodes.attachSynthetic(dentry{r.inode, when}, timeLink, view)
+		timeout = treefs.UnlimitedTimeout
+	} else if r.fs.IsRelativeTime(when) && !view.IsLagging && view.Index != 0 { // No @INDEX names a lagging or empty tree.
+		out.NodeId = r.fs.inodes.AttachSynthetic(r.Inode.NewEntry(when), nodes.TimeLink, view)
 		out.Attr = newTimeLinkAttributes(view)
 		return nil
 	}
-	r.replyWithPastEntry(when, pastChild{Node: root, pastName: pastName{entry: namespace.NewPastEntry(nil, "", root)}}, view, timeout, out)
+	r.ReplyWithPastEntry(when, treefs.PastChild{Node: root, PastName: nodes.PastName{Entry: namespace.NewPastEntry(nil, "", root)}}, view, timeout, out)
 	return nil
 }
 
-func (v pastView) formatIndex() string { return fmt.Sprint("@", v.index) }
+func formatIndex(view nodes.PastView) string { return fmt.Sprint("@", view.Index) }
 
-func newTimeLinkAttributes(view pastView) fuse.Attr {
-	return fuse.Attr{Ino: view.inodeSalt, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: uint64(len(view.formatIndex()))}
+func newTimeLinkAttributes(view nodes.PastView) fuse.Attr {
+	return fuse.Attr{Ino: view.InodeSalt, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: uint64(len(formatIndex(view)))}
 }
 
-func (i *inode) getSyntheticAttributes() fuse.Attr {
-	if i.kind == timeLink {
-		return newTimeLinkAttributes(i.view)
+func getSyntheticAttributes(i *inode) fuse.Attr {
+	if i.Kind == nodes.TimeLink {
+		return newTimeLinkAttributes(i.View)
 	}
-	return newSyntheticAttributes(uint64(i.kind))
-}
-
-// getLinkTarget returns the target of a symlink that no version stores, and otherwise the empty string.
-func (i *inode) getLinkTarget() string {
-	if i.kind == timeLink {
-		return i.view.formatIndex()
-	}
-	return i.past.linkTarget
+	return treefs.NewSyntheticAttributes(uint64(i.Kind))
 }
 
 // listSnapshots returns the entries of .pumalo/at that follow the name after.
-func listSnapshots(names []string, after string) (page []listedEntry) {
+func listSnapshots(names []string, after string) (page []treefs.ListedEntry) {
 	for _, name := range names {
 		if name > after && len(name) <= namespace.MaxNameLength {
-			page = append(page, newDirectoryEntry(name, id.RootIdentity.InodeNumber()^foldHash(id.HashBlock([]byte(name)))))
+			page = append(page, treefs.NewDirectoryEntry(name, id.RootIdentity.InodeNumber()^foldHash(id.HashBlock([]byte(name)))))
 		}
 	}
 	return page
+}
+
+// lookupVersion looks up a name in .pumalo/versions.
+func (r *request) lookupVersion(name string, out *fuse.EntryOut) error {
+	versionID, err := id.ParseVersion(name)
+	if err != nil {
+		return errkind.NotFound
+	}
+	node := tree.Node{}
+	if node.Root, err = r.fs.Tree.Versions.LoadRoot(r, versionID); err != nil {
+		return err
+	}
+	if node.Identity, node.Pointer.Version = node.Root.Identity, versionID; node.IsDirectory() {
+		return errkind.IsDirectory
+	}
+	r.ReplyWithPastEntry(name, treefs.PastChild{Node: node, PastName: nodes.PastName{Entry: namespace.NewPastEntry(nil, name, node)}}, nodes.PastView{}, 0, out)
+	return nil
+}
+
+// lookupPast looks up name in the request's past directory. The kernel has checked the permissions of that time.
+func (r *request) lookupPast(name string, out *fuse.EntryOut) error {
+	found, err := r.FindPastChild(name, treefs.UnrecordedLookup)
+	if err != nil {
+		return err
+	}
+	children, err := r.NewPastChildren(found)
+	if err != nil {
+		return err
+	}
+	if err := r.ApplyCurrentPermissions(children); err != nil {
+		return err
+	}
+	child := children[0]
+	if err := child.Access.Check(0); err != nil {
+		return err
+	}
+	r.ReplyWithPastEntry(name, child, r.Inode.View, child.GetEntryTimeout(), out)
+	return nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -23,7 +25,7 @@ import (
 
 // detach reports whether the kernel will repeat the caller's system call after ESTALE, and prepares for that.
 func (c *runningChange) detach() bool {
-	fs, threadID := c.request.fs, c.request.caller.Pid
+	fs, threadID := c.request.fs, c.request.Caller.Pid
 	t := &fs.changes
 	c.systemCall = process.ReadSystemCall(threadID)
 	if repeated, _ := t.repeatedCalls.GetIfPresent(threadID); repeated == c.systemCall {
@@ -39,16 +41,16 @@ func (c *runningChange) detach() bool {
 			return false
 		}
 	}
-	c.request.isDetached.Store(true)
+	c.request.IsDetached.Store(true)
 	c.countDetachedOpen(1)
 	t.mu.Lock()
 	t.detached[threadID] = c
 	t.detachedCount.Add(1)
 	t.mu.Unlock()
-	fs.kernel.InodeNotify(c.request.inode.nodeID, -1, 0)
+	fs.Kernel.InodeNotify(c.request.Inode.ID, -1, 0)
 	go func() {
 		for t.findDetached(threadID) == c && !process.HasLeftSystemCall(threadID, c.systemCall) {
-			if !goroutine.Sleep(fs.lifetime, interruptPollInterval) {
+			if !goroutine.Sleep(fs.Lifetime, treefs.InterruptPollInterval) {
 				return
 			}
 		}
@@ -60,14 +62,14 @@ func (c *runningChange) detach() bool {
 func (fs *fileSystem) releaseChildren(entries []changedEntry) {
 	for _, entry := range entries {
 		if entry.child != nil {
-			fs.Forget(entry.child.nodeID, 1)
+			fs.Forget(entry.child.ID, 1)
 		}
 	}
 }
 
 // remove takes a detached change from the table, and reports whether it was there.
 func (c *runningChange) remove() bool {
-	t, threadID := &c.request.fs.changes, c.request.caller.Pid
+	t, threadID := &c.request.fs.changes, c.request.Caller.Pid
 	t.mu.Lock()
 	isPresent := t.detached[threadID] == c
 	if isPresent {
@@ -88,7 +90,7 @@ func (c *runningChange) remove() bool {
 }
 
 func (c *runningChange) countDetachedOpen(difference int) {
-	if c.request.operation != createAndOpenOperation {
+	if c.request.Operation != createAndOpenOperation {
 		return
 	}
 	t, entry := &c.request.fs.changes, c.entries[0].dentry
@@ -108,7 +110,7 @@ func (t *changeTable) hasDetachedOpen(entry dentry) bool {
 // waitForDetachedOpens precedes an OPEN for writing. The kernel takes the size in the answer to a CREATE even if it has
 // seen later writes, and would then append at the wrong offset.
 func (r *request) waitForDetachedOpens() error {
-	for r.fs.changes.hasDetachedOpen(r.fs.inodes.getDentry(r.inode)) {
+	for r.fs.changes.hasDetachedOpen(r.fs.inodes.GetEntry(r.Inode)) {
 		if !goroutine.Sleep(r, expiryPollInterval) {
 			return errkind.NewContextError(r, "wait for the creation of the file")
 		}
@@ -143,7 +145,7 @@ func (t *changeTable) hasDetached(directory *inode) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, change := range t.detached {
-		if change.request.inode.identity == directory.identity {
+		if change.request.Inode.Identity == directory.Identity {
 			return true
 		}
 	}
@@ -163,7 +165,7 @@ func (t *changeTable) findOwnChange(threadID uint32) *runningChange {
 // interruptOwnChange follows a request that a signal has canceled with err. It cancels the thread's detached change, and
 // returns err only if that has had no effect. Otherwise the change stays, because the kernel may repeat the request.
 func (r *request) interruptOwnChange(err error) error {
-	change := r.fs.changes.findOwnChange(r.caller.Pid)
+	change := r.fs.changes.findOwnChange(r.Caller.Pid)
 	if change == nil {
 		return err
 	}
@@ -185,10 +187,10 @@ func (fs *fileSystem) waitForOwnChange(interrupt <-chan struct{}, header *fuse.I
 	if change == nil {
 		return fuse.OK
 	}
-	if directory := fs.inodes.get(header.NodeId); directory == nil || directory.identity != change.request.inode.identity {
+	if directory := fs.inodes.Get(header.NodeId); directory == nil || directory.Identity != change.request.Inode.Identity {
 		return fuse.OK
 	}
-	return fs.serve(interrupt, header, change.request.operation, func(r *request) error {
+	return fs.serve(interrupt, header, change.request.Operation, func(r *request) error {
 		err := change.wait(r)
 		if err == nil || !change.remove() || isStale(err) { // ESTALE asks for the second attempt, which this call is.
 			return nil
@@ -207,34 +209,34 @@ func (r *request) replyWithPreviousEntry(entry changedEntry, out *fuse.EntryOut)
 	if out.Attr, err = r.readChildAttributes(child); err != nil {
 		return err
 	}
-	if child.kind == currentFile && !child.file.Retain() {
-		return errkind.Internal.Errorf("the inode of %q was forgotten during its change", entry.name)
+	if child.Kind == nodes.CurrentFile && !child.State.file.Retain() {
+		return errkind.Internal.Errorf("the inode of %q was forgotten during its change", entry.Name)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	// The kernel cannot move a directory back during a rename, if another thread has found it under its new name.
-	if child.kind == currentDirectory && child.getDentryLocked() != entry.dentry {
-		child = t.addLocked(&inode{kind: currentDirectory, identity: child.identity})
+	if child.Kind == nodes.CurrentDirectory && child.GetEntryLocked() != entry.dentry {
+		child = t.AddLocked(&inode{Kind: nodes.CurrentDirectory, Identity: child.Identity})
 	}
-	t.attachLocked(entry.dentry, child)
-	out.NodeId = child.nodeID
+	t.AttachLocked(entry.dentry, child)
+	out.NodeId = child.ID
 	return nil
 }
 
 func (r *request) readChildAttributes(child *inode) (attributes fuse.Attr, err error) {
-	if child.kind == currentFile {
+	if child.Kind == nodes.CurrentFile {
 		state, err := r.getFileState(child)
 		if err != nil {
 			return attributes, err
 		}
-		return newAttributes(state, state.InodeNumber), nil
+		return treefs.NewAttributes(state, state.InodeNumber), nil
 	}
-	err = r.fs.tree.Read(r, func(snapshot *tree.Snapshot) error {
-		directory, err := snapshot.Load(r, child.identity)
+	err = r.fs.Tree.Read(r, func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(r, child.Identity)
 		// The caller has passed the check of a sticky parent before it removed the directory.
-		attributes = fuse.Attr{Ino: child.identity.InodeNumber(), Mode: syscall.S_IFDIR | 0o777, Nlink: 1, Owner: r.caller.Owner}
+		attributes = fuse.Attr{Ino: child.Identity.InodeNumber(), Mode: syscall.S_IFDIR | 0o777, Nlink: 1, Owner: r.Caller.Owner}
 		if directory.Exists() {
-			attributes = newAttributes(openfile.NewState(directory), attributes.Ino)
+			attributes = treefs.NewAttributes(openfile.NewState(directory), attributes.Ino)
 		}
 		return err
 	})
@@ -243,14 +245,14 @@ func (r *request) readChildAttributes(child *inode) (attributes fuse.Attr, err e
 
 // resumeChange returns the detached change that the request repeats, or nil if the request is to make its own.
 func (r *request) resumeChange(entries []changedEntry) (*runningChange, error) {
-	change := r.fs.changes.findOwnChange(r.caller.Pid)
+	change := r.fs.changes.findOwnChange(r.Caller.Pid)
 	if change == nil {
 		return nil, nil
 	}
-	isSame := change.request.inode.identity == r.inode.identity && change.request.operation == r.operation &&
+	isSame := change.request.Inode.Identity == r.Inode.Identity && change.request.Operation == r.Operation &&
 		slices.EqualFunc(change.entries, entries, func(first, second changedEntry) bool {
 			// LINK has no name for its source, whose entry is the one that any process looked up last.
-			isSameSource := r.operation == linkOperation && first.child != nil && first.child == second.child
+			isSameSource := r.Operation == linkOperation && first.child != nil && first.child == second.child
 			return isSameSource || first.isSameName(second.dentry)
 		})
 	if isSame && change.remove() {
@@ -262,7 +264,7 @@ func (r *request) resumeChange(entries []changedEntry) (*runningChange, error) {
 // recordStaleAnswer notes that the kernel is about to make its last attempt at the caller's system call. Only requests
 // that a path can cause count, because /proc can block during the close of an execve.
 func (r *request) recordStaleAnswer() {
-	if r.changesDirectory || r.operation == "lookup" || r.operation == "getattr" || r.operation == "open" {
-		r.fs.changes.repeatedCalls.Set(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	if r.changesDirectory || r.Operation == "lookup" || r.Operation == "getattr" || r.Operation == "open" {
+		r.fs.changes.repeatedCalls.Set(r.Caller.Pid, process.ReadSystemCall(r.Caller.Pid))
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/process"
@@ -32,28 +33,28 @@ const rootReadTimeout = time.Second
 
 // getDirectoryAttributes answers the GETATTR of a current directory.
 func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
-	fs, inodeNumber := r.fs, r.inode.identity.InodeNumber()
-	fs.inodes.beginWalkStep(r.inode, r.caller.Pid)
+	fs, inodeNumber := r.fs, r.Inode.Identity.InodeNumber()
+	fs.inodes.beginWalkStep(r.Inode, r.Caller.Pid)
 	r.confirmMove()
-	hasDeferredErrors, err := fs.inodes.finishLookup(r.inode, r.caller.Pid)
+	hasDeferredErrors, err := fs.inodes.finishLookup(r.Inode, r.Caller.Pid)
 	if err != nil {
 		return err
 	}
 	r.finishRenameMove()
 	directory, err := r.readDirectoryAfterOutdatedEntries()
 	switch {
-	case r.inode.isCurrentRoot() && errkind.Of(err) == errkind.Unavailable && !r.readsOutdatedRoot():
-		out.Attr = *r.inode.lastAttributes.Load() // .pumalo is reached through the root.
+	case r.Inode.IsRoot() && errkind.Of(err) == errkind.Unavailable && !r.readsOutdatedRoot():
+		out.Attr = *r.Inode.State.lastAttributes.Load() // .pumalo is reached through the root.
 	case err != nil:
 		return err
 	case !directory.Exists():
 		// A descriptor or working directory still reaches it, and so does a walk whose LOOKUP preceded the removal.
-		out.Attr = *cmp.Or(r.inode.lastAttributes.Load(), new(newUnknownDirectoryAttributes(inodeNumber)))
+		out.Attr = *cmp.Or(r.Inode.State.lastAttributes.Load(), new(newUnknownDirectoryAttributes(inodeNumber)))
 		out.Nlink = 0
 	default:
-		out.Attr = newAttributes(openfile.NewState(directory), inodeNumber)
-		r.inode.lastAttributes.Store(new(out.Attr))
-		fs.inodes.recordPermissions(r.inode, &out.Attr)
+		out.Attr = treefs.NewAttributes(openfile.NewState(directory), inodeNumber)
+		r.Inode.State.lastAttributes.Store(new(out.Attr))
+		fs.inodes.recordPermissions(r.Inode, &out.Attr)
 		if err := r.checkRepeatedPermissions(&out.Attr); err != nil {
 			return err
 		}
@@ -64,8 +65,8 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 		if err != nil {
 			return err
 		}
-		if hasCurrentParent && !hasDeferredErrors && !fs.canSuspend && !fs.changes.hasDetached(r.inode) {
-			out.SetTimeout(fs.leaseAttributes(r.inode, directory))
+		if hasCurrentParent && !hasDeferredErrors && !fs.canSuspend && !fs.changes.hasDetached(r.Inode) {
+			out.SetTimeout(fs.leaseAttributes(r.Inode, directory))
 		}
 	}
 	return nil
@@ -74,13 +75,13 @@ func (r *request) getDirectoryAttributes(out *fuse.AttrOut) error {
 // readsOutdatedRoot reports that the caller asks for the root's attributes themselves, and that the ring names a version
 // whose block is unavailable.
 func (r *request) readsOutdatedRoot() bool {
-	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	call := process.ReadPathCall(r.Caller.Pid, process.ReadSystemCall(r.Caller.Pid))
 	if !call.IsStat || strings.Contains(call.Paths[0].Text, namespace.ControlDirectoryName) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(r.fs.lifetime, rootReadTimeout)
+	ctx, cancel := context.WithTimeout(r.fs.Lifetime, rootReadTimeout)
 	defer cancel()
-	_, _, err := r.fs.tree.Ring.Read(ctx, []id.Identity{id.RootIdentity})
+	_, _, err := r.fs.Tree.Ring.Read(ctx, []id.Identity{id.RootIdentity})
 	return err == nil
 }
 
@@ -99,20 +100,20 @@ func hasSleepStates(path string) bool {
 func (fs *fileSystem) leaseAttributes(directory *inode, node tree.Node) time.Duration {
 	invalidate := func() {
 		// A second invalidation would only make the kernel discard the reply that brings the new attributes.
-		if timer := directory.attributeTimer.Load(); timer != nil {
+		if timer := directory.State.attributeTimer.Load(); timer != nil {
 			timer.Stop()
 		}
-		fs.kernel.InodeNotify(directory.nodeID, -1, 0)
+		fs.Kernel.InodeNotify(directory.ID, -1, 0)
 	}
-	duration := fs.WatchPointer(node.Identity, node.Pointer.Version, directory.nodeID, invalidate)
+	duration := fs.WatchPointer(node.Identity, node.Pointer.Version, directory.ID, invalidate)
 	if duration <= timeoutMargin {
 		return 0
 	}
 	// The timeout starts late if the daemon or the caller is delayed.
-	fs.inodes.mu.Lock()
-	defer fs.inodes.mu.Unlock()
-	if timer := directory.attributeTimer.Load(); timer == nil {
-		directory.attributeTimer.Store(time.AfterFunc(duration, invalidate))
+	fs.inodes.Lock()
+	defer fs.inodes.Unlock()
+	if timer := directory.State.attributeTimer.Load(); timer == nil {
+		directory.State.attributeTimer.Store(time.AfterFunc(duration, invalidate))
 	} else {
 		timer.Reset(duration)
 	}

@@ -14,14 +14,15 @@ import (
 
 func TestRevokedAttributesAreNotInvalidatedAgain(t *testing.T) {
 	var revoke func()
-	fs, directory := &fileSystem{kernel: fusechannel.New(fuse.NewDefaultRawFileSystem(), fuse.MountOptions{})}, &inode{}
+	fs, directory := &fileSystem{}, &inode{}
+	fs.Kernel = fusechannel.New(fuse.NewDefaultRawFileSystem(), fuse.MountOptions{})
 	fs.WatchPointer = func(_ id.Identity, _ id.Version, _ uint64, invalidate func()) time.Duration {
 		revoke = invalidate
 		return time.Hour
 	}
 	require.Positive(t, fs.leaseAttributes(directory, tree.Node{}))
 	revoke()
-	require.False(t, directory.attributeTimer.Load().Stop(), "the timer is still pending")
+	require.False(t, directory.State.attributeTimer.Load().Stop(), "the timer is still pending")
 	require.Positive(t, fs.leaseAttributes(directory, tree.Node{}))
-	require.True(t, directory.attributeTimer.Load().Stop(), "a new lease has no timer")
+	require.True(t, directory.State.attributeTimer.Load().Stop(), "a new lease has no timer")
 }

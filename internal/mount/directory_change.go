@@ -13,6 +13,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 )
 
 // The kernel locks a directory for the whole request that changes it, and lookups and listings there wait for that lock.
@@ -63,19 +65,19 @@ type changeTable struct {
 }
 
 func (t *changeTable) initialize() {
-	t.repeatedCalls = otter.Must(&otter.Options[uint32, string]{MaximumSize: maxCachedThreads})
+	t.repeatedCalls = otter.Must(&otter.Options[uint32, string]{MaximumSize: treefs.MaxCachedThreads})
 	t.lockHolders, t.detached = map[*inode]*runningChange{}, map[uint32]*runningChange{}
 	t.detachedOpens = map[dentry]int{}
 }
 
 // getUnusedEntry returns name in the request's directory, for a change that creates it.
 func (r *request) getUnusedEntry(name string) changedEntry {
-	return changedEntry{dentry: dentry{r.inode, name}}
+	return changedEntry{dentry: r.Inode.NewEntry(name)}
 }
 
 // getUsedEntry returns entry, for a change that removes or moves it.
 func (r *request) getUsedEntry(entry dentry) changedEntry {
-	return changedEntry{entry, r.fs.inodes.findChild(entry)}
+	return changedEntry{entry, r.fs.inodes.FindChild(entry)}
 }
 
 // changeDirectory returns the result of commit, which changes entries or else the attributes of the request's directory.
@@ -89,9 +91,8 @@ func changeDirectory[Result any](
 		return *new(Result), err
 	}
 	if change == nil {
-		change = &runningChange{entries: entries, done: make(chan struct{}), request: &request{
-			fs: r.fs, inode: r.inode, operation: r.operation, caller: r.caller, deadline: r.deadline, outagePolicy: r.outagePolicy,
-		}}
+		change = &runningChange{entries: entries, done: make(chan struct{}), request: &request{fs: r.fs}}
+		r.CopyTo(&change.request.Request)
 		go change.run(func() error {
 			result, err := commit(change.request)
 			if change.result = result; err == nil && discard != nil {
@@ -105,7 +106,7 @@ func changeDirectory[Result any](
 	}
 	err = change.wait(r)
 	if !isStale(err) {
-		r.fs.changes.repeatedCalls.Invalidate(r.caller.Pid)
+		r.fs.changes.repeatedCalls.Invalidate(r.Caller.Pid)
 	}
 	result, _ := change.result.(Result)
 	return result, err
@@ -125,7 +126,7 @@ func isStale(err error) bool {
 func (c *runningChange) run(commit func() error) {
 	goroutine.GrowStack()
 	defer close(c.done)
-	defer c.request.finish()
+	defer c.request.Finish()
 	defer func() {
 		if value := recover(); value != nil { // as go-fuse does for a handler
 			c.err = errkind.Internal.Errorf("panic in FS handler: %v\n%s", value, debug.Stack())
@@ -140,10 +141,10 @@ func (c *runningChange) run(commit func() error) {
 
 // listDirectories returns the directories that the change modifies or can remove.
 func (c *runningChange) listDirectories() []*inode {
-	directories := []*inode{c.request.inode}
+	directories := []*inode{c.request.Inode}
 	for _, entry := range c.entries {
-		directories = append(directories, entry.parent)
-		if child := c.request.fs.inodes.findChild(entry.dentry); child != nil && child.kind == currentDirectory {
+		directories = append(directories, entry.Parent)
+		if child := c.request.fs.inodes.FindChild(entry.dentry); child != nil && child.Kind == nodes.CurrentDirectory {
 			directories = append(directories, child)
 		}
 	}
@@ -215,7 +216,6 @@ func (c *runningChange) wait(r *request) error {
 
 // cancel returns once the change has ended, which it may do with success.
 func (c *runningChange) cancel() {
-	c.request.startWaiting()
-	c.request.cancelWaiting()
+	c.request.Cancel()
 	<-c.done
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/activity"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -22,9 +23,9 @@ var renameModes = map[uint32]namespace.RenameMode{
 
 // beginChange fails unless the request's inode can change.
 func (r *request) beginChange() error {
-	r.outagePolicy = pointer.WaitInRecentOutage
-	r.recordActivity(activity.Change, 0)
-	return r.inode.checkWritable()
+	r.OutagePolicy = pointer.WaitInRecentOutage
+	r.RecordActivity(activity.Change, 0)
+	return checkWritable(r.Inode)
 }
 
 func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHeader, name string, node namespace.NewNode, out *fuse.EntryOut) fuse.Status {
@@ -44,7 +45,7 @@ func (fs *fileSystem) serveCreate(interrupt <-chan struct{}, header *fuse.InHead
 
 // getName returns name in the request's directory.
 func (r *request) getName(name string) openfile.Name {
-	return r.fs.inodes.getName(dentry{r.inode, name})
+	return r.fs.inodes.getName(r.Inode.NewEntry(name))
 }
 
 // Mkdir implements fuse.RawFileSystem.
@@ -72,19 +73,19 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if err := r.beginChange(); err != nil {
 			return err
 		}
-		source := fs.inodes.get(input.Oldnodeid)
-		if source.kind != currentFile {
+		source := fs.inodes.Get(input.Oldnodeid)
+		if source.Kind != nodes.CurrentFile {
 			return syscall.EXDEV
 		}
-		entries := []changedEntry{{fs.inodes.getDentry(source), source}, r.getUnusedEntry(name)}
-		if entries[0].parent == nil {
+		entries := []changedEntry{{fs.inodes.GetEntry(source), source}, r.getUnusedEntry(name)}
+		if entries[0].Parent == nil {
 			entries = entries[1:]
 		}
 		linked, err := changeDirectory(r, func(r *request) (tree.Node, error) {
-			if err := fs.openFiles.PrepareLink(r, source.file, fs.inodes.getName(fs.inodes.getDentry(source))); err != nil {
+			if err := fs.openFiles.PrepareLink(r, source.State.file, fs.inodes.getName(fs.inodes.GetEntry(source))); err != nil {
 				return tree.Node{}, err
 			}
-			return fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.file)
+			return fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.State.file)
 		}, nil, entries...)
 		if err != nil {
 			return err
@@ -106,7 +107,7 @@ func (fs *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, n
 			}
 			return err
 		}
-		return r.changeEntries(unlink, r.getUsedEntry(dentry{r.inode, name}))
+		return r.changeEntries(unlink, r.getUsedEntry(r.Inode.NewEntry(name)))
 	})
 }
 
@@ -117,14 +118,14 @@ func (fs *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, na
 			return err
 		}
 		err := r.changeEntries(func(r *request) error {
-			removed := fs.inodes.findIdentity(dentry{r.inode, name})
+			removed := fs.inodes.findIdentity(r.Inode.NewEntry(name))
 			if err := r.waitForRepeatedWalks(removed); err != nil {
 				return err
 			}
 			return fs.openFiles.RemoveDirectory(r, r.getCaller(), r.getName(name), removed)
-		}, r.getUsedEntry(dentry{r.inode, name}))
+		}, r.getUsedEntry(r.Inode.NewEntry(name)))
 		if err == nil {
-			fs.inodes.dropCachedEntry(dentry{r.inode, name})
+			fs.inodes.dropCachedEntry(r.Inode.NewEntry(name))
 		}
 		return err
 	})
@@ -137,13 +138,13 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 		if !isSupported {
 			return syscall.EINVAL
 		}
-		source, target := dentry{r.inode, sourceName}, dentry{fs.inodes.get(input.Newdir), targetName}
-		if source.parent != target.parent {
+		source, target := r.Inode.NewEntry(sourceName), fs.inodes.Get(input.Newdir).NewEntry(targetName)
+		if source.Parent != target.Parent {
 			fs.inodes.renameMu.Lock()
 			defer fs.inodes.renameMu.Unlock()
 			defer func() { fs.inodes.lastRenameTime = time.Now() }()
 		}
-		if err := cmp.Or(r.beginChange(), target.parent.checkWritable()); err != nil {
+		if err := cmp.Or(r.beginChange(), checkWritable(target.Parent)); err != nil {
 			return err
 		}
 		inodes, replaced := &fs.inodes, changedEntry{dentry: target}
@@ -160,7 +161,7 @@ func (fs *fileSystem) Rename(interrupt <-chan struct{}, input *fuse.RenameIn, so
 				inodes.findIdentity(source), inodes.findIdentity(target), mode)
 		}, r.getUsedEntry(source), replaced)
 		if err == nil {
-			fs.lastLookups.Invalidate(r.caller.Pid)
+			fs.lastLookups.Invalidate(r.Caller.Pid)
 			inodes.move(source, target, mode == namespace.RenameExchange)
 		}
 		return err

@@ -64,7 +64,7 @@ func (fs *fileSystem) runExitMonitor(started chan<- error) {
 	}
 	_, err := io.ReadAll(output)
 	started <- err
-	<-fs.kernel.Done()
+	<-fs.Kernel.Done()
 	_ = errors.Join(input.Close(), monitor.Wait()) // The monitor logs its own failure.
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/mounttable"
 )
 
@@ -14,9 +15,9 @@ func (fs *fileSystem) Ioctl(interrupt <-chan struct{}, input *fuse.IoctlIn, _ []
 		return fuse.Status(syscall.ENOTTY)
 	}
 	return fs.serveSave(interrupt, &input.InHeader, "ioctl", func(r *request) error {
-		if r.inode.kind != currentFile {
+		if r.Inode.Kind != nodes.CurrentFile {
 			return syscall.ENOTTY
 		}
-		return r.countSave(input.Fh, func() error { return fs.files.get(input.Fh).StartJobOutput(r) })
+		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).StartJobOutput(r) })
 	})
 }

@@ -22,7 +22,7 @@ const (
 
 // waitForKernelSize delays a stat that will report size until the kernel has it too, if the caller has the file open.
 func (r *request) waitForKernelSize(size int64, inodeNumber uint64) {
-	file, threadID := r.inode.file, r.caller.Pid
+	file, threadID := r.Inode.State.file, r.Caller.Pid
 	if _, isOwn := r.fs.sizeRefreshers.Load(threadID); isOwn || !file.MayExceedKernelSize(threadID, size) {
 		return
 	}
@@ -61,7 +61,7 @@ func (fs *fileSystem) findCallerDescriptor(threadID uint32, inodeNumber uint64, 
 // refreshSize makes the kernel fetch the attributes of the descriptor's file. cachedSize is the size that it has afterwards.
 func (fs *fileSystem) refreshSize(descriptor process.Descriptor) (fetchedSize, cachedSize int64, err error) {
 	fs.startExitMonitor()
-	fs.kernel.EnsureReader()
+	fs.Kernel.EnsureReader()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	threadID := uint32(unix.Gettid())

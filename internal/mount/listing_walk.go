@@ -3,6 +3,7 @@ package mount
 import (
 	"time"
 
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -13,13 +14,13 @@ const (
 	minWalkedFiles = 8
 )
 
-// listingState is how far a program has walked through a current directory that it has listed. inodeTable.mu guards it.
+// listingState is how far a program has walked through a current directory that it has listed. The lock of inodeTable guards it.
 type listingState struct {
 	useTime  time.Time
 	lastName string
 }
 
-// walkState counts the files that were looked up in the order of their listings. inodeTable.mu guards it.
+// walkState counts the files that were looked up in the order of their listings. The lock of inodeTable guards it.
 type walkState struct {
 	stepTime  time.Time
 	fileCount int
@@ -27,31 +28,31 @@ type walkState struct {
 
 // recordListing notes that a program starts to list the request's directory, whose current version is directory.
 func (r *request) recordListing(directory tree.Node) {
-	r.fs.tree.PrefetchSubdirectories(directory)
-	r.fs.inodes.mu.Lock()
-	defer r.fs.inodes.mu.Unlock()
-	r.inode.listing = listingState{useTime: time.Now()}
+	r.fs.Tree.PrefetchSubdirectories(directory)
+	r.fs.inodes.Lock()
+	defer r.fs.inodes.Unlock()
+	r.Inode.State.listing = listingState{useTime: time.Now()}
 }
 
 // recordWalkStep notes the lookup of a file. It returns the positions of a walk whose next files should be prefetched.
 func (t *inodeTable) recordWalkStep(entry dentry) (positions []tree.ListingPosition) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	listing, walk := &entry.parent.listing, &t.walk
-	if listing.useTime.IsZero() || entry.name <= listing.lastName || time.Since(listing.useTime) > listingLifetime {
+	t.Lock()
+	defer t.Unlock()
+	listing, walk := &entry.Parent.State.listing, &t.walk
+	if listing.useTime.IsZero() || entry.Name <= listing.lastName || time.Since(listing.useTime) > listingLifetime {
 		return nil
 	}
 	now := time.Now()
 	if now.Sub(walk.stepTime) > listingLifetime {
 		walk.fileCount = 0
 	}
-	listing.lastName, listing.useTime, walk.stepTime = entry.name, now, now
+	listing.lastName, listing.useTime, walk.stepTime = entry.Name, now, now
 	if walk.fileCount++; walk.fileCount%tree.ListedFileInterval != minWalkedFiles {
 		return nil
 	}
-	for ; entry.parent != nil && now.Sub(entry.parent.listing.useTime) <= listingLifetime && len(positions) < maxDepth; entry = entry.parent.getDentryLocked() {
-		entry.parent.listing.useTime = now
-		positions = append(positions, tree.ListingPosition{Directory: entry.parent.identity, Name: entry.name})
+	for ; entry.Parent != nil && now.Sub(entry.Parent.State.listing.useTime) <= listingLifetime && len(positions) < nodes.MaxDepth; entry = entry.Parent.GetEntryLocked() {
+		entry.Parent.State.listing.useTime = now
+		positions = append(positions, tree.ListingPosition{Directory: entry.Parent.Identity, Name: entry.Name})
 	}
 	return positions
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
 )
@@ -44,10 +45,10 @@ func decodeLock(input *fuse.LkIn) filelock.Lock {
 func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return fs.serve(interrupt, &input.InHeader, "getlk", func(r *request) (err error) {
 		var conflict filelock.Lock
-		if r.inode.kind == currentFile {
-			r.outagePolicy = pointer.WaitInRecentOutage
+		if r.Inode.Kind == nodes.CurrentFile {
+			r.OutagePolicy = pointer.WaitInRecentOutage
 			err = r.repeatThroughOutage(func() (err error) {
-				conflict, err = fs.files.get(input.Fh).TestLock(r, decodeLock(input))
+				conflict, err = fs.files.Get(input.Fh).TestLock(r, decodeLock(input))
 				return err
 			})
 		}
@@ -60,7 +61,7 @@ func (fs *fileSystem) GetLk(interrupt <-chan struct{}, input *fuse.LkIn, out *fu
 func (fs *fileSystem) SetLk(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	lock, status := fs.tryLock(interrupt, input, firstAttempt)
 	for interval := firstRetryInterval; status == fuse.EAGAIN && !lock.IsOfSQLite() && interval < releaseDelay; interval *= 2 {
-		fs.kernel.EnsureReader()
+		fs.Kernel.EnsureReader()
 		time.Sleep(interval)
 		lock, status = fs.tryLock(interrupt, input, repeatedAttempt)
 	}
@@ -87,7 +88,7 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 		case <-waiting.Done():
 		}
 	}()
-	fs.kernel.EnsureReader()
+	fs.Kernel.EnsureReader()
 	waitErr := lock.Wait(waiting)
 	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) error {
 		switch {
@@ -98,8 +99,8 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 		case errors.Is(waitErr, filelock.ErrClosed):
 			return syscall.ENOTCONN
 		}
-		r.outagePolicy = pointer.WaitInRecentOutage
-		err := fs.tree.WaitThroughOutage(r, waitErr)
+		r.OutagePolicy = pointer.WaitInRecentOutage
+		err := fs.Tree.WaitThroughOutage(r, waitErr)
 		mustRepeat = err == nil
 		return err
 	})
@@ -108,15 +109,15 @@ func (fs *fileSystem) waitForLock(interrupt <-chan struct{}, input *fuse.LkIn, l
 
 func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, attempt lockAttempt) (lock *openfile.LockRequest, status fuse.Status) {
 	status = fs.serve(interrupt, &input.InHeader, "lock", func(r *request) (err error) {
-		if r.inode.kind != currentFile {
+		if r.Inode.Kind != nodes.CurrentFile {
 			return nil
 		}
-		handle, requested := fs.files.get(input.Fh), decodeLock(input)
+		handle, requested := fs.files.Get(input.Fh), decodeLock(input)
 		if requested.YieldsToWaiters = attempt == attemptBeforeWait; requested.Type == filelock.Unlock {
-			r.outagePolicy = pointer.WaitInAnyOutage
+			r.OutagePolicy = pointer.WaitInAnyOutage
 			return r.countSave(input.Fh, func() error { return handle.Unlock(r, r.getCaller(), requested) })
 		}
-		r.outagePolicy = pointer.WaitInRecentOutage
+		r.OutagePolicy = pointer.WaitInRecentOutage
 		if lock, err = handle.BeginLock(r, r.getCaller(), requested); err != nil {
 			return err
 		}
@@ -131,7 +132,7 @@ func (fs *fileSystem) tryLock(interrupt <-chan struct{}, input *fuse.LkIn, attem
 
 func (r *request) repeatThroughOutage(call func() error) error {
 	for err := call(); err != nil; err = call() {
-		if err := r.fs.tree.WaitThroughOutage(r, err); err != nil {
+		if err := r.fs.Tree.WaitThroughOutage(r, err); err != nil {
 			return err
 		}
 	}

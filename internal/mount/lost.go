@@ -19,11 +19,11 @@ func (r *request) readOpenedNode(intent openfile.Intent) (tree.Node, error) {
 	if err != nil || !node.IsLost() {
 		return node, err
 	}
-	found := r.fs.inodes.getDentry(r.inode)
-	if !intent.Truncates || found.parent == nil {
+	found := r.fs.inodes.GetEntry(r.Inode)
+	if !intent.Truncates || found.Parent == nil {
 		return tree.Node{}, tree.NewLostError()
 	}
-	entry := namespace.Entry{Directory: found.parent.identity, Name: found.name}
-	_, err = r.fs.Namespace.ReplaceLost(r, r.getCredentials(), entry, node, namespace.NewNode{Kind: version.KindFile, Mode: replacementMode})
+	entry := namespace.Entry{Directory: found.Parent.Identity, Name: found.Name}
+	_, err = r.fs.Namespace.ReplaceLost(r, r.GetCredentials(), entry, node, namespace.NewNode{Kind: version.KindFile, Mode: replacementMode})
 	return tree.Node{}, cmp.Or(err, openfile.ErrRepeatOpen)
 }

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 )
 
 // A mount point must never show the empty directory below it, where a save would go to the local disk and
@@ -35,7 +35,7 @@ func BlockMountPoint(directory, socketPath string) error {
 	if os.Geteuid() != 0 {
 		return setOwnerPermissions(directory, 0)
 	}
-	return fusechannel.MountDead(directory, newMountOptions(Config{SocketPath: socketPath, Logger: slog.Default()}))
+	return fusechannel.MountDead(directory, treefs.Config{SocketPath: socketPath}.NewMountOptions())
 }
 
 // ReleaseMountPoint removes the dead mounts at directory, and makes it an ordinary directory again. It leaves a mount
@@ -51,8 +51,8 @@ func ReleaseMountPoint(directory string) error {
 	return setOwnerPermissions(directory, ownerPermissions)
 }
 
-// replaceDeadMount lets mountAt mount on directory, which it gets under some path.
-func replaceDeadMount(directory string, mountAt func(path string) error) error {
+// ReplaceDeadMount lets mountAt mount on directory, which it gets under some path.
+func ReplaceDeadMount(directory string, mountAt func(path string) error) error {
 	if os.Geteuid() == 0 {
 		if err := detachDeadMounts(directory, 1); err != nil {
 			return err

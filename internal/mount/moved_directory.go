@@ -15,6 +15,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/process"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -43,17 +44,17 @@ type directoryMove struct {
 // fails, so does a call whose path leaves the directory through "..".
 func (r *request) followMove(current tree.Node) (hasCurrentParent bool, err error) {
 	fs, parent := r.fs, current.Root.ParentDirectory
-	if fs.inodes.hasParent(r.inode, parent) {
+	if fs.inodes.hasParent(r.Inode, parent) {
 		return true, nil
 	}
-	if fs.isMover(r.caller.Pid) || fs.changes.findDetached(r.caller.Pid) != nil {
+	if fs.isMover(r.Caller.Pid) || fs.changes.findDetached(r.Caller.Pid) != nil {
 		return false, nil
 	}
-	r.waitForMove(r.inode, parent)
-	if fs.inodes.hasParent(r.inode, parent) {
+	r.waitForMove(r.Inode, parent)
+	if fs.inodes.hasParent(r.Inode, parent) {
 		return true, nil
 	}
-	for _, path := range process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid)).Paths {
+	for _, path := range process.ReadPathCall(r.Caller.Pid, process.ReadSystemCall(r.Caller.Pid)).Paths {
 		if mayLeave, err := r.mayLeaveDirectory(path); err != nil {
 			return false, err
 		} else if mayLeave && !r.hasParentAfterRenames() {
@@ -66,14 +67,14 @@ func (r *request) followMove(current tree.Node) (hasCurrentParent bool, err erro
 // finishRenameMove precedes a GETATTR. The kernel refuses to move a directory for the lookup of a rename between
 // directories, and repeats the call. That walk checks the new parent before it takes any lock, so the move succeeds then.
 func (r *request) finishRenameMove() {
-	fs, threadID := r.fs, r.caller.Pid
+	fs, threadID := r.fs, r.Caller.Pid
 	moved, _ := fs.renameMoves.GetIfPresent(threadID)
-	if moved == nil || fs.inodes.getDentry(moved).parent != r.inode {
+	if moved == nil || fs.inodes.GetEntry(moved).Parent != r.Inode {
 		return
 	}
 	fs.renameMoves.Invalidate(threadID)
 	if systemCall, isPending := fs.inodes.hasPendingMove(moved, threadID); isPending {
-		r.waitForMove(moved, r.inode.identity)
+		r.waitForMove(moved, r.Inode.Identity)
 		fs.failedMoves.Set(threadID, failedMove{systemCall, time.Now()})
 	}
 }
@@ -95,12 +96,12 @@ func (r *request) mayLeaveDirectory(path process.Path) (mayLeave bool, err error
 		return hasParentName && (strings.HasPrefix(path.Text, "/proc/") || strings.HasPrefix(path.Text, "/dev/fd/")), nil
 	}
 	inodeNumber, isInMount := path.ReadStartInodeNumber(r.fs.Directory)
-	start := r.fs.inodes.findDescendant(r.inode, inodeNumber)
+	start := r.fs.inodes.findDescendant(r.Inode, inodeNumber)
 	if !isInMount || start == nil {
 		return hasParentName, nil
 	}
-	err = r.readTree(func(snapshot *tree.Snapshot) (err error) {
-		mayLeave, err = r.reachesParent(snapshot, start.identity, path)
+	err = r.ReadTree(func(snapshot *tree.Snapshot) (err error) {
+		mayLeave, err = r.reachesParent(snapshot, start.Identity, path)
 		return err
 	})
 	return mayLeave, err
@@ -115,7 +116,7 @@ func (r *request) reachesParent(snapshot *tree.Snapshot, start id.Identity, path
 		case !directory.Exists(): // The kernel still leaves a removed directory.
 			return name == ".." || slices.Contains(names, ".."), nil
 		case name == "" || name == ".":
-		case name == ".." && directory.Identity == r.inode.identity:
+		case name == ".." && directory.Identity == r.Inode.Identity:
 			return true, nil
 		case name == "..":
 			directory, err = snapshot.Load(r, directory.Root.ParentDirectory)
@@ -141,19 +142,17 @@ func (r *request) reachesParent(snapshot *tree.Snapshot, start id.Identity, path
 
 // findDescendant returns the current directory with inodeNumber if the kernel has it at or below ancestor, or else nil.
 func (t *inodeTable) findDescendant(ancestor *inode, inodeNumber uint64) *inode {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for level, depth := []*inode{ancestor}, 0; len(level) > 0 && depth < maxDepth; depth++ {
-		if index := slices.IndexFunc(level, func(directory *inode) bool { return directory.identity.InodeNumber() == inodeNumber }); index >= 0 {
+	t.Lock()
+	defer t.Unlock()
+	for level, depth := []*inode{ancestor}, 0; len(level) > 0 && depth < nodes.MaxDepth; depth++ {
+		if index := slices.IndexFunc(level, func(directory *inode) bool { return directory.Identity.InodeNumber() == inodeNumber }); index >= 0 {
 			return level[index]
 		}
 		var nextLevel []*inode
 		for _, directory := range level {
-			for _, known := range directory.children {
-				for _, child := range known {
-					if child.kind == currentDirectory {
-						nextLevel = append(nextLevel, child)
-					}
+			for _, child := range directory.IterateChildrenLocked() {
+				if child.Kind == nodes.CurrentDirectory {
+					nextLevel = append(nextLevel, child)
 				}
 			}
 		}
@@ -173,49 +172,49 @@ func (r *request) hasParentAfterRenames() bool {
 		return false
 	}
 	defer t.renameMu.Unlock()
-	t.mu.Lock()
-	wasRenamed := r.inode.renameTime.After(r.deadline.Add(-r.fs.Timeout))
-	t.mu.Unlock()
-	return wasRenamed || t.hasParent(r.inode, current.Root.ParentDirectory)
+	t.Lock()
+	wasRenamed := r.Inode.State.renameTime.After(r.GetStartTime())
+	t.Unlock()
+	return wasRenamed || t.hasParent(r.Inode, current.Root.ParentDirectory)
 }
 
 func (t *inodeTable) hasParent(directory *inode, parent id.Identity) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	known := directory.getDentryLocked().parent
-	return known == nil || (known.identity == parent && directory.moveAttempts == nil)
+	t.Lock()
+	defer t.Unlock()
+	known := directory.GetEntryLocked().Parent
+	return known == nil || (known.Identity == parent && directory.State.moveAttempts == nil)
 }
 
 // startMove returns the attempt to move directory below parent, or nil if lookups return another inode for it.
 func (fs *fileSystem) startMove(directory *inode, parent id.Identity) *directoryMove {
 	t := &fs.inodes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.currentDirectories[directory.identity] != directory {
+	t.Lock()
+	defer t.Unlock()
+	if t.currentDirectories[directory.Identity] != directory {
 		return nil
 	}
-	if move := directory.move; move != nil && move.parent == parent && time.Since(move.deadline) < moveRetryInterval {
+	if move := directory.State.move; move != nil && move.parent == parent && time.Since(move.deadline) < moveRetryInterval {
 		return move
 	}
 	move := &directoryMove{parent, time.Now().Add(moveTimeout), make(chan struct{})}
-	directory.move = move
+	directory.State.move = move
 	go func() {
 		defer close(move.done)
-		ctx, cancel := context.WithDeadline(fs.lifetime, move.deadline)
+		ctx, cancel := context.WithDeadline(fs.Lifetime, move.deadline)
 		defer cancel()
-		if err := fs.lookUpMovedDirectory(ctx, directory.identity); err != nil {
+		if err := fs.lookUpMovedDirectory(ctx, directory.Identity); err != nil {
 			fs.Logger.Debug("following a moved directory failed", "error", err)
 		} else if t.hasParent(directory, parent) {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			directory.move = nil
+			t.Lock()
+			defer t.Unlock()
+			directory.State.move = nil
 		}
 	}()
 	return move
 }
 
 func (fs *fileSystem) lookUpMovedDirectory(ctx context.Context, identity id.Identity) error {
-	snapshot, err := fs.tree.Pin(ctx)
+	snapshot, err := fs.Tree.Pin(ctx)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -35,22 +36,19 @@ func decodeOpenFlags(flags uint32) openfile.Intent {
 
 // Open implements fuse.RawFileSystem.
 func (fs *fileSystem) Open(interrupt <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.isPinned() {
-		return fuse.ENOSYS // The kernel then opens and releases files without a request.
-	}
 	return fs.serve(interrupt, &input.InHeader, "open", func(r *request) error {
-		r.recordActivity(activity.Open, 0)
+		r.RecordActivity(activity.Open, 0)
 		intent := decodeOpenFlags(input.Flags)
-		if r.inode.kind != currentFile {
+		if r.Inode.Kind != nodes.CurrentFile {
 			return r.openPast(intent, out)
 		}
 		if intent.Writes {
-			r.outagePolicy = pointer.WaitInRecentOutage
+			r.OutagePolicy = pointer.WaitInRecentOutage
 			if err := r.waitForDetachedOpens(); err != nil {
 				return err
 			}
 		}
-		return r.open(r.inode, intent, func() (tree.Node, error) { return r.readOpenedNode(intent) }, out)
+		return r.open(r.Inode, intent, func() (tree.Node, error) { return r.readOpenedNode(intent) }, out)
 	})
 }
 
@@ -97,33 +95,33 @@ func (r *request) createAndOpen(name string, flags, mode uint32, out *fuse.Creat
 
 // openCreated answers a CREATE with node.
 func (r *request) openCreated(name string, node tree.Node, intent openfile.Intent, out *fuse.CreateOut) (*openfile.Handle, error) {
-	opened, err := r.replyWithFileEntry(dentry{r.inode, name}, node, &out.EntryOut)
+	opened, err := r.replyWithFileEntry(r.Inode.NewEntry(name), node, &out.EntryOut)
 	if err != nil {
 		return nil, err
 	}
 	if err = r.open(opened, intent, func() (tree.Node, error) { return node, nil }, &out.OpenOut); err != nil {
-		r.fs.Forget(opened.nodeID, 1)
+		r.fs.Forget(opened.ID, 1)
 		return nil, err
 	}
 	if intent.Truncates {
 		out.Size, out.Blocks = 0, 0
 	}
-	return r.fs.files.get(out.Fh), nil
+	return r.fs.files.Get(out.Fh), nil
 }
 
 // findCreatedFile returns the file that has taken name since the kernel's lookup, if it is still there. The kernel
 // applies protected_regular only in a walk that finds the file, so it must walk again where that rule can refuse.
 func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tree.Node, err error) {
 	var isProtected bool
-	err = r.readDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
+	err = r.ReadDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		node, err = snapshot.Lookup(r, directory, name)
-		isProtected = node.Exists() && namespace.IsProtectedFile(directory, node, r.caller.Uid)
+		isProtected = node.Exists() && namespace.IsProtectedFile(directory, node, r.Caller.Uid)
 		return err
 	})
 	// After a detached CREATE other processes may have the file open, and only an OPEN leaves their size as it is.
-	mayBeOpen := r.isDetached.Load() || r.fs.changes.hasDetachedOpen(dentry{r.inode, name})
+	mayBeOpen := r.IsDetached.Load() || r.fs.changes.hasDetachedOpen(r.Inode.NewEntry(name))
 	if err == nil && node.Exists() && (isProtected || mayBeOpen || node.Root.Kind != version.KindFile) {
-		r.fs.openFiles.RecordRepeatedOpen(r.caller.Pid, intent.Truncates)
+		r.fs.openFiles.RecordRepeatedOpen(r.Caller.Pid, intent.Truncates)
 		return node, syscall.ESTALE
 	}
 	return node, err
@@ -132,18 +130,18 @@ func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tre
 func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func() (tree.Node, error), out *fuse.OpenOut) error {
 	// Without a ring majority the save would fail only at the close, whose result shells and many programs ignore.
 	if intent.Writes {
-		if err := r.fs.tree.Ring.CheckWritable(r); err != nil {
+		if err := r.fs.Tree.Ring.CheckWritable(r); err != nil {
 			return err
 		}
 	}
-	handle, err := opened.file.Open(r, r.getCaller(), intent, r.fs.inodes.newNameGetter(opened), readCurrent)
+	handle, err := opened.State.file.Open(r, r.getCaller(), intent, r.fs.inodes.newNameGetter(opened), readCurrent)
 	if errors.Is(err, openfile.ErrRepeatOpen) {
 		return syscall.ESTALE
 	}
 	if err != nil {
 		return err
 	}
-	out.Fh, out.OpenFlags = r.fs.files.add(handle), cachingFlags[handle.Caching]
+	out.Fh, out.OpenFlags = r.fs.files.Add(handle), cachingFlags[handle.Caching]
 	return nil
 }
 
@@ -151,17 +149,17 @@ func (r *request) openPast(intent openfile.Intent, out *fuse.OpenOut) error {
 	if intent.Writes {
 		return errkind.ReadOnly
 	}
-	if err := r.checkPastAccess(r.inode, intent.GetAccess()); err != nil {
+	if err := r.CheckPastAccess(r.Inode, intent.GetAccess()); err != nil {
 		return err
 	}
-	state, err := r.getFileState(r.inode)
+	state, err := r.getFileState(r.Inode)
 	if err != nil {
 		return err
 	}
-	if err := r.getCredentials().CheckAccess(state.Node.Root, intent.GetAccess()); err != nil {
+	if err := r.GetCredentials().CheckAccess(state.Node.Root, intent.GetAccess()); err != nil {
 		return err
 	}
-	out.Fh = r.fs.pastFiles.add(&pastHandle{r.fs.Namespace.PinPastVersion(state.Node.Pointer.Version)})
+	out.Fh = r.fs.pastFiles.Add(&pastHandle{r.fs.Namespace.PinPastVersion(state.Node.Pointer.Version)})
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 	return nil
 }

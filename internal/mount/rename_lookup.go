@@ -23,7 +23,7 @@ type foundEntry struct {
 
 // needsOwnInode reports whether the lookup of entry, which has found child, may be the second of such a rename.
 func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
-	fs, threadID := r.fs, r.caller.Pid
+	fs, threadID := r.fs, r.Caller.Pid
 	previous, _ := fs.lastLookups.GetIfPresent(threadID)
 	if previous == nil || previous.identity != child.Identity || previous.dentry == entry {
 		previous = fs.inodes.findCachedSibling(entry, child.Identity)
@@ -44,7 +44,7 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 		return true, nil
 	}
 	// Another call could open an inode of its own, and so miss the file's unsaved writes. It is repeated instead.
-	if isMoved && (previous.staleAnswerCount == 0 || (previous.staleAnswerCount == 1 && fs.inodes.findChild(entry) != nil)) {
+	if isMoved && (previous.staleAnswerCount == 0 || (previous.staleAnswerCount == 1 && fs.inodes.FindChild(entry) != nil)) {
 		previous.staleAnswerCount++
 		return false, syscall.ESTALE
 	}
@@ -55,33 +55,33 @@ func (r *request) needsOwnInode(entry dentry, child tree.Node) (bool, error) {
 // isRenaming reports whether the caller's system call, if that is known, renames source to target. The previous lookup may
 // belong to an earlier call.
 func (r *request) isRenaming(source, target dentry) (isRename, isKnown bool) {
-	systemCall := process.ReadSystemCall(r.caller.Pid)
-	call := process.ReadPathCall(r.caller.Pid, systemCall)
+	systemCall := process.ReadSystemCall(r.Caller.Pid)
+	call := process.ReadPathCall(r.Caller.Pid, systemCall)
 	if !call.IsRename {
 		return false, systemCall != ""
 	}
 	sourcePath, targetPath := path.Clean(call.Paths[0].Text), path.Clean(call.Paths[1].Text)
-	if path.Base(sourcePath) != source.name || path.Base(targetPath) != target.name {
+	if path.Base(sourcePath) != source.Name || path.Base(targetPath) != target.Name {
 		return false, true
 	}
 	if path.Dir(sourcePath) == "." {
-		return call.Paths[0].StartsAt(r.fs.Directory, source.parent.identity.InodeNumber()), true
+		return call.Paths[0].StartsAt(r.fs.Directory, source.Parent.Identity.InodeNumber()), true
 	}
 	// With equal names, this may be the source's lookup. That is provably so if its directory has the name of target's alone.
 	sourceParent, t := path.Base(path.Dir(sourcePath)), &r.fs.inodes
-	return source.name != target.name || sourceParent != t.getDentry(target.parent).name || sourceParent == t.getDentry(source.parent).name, true
+	return source.Name != target.Name || sourceParent != t.GetEntry(target.Parent).Name || sourceParent == t.GetEntry(source.Parent).Name, true
 }
 
 // findCachedSibling returns another entry of the directory with identity that the kernel can use without a lookup, if that
 // has the parent of entry. The kernel moves no directory to another parent during a rename.
 func (t *inodeTable) findCachedSibling(entry dentry, identity id.Identity) *foundEntry {
-	t.mu.Lock()
+	t.Lock()
 	directory := t.currentDirectories[identity]
-	t.mu.Unlock()
+	t.Unlock()
 	if directory == nil {
 		return nil
 	}
-	if sibling, cached := t.findCachedEntry(directory); cached != nil && sibling.parent == entry.parent && sibling != entry {
+	if sibling, cached := t.findCachedEntry(directory); cached != nil && sibling.Parent == entry.Parent && sibling != entry {
 		return &foundEntry{dentry: sibling, identity: identity}
 	}
 	return nil
@@ -89,13 +89,13 @@ func (t *inodeTable) findCachedSibling(entry dentry, identity id.Identity) *foun
 
 // hasEntries reports whether all of entries name identity at one moment.
 func (r *request) hasEntries(identity id.Identity, entries ...dentry) (hasAll bool, err error) {
-	err = r.readTree(func(snapshot *tree.Snapshot) error {
+	err = r.ReadTree(func(snapshot *tree.Snapshot) error {
 		for _, entry := range entries {
-			parent, err := snapshot.Load(r, entry.parent.identity)
+			parent, err := snapshot.Load(r, entry.Parent.Identity)
 			if err != nil {
 				return err
 			}
-			if hasAll, err = r.hasEntry(parent, entry.name, identity); err != nil || !hasAll {
+			if hasAll, err = r.hasEntry(parent, entry.Name, identity); err != nil || !hasAll {
 				return err
 			}
 		}
@@ -112,8 +112,8 @@ func (r *request) replyWithOwnInode(entry dentry, node tree.Node, out *fuse.Entr
 		return nil
 	}
 	t := &r.fs.inodes
-	t.mu.Lock()
+	t.Lock()
 	delete(t.currentDirectories, node.Identity)
-	t.mu.Unlock()
-	return r.replyWithCurrentEntry(entry.name, node, out)
+	t.Unlock()
+	return r.replyWithCurrentEntry(entry.Name, node, out)
 }

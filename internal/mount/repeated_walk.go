@@ -31,9 +31,9 @@ type walkedPaths struct {
 // outside the mount, except for those of the mount point.
 func (c *runningChange) findWalkedPaths() (walked walkedPaths, isKnown bool) {
 	r, t := c.request, &c.request.fs.inodes
-	paths, ends := process.ReadPathCall(r.caller.Pid, c.systemCall).Paths, c.entries
+	paths, ends := process.ReadPathCall(r.Caller.Pid, c.systemCall).Paths, c.entries
 	if len(ends) == 0 {
-		ends = []changedEntry{{t.getDentry(r.inode), r.inode}}
+		ends = []changedEntry{{t.GetEntry(r.Inode), r.Inode}}
 	}
 	if len(paths) != len(ends) {
 		return walked, false
@@ -44,19 +44,19 @@ func (c *runningChange) findWalkedPaths() (walked walkedPaths, isKnown bool) {
 		if (path.IsAbs(text) && !isBelowMountPoint) || path.Base(text) == "." {
 			return walked, false
 		}
-		step, start := ends[index], r.inode
+		step, start := ends[index], r.Inode
 		for _, name := range slices.Backward(strings.Split(text, "/")) {
 			if name == "" || name == "." {
 				continue
 			}
-			if step.parent == nil || step.name != name {
+			if step.Parent == nil || step.Name != name {
 				return walked, false
 			}
-			start, walked.steps = step.parent, append(walked.steps, step)
-			walked.permissions[start.identity] = start.lastAttributes.Load()
-			step = changedEntry{t.getDentry(start), start}
+			start, walked.steps = step.Parent, append(walked.steps, step)
+			walked.permissions[start.Identity] = start.State.lastAttributes.Load()
+			step = changedEntry{t.GetEntry(start), start}
 		}
-		if isBelowMountPoint && !start.isCurrentRoot() || !isBelowMountPoint && !argument.StartsAt(r.fs.Directory, start.identity.InodeNumber()) {
+		if isBelowMountPoint && !start.IsRoot() || !isBelowMountPoint && !argument.StartsAt(r.fs.Directory, start.Identity.InodeNumber()) {
 			return walked, false
 		}
 	}
@@ -64,13 +64,13 @@ func (c *runningChange) findWalkedPaths() (walked walkedPaths, isKnown bool) {
 }
 
 // isSameName compares directories by identity, because a repeated walk gets another inode for one that has moved.
-func (d dentry) isSameName(other dentry) bool {
-	return d.name == other.name && d.parent.identity == other.parent.identity
+func (d changedEntry) isSameName(other dentry) bool {
+	return d.Name == other.Name && d.Parent.Identity == other.Parent.Identity
 }
 
 // repeatLookup answers a LOOKUP of the walk that leads to the thread's detached change, and reports whether it is one.
 func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool, err error) {
-	change, entry := r.fs.changes.findOwnChange(r.caller.Pid), dentry{r.inode, name}
+	change, entry := r.fs.changes.findOwnChange(r.Caller.Pid), r.Inode.NewEntry(name)
 	if change == nil {
 		return false, nil
 	}
@@ -80,12 +80,12 @@ func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool
 		return err != nil, err
 	}
 	child := change.walked.steps[index].child
-	if len(change.entries) == 0 && child == change.request.inode {
+	if len(change.entries) == 0 && child == change.request.Inode {
 		// A path that ends at the directory causes no GETATTR of it. An error here would detach its entry.
 		_ = change.wait(r)
 	}
 	err = r.replyWithPreviousEntry(changedEntry{entry, child}, out)
-	if child != nil && change.request.operation == linkOperation && child == change.entries[0].child {
+	if child != nil && change.request.Operation == linkOperation && child == change.entries[0].child {
 		// An unlink of the new name may come first and lower the kernel's count. At zero the kernel fails the link with ENOENT.
 		out.Nlink++
 	}
@@ -95,11 +95,11 @@ func (r *request) repeatLookup(name string, out *fuse.EntryOut) (isRepeated bool
 // checkRepeatedPermissions follows a GETATTR of a directory. It fails if the kernel could now refuse the caller a walk whose
 // change has committed.
 func (r *request) checkRepeatedPermissions(current *fuse.Attr) error {
-	change := r.fs.changes.findOwnChange(r.caller.Pid)
-	if change == nil || r.caller.Uid == 0 {
+	change := r.fs.changes.findOwnChange(r.Caller.Pid)
+	if change == nil || r.Caller.Uid == 0 {
 		return nil
 	}
-	if previous := change.walked.permissions[r.inode.identity]; previous == nil || (previous.Mode == current.Mode && previous.Owner == current.Owner) {
+	if previous := change.walked.permissions[r.Inode.Identity]; previous == nil || (previous.Mode == current.Mode && previous.Owner == current.Owner) {
 		return nil
 	}
 	return change.endDivergedWalk()
@@ -118,7 +118,7 @@ func (c *runningChange) endDivergedWalk() error {
 // request. A removal that cannot be detached holds a kernel lock that those walks need, so it gets EBUSY.
 func (r *request) waitForRepeatedWalks(removed id.Identity) error {
 	for start := time.Now(); r.fs.changes.hasCommittedWalkThrough(removed); {
-		if !r.isDetached.Load() && time.Since(start) > 2*detachDelay {
+		if !r.IsDetached.Load() && time.Since(start) > 2*detachDelay {
 			return syscall.EBUSY
 		}
 		if !goroutine.Sleep(r, expiryPollInterval) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/pointer"
@@ -25,17 +26,17 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 			state, err = r.truncate(input, int64(size))
 		case attributes == namespace.Attributes{}:
 			state, err = r.readState()
-		case r.inode.isFile():
-			state, err = r.inode.file.SetAttributes(r, r.getCaller(), attributes)
+		case r.Inode.IsFile():
+			state, err = r.Inode.State.file.SetAttributes(r, r.getCaller(), attributes)
 		default:
 			state, err = r.editAttributes(attributes.Apply)
 		}
 		if err != nil {
 			return err
 		}
-		if r.replyWithAttributes(state, out); r.inode.kind == currentFile {
-			r.inode.file.ReplaceKernelOwner(out.Uid, out.Gid)
-			r.inode.file.ReplaceKernelMode(out.Mode)
+		if r.replyWithAttributes(state, out); r.Inode.Kind == nodes.CurrentFile {
+			r.Inode.State.file.ReplaceKernelOwner(out.Uid, out.Gid)
+			r.Inode.State.file.ReplaceKernelMode(out.Mode)
 		}
 		if state.HasProvisionalTimes {
 			out.SetTimeout(0) // The writer's fstat has to reach the peer.
@@ -46,7 +47,7 @@ func (fs *fileSystem) SetAttr(interrupt <-chan struct{}, input *fuse.SetAttrIn, 
 
 func (fs *fileSystem) decodeAttributes(input *fuse.SetAttrIn) namespace.Attributes {
 	const bothPresent = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
-	now := fs.tree.Now()
+	now := fs.Tree.Now()
 	decodeNumber := func(value uint32, isSet bool) *uint32 {
 		if !isSet {
 			return nil
@@ -73,11 +74,11 @@ func (fs *fileSystem) decodeAttributes(input *fuse.SetAttrIn) namespace.Attribut
 // truncate is a write on a descriptor. By path it is a whole save, because no close will follow.
 func (r *request) truncate(input *fuse.SetAttrIn, size int64) (openfile.State, error) {
 	if handleID, hasHandle := input.GetFh(); hasHandle {
-		handle := r.fs.files.get(handleID)
+		handle := r.fs.files.Get(handleID)
 		err := handle.Truncate(r, r.getCaller(), size)
 		return handle.GetState(), err
 	}
-	state, err := r.inode.file.TruncateByName(r, r.getCaller(), size, r.fs.inodes.newNameGetter(r.inode))
+	state, err := r.Inode.State.file.TruncateByName(r, r.getCaller(), size, r.fs.inodes.newNameGetter(r.Inode))
 	if errors.Is(err, openfile.ErrRepeatOpen) {
 		return state, syscall.ESTALE
 	}
@@ -86,19 +87,19 @@ func (r *request) truncate(input *fuse.SetAttrIn, size int64) (openfile.State, e
 
 // editAttributes commits edit to the request's file or directory.
 func (r *request) editAttributes(edit namespace.AttributeEdit) (openfile.State, error) {
-	r.outagePolicy = pointer.WaitInRecentOutage
-	if err := r.inode.checkWritable(); err != nil {
+	r.OutagePolicy = pointer.WaitInRecentOutage
+	if err := checkWritable(r.Inode); err != nil {
 		return openfile.State{}, err
 	}
-	if r.inode.isFile() {
-		return r.inode.file.EditAttributes(r, r.getCaller(), edit)
+	if r.Inode.IsFile() {
+		return r.Inode.State.file.EditAttributes(r, r.getCaller(), edit)
 	}
 	return changeDirectory(r, func(r *request) (openfile.State, error) {
 		credentials, err := r.fs.openFiles.GetFencedCredentials(r.getCaller())
 		if err != nil {
 			return openfile.State{}, err
 		}
-		node, err := r.fs.Namespace.EditAttributes(r, credentials, r.inode.identity, edit)
+		node, err := r.fs.Namespace.EditAttributes(r, credentials, r.Inode.Identity, edit)
 		return openfile.State{Node: node}, err
 	}, nil)
 }

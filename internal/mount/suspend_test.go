@@ -12,6 +12,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/profile"
@@ -30,8 +31,9 @@ func TestDirectoryAttributesAreCurrentAfterASuspend(t *testing.T) {
 	defer profiles.Close()
 	sleepStatesPath := filepath.Join(t.TempDir(), "state")
 	require.NoError(t, os.WriteFile(sleepStatesPath, []byte("freeze mem disk\n"), 0o644))
-	server, err := mount.Mount(mount.Config{
+	server, err := mount.Mount(treefs.Config{
 		Directory: directory, Namespace: peer, Profiles: profiles, SocketPath: filepath.Join(t.TempDir(), "peer.sock"), Logger: slog.New(slog.DiscardHandler),
+	}, mount.LiveConfig{
 		WatchPointer: func(id.Identity, id.Version, uint64, func()) time.Duration { return time.Hour }, SleepStatesPath: sleepStatesPath,
 	})
 	require.NoError(t, err)

@@ -12,7 +12,7 @@ import (
 // recordFollowedSymlink follows the lookup of symlink under name. It ignores a call that does not open, truncate, rename or
 // unlink, and a target outside the mount.
 func (r *request) recordFollowedSymlink(name string, symlink tree.Node) {
-	call := process.ReadPathCall(r.caller.Pid, process.ReadSystemCall(r.caller.Pid))
+	call := process.ReadPathCall(r.Caller.Pid, process.ReadSystemCall(r.Caller.Pid))
 	if !call.UsesContent || !slices.ContainsFunc(call.Paths, func(used process.Path) bool { return used.FollowsSymlink || path.Base(used.Text) != name }) {
 		return
 	}

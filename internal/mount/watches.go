@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 )
 
@@ -19,7 +20,7 @@ import (
 
 const (
 	watchedFileName = "watched"
-	// notifierHandleID is an ID that no handleTable uses.
+	// notifierHandleID is an ID that no nodes.HandleTable uses.
 	notifierHandleID = 0
 )
 
@@ -62,17 +63,17 @@ func (fs notifyingFileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InH
 	if !fs.isNotifier(header) || name != watchedFileName {
 		return fs.fileSystem.Lookup(interrupt, header, name, out)
 	}
-	watched := fs.inodes.get(fs.watches.nodeID.Load())
+	watched := fs.inodes.Get(fs.watches.nodeID.Load())
 	if watched == nil || !fs.inodes.retain(watched) {
 		return fuse.ENOENT
 	}
 	return fs.serve(nil, header, "lookup", func(r *request) error {
 		state, err := r.getFileState(watched)
 		if err != nil {
-			fs.Forget(watched.nodeID, 1)
+			fs.Forget(watched.ID, 1)
 			return err
 		}
-		out.NodeId, out.Attr = watched.nodeID, newAttributes(state, state.InodeNumber)
+		out.NodeId, out.Attr = watched.ID, treefs.NewAttributes(state, state.InodeNumber)
 		return nil
 	})
 }

@@ -27,22 +27,22 @@ func (fs *fileSystem) newOpenFileTable() (*openfile.Table, error) {
 	})
 }
 
-func (w workstation) InvalidateAttributes(fileID uint64) { w.fs.kernel.InodeNotify(fileID, -1, 0) }
+func (w workstation) InvalidateAttributes(fileID uint64) { w.fs.Kernel.InodeNotify(fileID, -1, 0) }
 
 func (w workstation) InvalidatePages(fileID uint64, offset int64) {
 	w.fs.startExitMonitor()
-	w.fs.kernel.InodeNotify(fileID, offset, 0)
+	w.fs.Kernel.InodeNotify(fileID, offset, 0)
 }
 
 func (w workstation) ResetPages(fileID uint64, size int64) {
 	if size > 0 {
 		w.StorePages(fileID, size-1, []byte{0})
 	}
-	w.fs.kernel.InodeNotify(fileID, 0, 0)
+	w.fs.Kernel.InodeNotify(fileID, 0, 0)
 }
 
 func (w workstation) StorePages(fileID uint64, offset int64, data []byte) {
-	w.fs.kernel.InodeNotifyStoreCache(fileID, offset, data)
+	w.fs.Kernel.InodeNotifyStoreCache(fileID, offset, data)
 }
 
 // ConfirmSize stats the descriptor that is being locked, or else all for inodeNumber, until the kernel has kept an answer.
@@ -61,7 +61,7 @@ func (w workstation) ConfirmSize(lockerThreadID uint32, inodeNumber uint64) (isC
 }
 
 func (w workstation) CanMapDirectHandles() bool {
-	return w.fs.kernel.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	return w.fs.Kernel.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 func (workstation) ReadProcess(processID uint32) (parentID uint32, startTime uint64, err error) {

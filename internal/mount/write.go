@@ -7,6 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/activity"
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/openfile"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -17,8 +18,8 @@ const maxCopyBytes = 1 << 30
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), fs.serveSave(interrupt, &input.InHeader, "write", func(r *request) error {
-		r.recordActivity(activity.Write, len(data))
-		handle := fs.files.get(input.Fh)
+		r.RecordActivity(activity.Write, len(data))
+		handle := fs.files.Get(input.Fh)
 		switch {
 		case input.WriteFlags&fuse.WRITE_CACHE != 0:
 			return handle.Write(r, openfile.Caller{}, data, int64(input.Offset), openfile.WriteMapped)
@@ -47,16 +48,16 @@ func (fs *fileSystem) Fallocate(interrupt <-chan struct{}, input *fuse.Fallocate
 		if input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 			return errkind.Unsupported
 		}
-		return fs.files.get(input.Fh).Allocate(r, r.getCaller(), int64(input.Offset), int64(input.Length), input.Mode&zeroingModes != 0, input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0)
+		return fs.files.Get(input.Fh).Allocate(r, r.getCaller(), int64(input.Offset), int64(input.Length), input.Mode&zeroingModes != 0, input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0)
 	})
 }
 
 // CopyFileRange implements fuse.RawFileSystem by sharing blocks. After EOPNOTSUPP the kernel copies the bytes.
 func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (copied uint32, status fuse.Status) {
 	status = fs.serveSave(interrupt, &input.InHeader, "copy_file_range", func(r *request) error {
-		source, err := r.getFileState(r.inode)
-		if err == nil && r.inode.kind == currentFile {
-			err = fs.files.get(input.FhIn).CheckVersion()
+		source, err := r.getFileState(r.Inode)
+		if err == nil && r.Inode.Kind == nodes.CurrentFile {
+			err = fs.files.Get(input.FhIn).CheckVersion()
 		}
 		if err != nil {
 			return err
@@ -75,10 +76,10 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 		if sourceIndex == 0 {
 			return errkind.Unsupported
 		}
-		if copied = uint32(length); r.inode.kind == currentFile {
-			fs.files.get(input.FhIn).RecordCopy()
+		if copied = uint32(length); r.Inode.Kind == nodes.CurrentFile {
+			fs.files.Get(input.FhIn).RecordCopy()
 		}
-		return fs.files.get(input.FhOut).CopyRange(r, r.getCaller(), source.Node, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
+		return fs.files.Get(input.FhOut).CopyRange(r, r.getCaller(), source.Node, sourceIndex, int64(input.OffIn), int64(input.OffOut), length)
 	})
 	return copied, status
 }
@@ -86,15 +87,15 @@ func (fs *fileSystem) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyF
 // findSourceIndex returns a commit index at which the request's file had the version of source, or zero. The copy's
 // commit is conditional on that index being retained, which keeps garbage collection from taking the shared blocks.
 func (r *request) findSourceIndex(source openfile.State) (id.CommitIndex, error) {
-	if r.inode.kind == pastFile {
-		index := r.fs.inodes.getContent(r.inode).sourceIndex
+	if r.Inode.Kind == nodes.PastFile {
+		index := r.fs.inodes.GetPastContent(r.Inode).SourceIndex
 		// A restored ring also retains the versions that were collected after its backup.
-		if index == 0 || index < r.fs.tree.Ring.GetRestoredIndex() || r.expiresSoon(index) {
+		if index == 0 || index < r.fs.Tree.Ring.GetRestoredIndex() || r.expiresSoon(index) {
 			return 0, nil
 		}
 		return index, nil
 	}
-	pointers, index, err := r.fs.tree.Ring.Read(r, []id.Identity{r.inode.getIdentity()})
+	pointers, index, err := r.fs.Tree.Ring.Read(r, []id.Identity{getIdentity(r.Inode)})
 	if err != nil || pointers[0].Version != source.Node.Pointer.Version {
 		return 0, err
 	}
@@ -104,14 +105,14 @@ func (r *request) findSourceIndex(source openfile.State) (id.CommitIndex, error)
 // expiresSoon reports that index has left the retention period or is in its last eighth. A snapshot keeps an older one.
 func (r *request) expiresSoon(index id.CommitIndex) bool {
 	isExpired := func(index id.CommitIndex) bool {
-		_, err := r.fs.tree.Ring.ReadAt(r, index, []id.Identity{id.RootIdentity})
+		_, err := r.fs.Tree.Ring.ReadAt(r, index, []id.Identity{id.RootIdentity})
 		return errkind.Of(err) == errkind.Expired
 	}
 	retention, err := r.fs.Namespace.GetRetention(r)
 	if err != nil {
 		return true
 	}
-	if oldest, err := r.fs.tree.Ring.ResolveTime(r, r.fs.tree.Now().Add(retention/8-retention)); err != nil || index >= oldest {
+	if oldest, err := r.fs.Tree.Ring.ResolveTime(r, r.fs.Tree.Now().Add(retention/8-retention)); err != nil || index >= oldest {
 		return isExpired(index)
 	}
 	return isExpired(index) || !isExpired(index+1)

@@ -24,6 +24,7 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/localapi"
 	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pinnedmount"
@@ -188,10 +189,8 @@ func (p *peer) readRootVersion(ctx context.Context) (id.Version, error) {
 func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 	p.setPhase("mounting")
 	settings := p.config.Peer
-	mountConfig := mount.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
-		GetQuotaCapacity: apiConfig.Quotas.GetCapacity,
-		IsRelativeTime:   history.IsRelativeTime, ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
-		HoldName: p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
+	mountConfig := treefs.Config{Namespace: p.namespace, Profiles: p.profiles, SocketPath: settings.Socket, ResolveWhen: apiConfig.ResolveWhen, GetCapacity: p.capacity.Get,
+		GetQuotaCapacity: apiConfig.Quotas.GetCapacity, Timeout: time.Duration(settings.Timeout), Activity: apiConfig.Activity, Logger: p.logger}
 	if apiConfig.PinnedMounts, err = pinnedmount.Start(mountConfig); err != nil {
 		return err
 	}
@@ -218,9 +217,12 @@ func (p *peer) serveWorkstation(apiConfig localapi.Config) (err error) {
 		return err
 	}
 	p.addCleanup(views.Close)
-	mountConfig.Directory, mountConfig.Metrics = settings.Mount, p.metrics
-	mountConfig.SpoolDirectory = filepath.Join(p.config.DataDirectory, "unsaved")
-	mounted, err := mount.Mount(mountConfig)
+	mountConfig.Directory = settings.Mount
+	mounted, err := mount.Mount(mountConfig, mount.LiveConfig{
+		SpoolDirectory: filepath.Join(p.config.DataDirectory, "unsaved"), IsRelativeTime: history.IsRelativeTime,
+		ListSnapshotNames: history.New(history.Config{Namespace: p.namespace}).ListSnapshotNames,
+		HoldName:          p.ring.HoldName, WatchPointer: p.ring.WatchPointer, Metrics: p.metrics,
+	})
 	if err != nil {
 		return err
 	}

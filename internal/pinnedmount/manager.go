@@ -12,17 +12,19 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 )
 
 const maxMountsPerUser = 64
 
 // Manager holds the pinned mounts of one peer. It is safe for concurrent use.
 type Manager struct {
-	template mount.Config
+	template treefs.Config
 
 	// mu serializes mounting and unmounting.
 	mu       sync.Mutex
-	served   map[*mount.Server]servedMount
+	served   map[*pinned.View]servedMount
 	isClosed bool
 }
 
@@ -32,10 +34,10 @@ type servedMount struct {
 	ownerUID    uint32
 }
 
-// Start returns a Manager whose mounts use template, apart from its Directory and PinnedIndex. It restores the pinned
+// Start returns a Manager whose mounts use template, apart from its Directory. It restores the pinned
 // mounts that the peer's previous process left behind.
-func Start(template mount.Config) (*Manager, error) {
-	m := &Manager{template: template, served: make(map[*mount.Server]servedMount)}
+func Start(template treefs.Config) (*Manager, error) {
+	m := &Manager{template: template, served: make(map[*pinned.View]servedMount)}
 	stacks, err := listStacks(template.SocketPath)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -49,8 +51,8 @@ func Start(template mount.Config) (*Manager, error) {
 
 // restoreLocked replaces the dead mounts at one directory without uncovering it.
 func (m *Manager) restoreLocked(dead mountStack) error {
-	config := m.template
-	config.Directory, config.PinnedIndex, config.IsRestored = dead[0].Mountpoint, dead[0].index, true
+	config := pinned.Config{Config: m.template, Index: dead[0].index, IsRestored: true}
+	config.Directory = dead[0].Mountpoint
 	if os.Geteuid() != 0 {
 		return m.serveLocked(config, uint32(os.Geteuid()))
 	}
@@ -97,23 +99,26 @@ func (m *Manager) mountLocked(directory string, index id.CommitIndex, callerUID 
 		return err
 	}
 	defer mountPoint.Close()
-	config := m.template
-	config.Directory, config.PinnedIndex = directory, index
+	config := pinned.Config{Config: m.template, Index: index}
+	config.Directory = directory
 	if os.Geteuid() != 0 {
 		return m.serveLocked(config, ownerUID) // fusermount3 makes its own checks
 	}
 	return m.serveOnLocked(mountPoint, config, ownerUID)
 }
 
-func (m *Manager) serveOnLocked(mountPoint *os.File, config mount.Config, ownerUID uint32) error {
+func (m *Manager) serveOnLocked(mountPoint *os.File, config pinned.Config, ownerUID uint32) error {
 	return mountByDescriptor(mountPoint, func(stagingDirectory string) error {
 		config.Directory = stagingDirectory
 		return m.serveLocked(config, ownerUID)
 	})
 }
 
-func (m *Manager) serveLocked(config mount.Config, ownerUID uint32) error {
-	server, err := mount.Mount(config)
+func (m *Manager) serveLocked(config pinned.Config, ownerUID uint32) error {
+	if err := mount.CheckAvailable(); err != nil {
+		return err
+	}
+	server, err := pinned.Mount(config, mount.ReplaceDeadMount)
 	if err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (m *Manager) serveLocked(config mount.Config, ownerUID uint32) error {
 	}
 	m.served[server] = servedMount{mounted.getTop().Minor, ownerUID}
 	go func() {
-		server.Wait()
+		<-server.Done()
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.served, server)
@@ -151,14 +156,14 @@ func (m *Manager) Unmount(directory string, callerUID uint32) error {
 }
 
 // Close makes every pinned mount fail with ENOTCONN. They stay in place until the next Start or DetachAll.
-func (m *Manager) Close() (err error) {
+func (m *Manager) Close() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isClosed = true
 	for server := range m.served {
-		err = errors.Join(err, server.Close())
+		server.Stop()
 	}
-	return err
+	return nil
 }
 
 // DetachAll removes the pinned mounts of the peer at socketPath, which may be dead.

@@ -11,7 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/taskview/filler"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // pool has the views of one peer.
 type pool struct {
-	template   mount.Config
+	template   treefs.Config
 	getWatcher func() (mountWatcher, error)
 	filler     filler.Process
 	starts     *prometheus.CounterVec
@@ -155,7 +156,7 @@ func (p *pool) startScanLocked(views []*view, listDevices func() map[string]bool
 // runMaintenance lasts while there are views. A tree that was current a moment ago needs no pin yet, so short tasks
 // cost the ring no commit.
 func (p *pool) runMaintenance() {
-	for isRunning := true; isRunning && goroutine.Sleep(p.lifetime, mount.DirectoryCheckInterval); {
+	for isRunning := true; isRunning && goroutine.Sleep(p.lifetime, pinned.DirectoryCheckInterval); {
 		p.mu.Lock()
 		p.refreshLocked()
 		for _, v := range p.views {

@@ -1,4 +1,4 @@
-// Package taskview is the peer's side of `pumalo run`. It gives each task a mount of a mount.View, and keeps views,
+// Package taskview is the peer's side of `pumalo run`. It gives each task a mount of a pinned.View, and keeps views,
 // with their kernel caches, for later tasks of the same user. See journal/task-views.md.
 package taskview
 
@@ -17,7 +17,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/goroutine"
-	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/taskview/launch"
 	"github.com/pumalo/pumalo/internal/taskview/launcher"
 )
@@ -31,7 +31,7 @@ const (
 // Config holds the dependencies of a Server.
 type Config struct {
 	// Mount is the template of the views.
-	Mount mount.Config
+	Mount treefs.Config
 	// DataDirectory is on the file system that stores the launcher.
 	DataDirectory string
 	Metrics       prometheus.Registerer

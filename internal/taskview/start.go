@@ -12,8 +12,8 @@ import (
 
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/mount/fusechannel"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
 	"github.com/pumalo/pumalo/internal/taskview/launch"
 )
 
@@ -33,7 +33,7 @@ type start struct {
 	key         startKey
 	arrivalTime time.Time
 	// target is the tree for the task. Its index is zero until the ring has named the current one.
-	target       mount.Comparison
+	target       pinned.Comparison
 	placeholders []string
 	// outcome is the label of the start's metric.
 	outcome string
@@ -193,7 +193,7 @@ func (s *start) readCurrentIndex(ctx context.Context) error {
 	source, currentTime := s.template.Namespace.Tree, time.Now()
 	pointers, index, err := source.Ring.Read(ctx, []id.Identity{id.RootIdentity})
 	if err == nil {
-		s.target = mount.Comparison{Index: index, CurrentTime: currentTime}
+		s.target = pinned.Comparison{Index: index, CurrentTime: currentTime}
 		source.RememberAt(index, id.RootIdentity, pointers[0])
 	}
 	return err
@@ -288,8 +288,8 @@ func (s *start) addTaskLocked(v *view, caller *unix.Ucred, t *task) (reply launc
 }
 
 func (s *start) createViewLocked() (v *view, stagingDirectory string, err error) {
-	config, viewConfig := s.template, mount.ViewConfig{Placeholders: s.placeholders}
-	if config.PinnedIndex = s.target.Index; s.isStaging {
+	config, viewConfig := s.template, pinned.ViewConfig{Placeholders: s.placeholders}
+	if s.isStaging {
 		if config.Directory, err = createStagingDirectory(config.SocketPath); err != nil {
 			return nil, "", err
 		}
@@ -297,7 +297,7 @@ func (s *start) createViewLocked() (v *view, stagingDirectory string, err error)
 		viewConfig.Filler = &s.filler
 		go s.startFiller()
 	}
-	created, err := mount.NewView(config, viewConfig, s.target.CurrentTime)
+	created, err := pinned.NewView(config, s.target.Index, viewConfig, s.target.CurrentTime)
 	if err != nil {
 		_ = os.Remove(config.Directory) // It may be empty.
 		return nil, "", err

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/mount"
+	"github.com/pumalo/pumalo/internal/mount/pinned"
 )
 
-// view is a mount.View with its tasks. Its fields are guarded by pool.mu.
+// view is a pinned.View with its tasks. Its fields are guarded by pool.mu.
 type view struct {
-	*mount.View
+	*pinned.View
 	// uid owns the view. Users share none, because before Linux 6.2 the denial of one user's lookup detaches the other's
 	// mounts below that name.
 	uid uint32
@@ -90,7 +90,7 @@ func (p *pool) startPermissionCheck(v *view) {
 	includesFiles := start.Sub(v.fileCheckTime) >= v.GetFileCheckInterval()
 	v.isChecking = true
 	go func() {
-		ctx, cancel := context.WithTimeout(p.lifetime, mount.PermissionCheckTimeout)
+		ctx, cancel := context.WithTimeout(p.lifetime, pinned.PermissionCheckTimeout)
 		defer cancel()
 		err := p.checkPermissions(ctx, v, includesFiles)
 		if err != nil && p.lifetime.Err() == nil {

@@ -1,4 +1,4 @@
-package mount
+package pinned
 
 import (
 	"context"
@@ -43,39 +43,39 @@ func (v *View) pauseFills(ctx context.Context) (resume func(), err error) {
 // isFill reports whether the request is a prediction, and not a task's own.
 func (r *request) isFill() bool {
 	v := r.fs.view
-	return v != nil && v.Filler != nil && r.getThread().processID == v.Filler.GetProcessID()
+	return v.Filler != nil && r.GetThread().ProcessID == v.Filler.GetProcessID()
 }
 
 // recordRead reports a read to the task's profile, and in a view keeps it for listRefills.
 func (r *request) recordRead(offset, length int64) {
 	if !r.isFill() {
-		r.fs.accesses.RecordRead(r.inode.identity, offset, length)
+		r.fs.Accesses.RecordRead(r.Inode.Identity, offset, length)
 	}
-	if !r.fs.isTaskView() {
+	if !r.fs.view.isForTasks {
 		return
 	}
-	r.fs.inodes.mu.Lock()
-	defer r.fs.inodes.mu.Unlock()
-	if content := &r.inode.content; len(content.readRanges) < maxRefillRangeCount {
+	r.fs.inodes.Lock()
+	defer r.fs.inodes.Unlock()
+	if content := &r.Inode.State; len(content.readRanges) < maxRefillRangeCount {
 		content.readRanges = append(content.readRanges, profile.Range{Offset: offset, Length: length})
 	}
 }
 
 // listRefills returns what was read of the files at entries, since the next task is likely to read their new versions.
 func (t *inodeTable) listRefills(entries []dentry) (accesses []profile.Access) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	var byteCount int64
 	for _, entry := range entries {
-		for _, file := range entry.parent.children[entry.name] {
-			if len(file.content.readRanges) == 0 || len(accesses) >= maxRefillFileCount || byteCount >= maxRefillBytes {
+		for _, file := range entry.GetInodesLocked() {
+			if len(file.State.readRanges) == 0 || len(accesses) >= maxRefillFileCount || byteCount >= maxRefillBytes {
 				continue
 			}
-			accesses = append(accesses, profile.Access{Path: file.past.path, Ranges: file.content.readRanges})
-			for _, r := range file.content.readRanges {
+			accesses = append(accesses, profile.Access{Path: file.Past.Path, Ranges: file.State.readRanges})
+			for _, r := range file.State.readRanges {
 				byteCount += r.Length
 			}
-			file.content.readRanges = nil
+			file.State.readRanges = nil
 		}
 	}
 	return accesses

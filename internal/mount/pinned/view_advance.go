@@ -1,4 +1,4 @@
-package mount
+package pinned
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/version"
@@ -44,13 +46,13 @@ func (v *View) Compare(ctx context.Context, index id.CommitIndex) (c Comparison,
 	v.mu.Unlock()
 	if index == 0 {
 		c.CurrentTime = time.Now()
-		c.pointers, c.Index, err = v.fs.tree.Ring.Read(ctx, c.identities[:min(len(c.identities), maxPointersPerRead)])
+		c.pointers, c.Index, err = v.fs.Tree.Ring.Read(ctx, c.identities[:min(len(c.identities), maxPointersPerRead)])
 	}
 	if err == nil {
 		err = v.completeComparison(ctx, &c)
 	}
 	if position := slices.Index(c.identities, id.RootIdentity); err == nil && position >= 0 {
-		v.fs.tree.RememberAt(c.Index, id.RootIdentity, c.pointers[position]) // Every task needs it first.
+		v.fs.Tree.RememberAt(c.Index, id.RootIdentity, c.pointers[position]) // Every task needs it first.
 	}
 	return c, err
 }
@@ -71,7 +73,7 @@ func (v *View) readPointers(ctx context.Context, index id.CommitIndex, identitie
 	var group errgroup.Group
 	for start := 0; start < len(identities); start += maxPointersPerRead {
 		group.Go(func() error {
-			page, err := v.fs.tree.Ring.ReadAt(ctx, index, identities[start:min(len(identities), start+maxPointersPerRead)])
+			page, err := v.fs.Tree.Ring.ReadAt(ctx, index, identities[start:min(len(identities), start+maxPointersPerRead)])
 			copy(pointers[start:], page)
 			return err
 		})
@@ -121,12 +123,12 @@ func (v *View) invalidateChanges(ctx context.Context, c Comparison) (refills []p
 		return nil, errors.New("the view has shown more than was compared")
 	}
 	for identity, current := range changed {
-		v.fs.tree.RememberAt(c.Index, identity, current)
+		v.fs.Tree.RememberAt(c.Index, identity, current)
 	}
 	var staleEntries []dentry
 	var directories []directoryChange
 	v.fs.inodes.walkCached(func(cached cachedInode) bool {
-		if _, isChanged := changed[cached.identity]; isChanged && cached.kind == pastFile {
+		if _, isChanged := changed[cached.Identity]; isChanged && cached.Kind == nodes.PastFile {
 			staleEntries = append(staleEntries, cached.entry)
 		} else if isChanged {
 			directories = append(directories, directoryChange{cachedInode: cached})
@@ -142,16 +144,16 @@ func (v *View) invalidateChanges(ctx context.Context, c Comparison) (refills []p
 		return nil, err
 	}
 	for _, directory := range directories {
-		if directory.isReplaced && directory.entry.parent == nil {
+		if directory.isReplaced && directory.entry.Parent == nil {
 			return nil, errTooManyChanges
 		} else if directory.isReplaced {
 			staleEntries = append(staleEntries, directory.entry)
 			continue
 		}
 		for _, name := range directory.names {
-			staleEntries = append(staleEntries, dentry{directory.inode, name})
+			staleEntries = append(staleEntries, directory.NewEntry(name))
 		}
-		if err := checkNotification(v.fs.kernel.InodeNotify(directory.nodeID, 0, 0)); err != nil { // The pages are its listing.
+		if err := treefs.CheckNotification(v.fs.Kernel.InodeNotify(directory.ID, 0, 0)); err != nil { // The pages are its listing.
 			return nil, err
 		}
 	}
@@ -168,16 +170,16 @@ func (v *View) invalidateChanges(ctx context.Context, c Comparison) (refills []p
 
 func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error {
 	v.mu.Lock()
-	shownVersion := v.versions[change.identity]
+	shownVersion := v.versions[change.Identity]
 	v.mu.Unlock()
 	if change.isReplaced = shownVersion.IsZero(); change.isReplaced { // The root of a new cluster has no version.
 		return nil
 	}
-	before, err := v.fs.tree.Versions.LoadRoot(ctx, shownVersion)
+	before, err := v.fs.Tree.Versions.LoadRoot(ctx, shownVersion)
 	if err != nil {
 		return err
 	}
-	after, err := v.fs.tree.At(v.GetIndex()).Load(ctx, change.identity)
+	after, err := v.fs.Tree.At(v.GetIndex()).Load(ctx, change.Identity)
 	if err != nil {
 		return err
 	}
@@ -186,7 +188,7 @@ func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error
 		change.isReplaced = true
 		return nil
 	}
-	err = v.fs.tree.Versions.DiffEntries(ctx, before.Content, after.Root.Content, func(before, after version.Entry) error {
+	err = v.fs.Tree.Versions.DiffEntries(ctx, before.Content, after.Root.Content, func(before, after version.Entry) error {
 		if change.names = append(change.names, max(before.Name, after.Name)); len(change.names) > maxChangedNames {
 			return errTooManyChanges
 		}
@@ -200,22 +202,22 @@ func (v *View) diffDirectory(ctx context.Context, change *directoryChange) error
 
 // detachPast makes sure that no lookup reuses an inode at or below entry. The kernel forgets them later.
 func (t *inodeTable) detachPast(entry dentry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, top := range slices.Clone(entry.parent.children[entry.name]) {
+	t.Lock()
+	defer t.Unlock()
+	for _, top := range slices.Clone(entry.GetInodesLocked()) {
 		walkCachedLocked(cachedInode{top, entry}, func(cached cachedInode) bool {
-			t.removePastFileLocked(cached.inode)
+			t.RemovePastFileLocked(cached.inode)
 			return true
 		})
-		entry.unlink(top)
+		entry.UnlinkLocked(top)
 	}
 }
 
 // resetObservations keeps only what the kernel still has. It saves lookups in the kept directories their ring read.
 func (v *View) resetObservations(c Comparison) {
-	kinds := make(map[id.Identity]inodeKind, len(c.identities))
+	kinds := make(map[id.Identity]nodes.Kind, len(c.identities))
 	v.fs.inodes.walkCached(func(cached cachedInode) bool {
-		kinds[cached.identity] = cached.kind
+		kinds[cached.Identity] = cached.Kind
 		return true
 	})
 	v.mu.Lock()
@@ -227,8 +229,8 @@ func (v *View) resetObservations(c Comparison) {
 			delete(v.versions, identity)
 			continue
 		}
-		if v.versions[identity], v.identities = c.pointers[position].Version, append(v.identities, identity); kind == pastDirectory {
-			v.fs.tree.RememberAt(c.Index, identity, c.pointers[position])
+		if v.versions[identity], v.identities = c.pointers[position].Version, append(v.identities, identity); kind == nodes.PastDirectory {
+			v.fs.Tree.RememberAt(c.Index, identity, c.pointers[position])
 		}
 	}
 }

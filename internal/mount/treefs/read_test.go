@@ -1,4 +1,4 @@
-package mount
+package treefs
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,7 @@ import (
 
 func TestReadaheadCoversSequentialReaderWithoutGaps(t *testing.T) {
 	const readBytes = 128 << 10
-	var state readahead
+	var state Readahead
 	var coveredEnd int64
 	for offset := int64(0); offset < 256<<20; offset += readBytes {
 		if start, end := state.observe(offset, readBytes, 256<<20); start < end {
@@ -28,7 +28,7 @@ func TestReadaheadCoversSequentialReaderWithoutGaps(t *testing.T) {
 }
 
 func TestReadaheadIgnoresSparseReader(t *testing.T) {
-	var state readahead
+	var state Readahead
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		start, end := state.observe(random.Int64N(64<<20), 16<<10, 64<<20)
@@ -37,8 +37,8 @@ func TestReadaheadIgnoresSparseReader(t *testing.T) {
 }
 
 func TestReadaheadFetchesASmallFileWholeButNotAroundAHeader(t *testing.T) {
-	start, end := new(readahead).observe(0, 16<<10, 100<<10)
+	start, end := new(Readahead).observe(0, 16<<10, 100<<10)
 	require.Equal(t, [2]int64{0, version.BlockSize}, [2]int64{start, end})
-	start, end = new(readahead).observe(0, 64<<10, 64<<20)
+	start, end = new(Readahead).observe(0, 64<<10, 64<<20)
 	require.Equal(t, start, end)
 }

@@ -1,4 +1,4 @@
-package mount
+package pinned
 
 import (
 	"context"
@@ -6,17 +6,22 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
 const (
+	// A pinned mount has no OPEN request at which to check the path. So it polls its directories, whose entries then have
+	// polledEntryTimeout, or gives them treefs.PastEntryTimeout once they are too many.
+	polledEntryTimeout = 30 * time.Second
 	// DirectoryCheckInterval is that of CheckPermissions for directories, and minFileCheckInterval for files.
-	DirectoryCheckInterval = pinnedDirectoryTimeout
+	DirectoryCheckInterval = treefs.PastEntryTimeout
 	minFileCheckInterval   = 3 * time.Second
 	// PermissionCheckTimeout limits one call of CheckPermissions.
-	PermissionCheckTimeout = pastEntryTimeout
+	PermissionCheckTimeout = polledEntryTimeout
 	// maxFileCheckRate is how many pointers a second the checks of one view's files may read from the ring.
 	maxFileCheckRate = 2400
 )
@@ -31,16 +36,13 @@ func (v *View) GetFileCheckInterval() time.Duration {
 // hasCurrentPermissions reports whether the view's own permissions of children, which are in directory, stand for
 // today's. They do if the kernel could have had these entries cached, since then no poll would have dropped them yet.
 func (v *View) hasCurrentPermissions(directory *inode, children []tree.Child) bool {
-	if v == nil {
-		return false
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	age := time.Since(v.currentTime)
 	if age < DirectoryCheckInterval {
 		return true
 	}
-	isPolled := directory.isPolled.Load() && !v.isOverflowed && (v.isForTasks || !v.pollingEnd.IsZero())
+	isPolled := directory.State.isPolled.Load() && !v.isOverflowed && (v.isForTasks || !v.pollingEnd.IsZero())
 	return isPolled && !slices.ContainsFunc(children, func(child tree.Child) bool {
 		return child.IsDirectory() || child.Exists() && age >= minFileCheckInterval
 	})
@@ -90,20 +92,20 @@ func (v *View) CheckPermissions(ctx context.Context, includesFiles bool, listMou
 	}
 	entries := make([]*namespace.PastEntry, len(suspects))
 	for index, suspect := range suspects {
-		entries[index] = suspect.past.entry
+		entries[index] = suspect.Past.Entry
 	}
 	accesses, err := v.fs.Namespace.GetPastAccess(ctx, namespace.NewCredentials(0, 0, nil), entries...)
 	if err != nil {
 		return err
 	}
 	for index, suspect := range suspects {
-		if !isRevoked(accesses[index]) {
+		if !treefs.IsRevoked(accesses[index]) {
 			continue
 		}
 		if !includesFiles { // The files below it are affected too.
 			return v.CheckPermissions(ctx, true, listMountPaths)
 		}
-		if suspect.isPolled.Store(false); !leadsToAny(suspect.past.path, listMountPaths()) {
+		if suspect.State.isPolled.Store(false); !leadsToAny(suspect.Past.Path, listMountPaths()) {
 			if err := v.invalidateEntry(suspect.entry); err != nil {
 				return err
 			}
@@ -118,14 +120,14 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	var listed []cachedInode
 	var identities []id.Identity
 	v.fs.inodes.walkCached(func(cached cachedInode) bool {
-		if cached.kind == pastFile && !includesFiles {
+		if cached.Kind == nodes.PastFile && !includesFiles {
 			return false
 		}
-		if cached.kind == pastDirectory && !v.hasObserved(cached.identity) { // The entries below it have timeouts.
+		if cached.Kind == nodes.PastDirectory && !v.hasObserved(cached.Identity) { // The entries below it have timeouts.
 			return false
 		}
-		if len(cached.children) > 0 || cached.isPolled.Load() {
-			listed, identities = append(listed, cached), append(identities, cached.identity)
+		if cached.HasChildrenLocked() || cached.State.isPolled.Load() {
+			listed, identities = append(listed, cached), append(identities, cached.Identity)
 		}
 		return true
 	})
@@ -133,7 +135,7 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	defer cancel()
 	// A linearizable read of the identities would lease them, and every save of one would have to revoke that.
 	var pointers []pointer.Pointer
-	_, index, err := v.fs.tree.Ring.Read(ctx, nil)
+	_, index, err := v.fs.Tree.Ring.Read(ctx, nil)
 	if err == nil {
 		pointers, err = v.readPointers(ctx, index, identities)
 	}
@@ -141,8 +143,8 @@ func (v *View) findSuspects(ctx context.Context, includesFiles bool) (suspects [
 	defer v.mu.Unlock()
 	isChanged := make(map[*inode]bool)
 	for position, cached := range listed {
-		if err != nil || isChanged[cached.entry.parent] || pointers[position].Version != v.versions[cached.identity] {
-			if isChanged[cached.inode] = true; cached.isPolled.Load() {
+		if err != nil || isChanged[cached.entry.Parent] || pointers[position].Version != v.versions[cached.Identity] {
+			if isChanged[cached.inode] = true; cached.State.isPolled.Load() {
 				suspects = append(suspects, cached)
 			}
 		}

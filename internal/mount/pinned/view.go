@@ -1,11 +1,7 @@
-package mount
+package pinned
 
 import (
-	"cmp"
-	"errors"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,8 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumalo/pumalo/internal/id"
-	"github.com/pumalo/pumalo/internal/mount/fusechannel"
-	"github.com/pumalo/pumalo/internal/namespace"
+	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -52,34 +47,25 @@ type View struct {
 	pollingEnd time.Time
 }
 
-func newPinnedView(fs *fileSystem) *View {
-	return &View{fs: fs, fillSlots: semaphore.NewWeighted(maxFillCount), index: fs.PinnedIndex, versions: make(map[id.Identity]id.Version)}
-}
-
-func (fs *fileSystem) isTaskView() bool { return fs.view != nil && fs.view.isForTasks }
-
-// NewView serves the tree as of config.PinnedIndex, which was current at currentTime unless that is zero. If
+// NewView serves the tree as of index, which was current at currentTime unless that is zero. If
 // config.Directory is empty the view has no mount point, and lasts until Release and the end of each OpenMount.
-func NewView(config Config, viewConfig ViewConfig, currentTime time.Time) (view *View, err error) {
-	config.setDefaults()
-	fs := newFileSystem(config)
-	v := fs.view
+func NewView(config treefs.Config, index id.CommitIndex, viewConfig ViewConfig, currentTime time.Time) (v *View, err error) {
+	v = newView(config, index, config.SocketPath)
 	v.ViewConfig, v.isForTasks, v.currentTime = viewConfig, true, currentTime
-	options := newMountOptions(config)
-	options.FsName = config.SocketPath
-	if fs.kernel = fusechannel.New(fs, options); config.Directory != "" {
-		err = fs.kernel.Mount(config.Directory)
+	fs := v.fs
+	if config.Directory != "" {
+		err = fs.Kernel.Mount(config.Directory)
 	} else {
-		v.anchor, err = fs.kernel.MountDetached()
+		v.anchor, err = fs.Kernel.MountDetached()
 	}
 	if err == nil {
-		fs.observePurges()
+		fs.ObservePurges()
 	}
 	return v, err
 }
 
 // OpenMount returns a new detached mount of a view that has no mount point.
-func (v *View) OpenMount() (*os.File, error) { return v.fs.kernel.OpenMount() }
+func (v *View) OpenMount() (*os.File, error) { return v.fs.Kernel.OpenMount() }
 
 // Release lets the view end with its last mount.
 func (v *View) Release() {
@@ -87,10 +73,10 @@ func (v *View) Release() {
 }
 
 // Stop makes every call that reaches the peer fail with ENOTCONN.
-func (v *View) Stop() { v.fs.kernel.Stop() }
+func (v *View) Stop() { v.fs.Kernel.Stop() }
 
 // Done is closed once the view has ended.
-func (v *View) Done() <-chan struct{} { return v.fs.kernel.Done() }
+func (v *View) Done() <-chan struct{} { return v.fs.Kernel.Done() }
 
 // GetIndex returns the commit index that the view shows.
 func (v *View) GetIndex() id.CommitIndex {
@@ -114,7 +100,7 @@ func (v *View) SetCurrentTime(currentTime time.Time) {
 }
 
 // HasOpenDirectory reports whether any process has a directory of the view open for listing.
-func (v *View) HasOpenDirectory() bool { return !v.fs.directories.isEmpty() }
+func (v *View) HasOpenDirectory() bool { return !v.fs.directories.IsEmpty() }
 
 // CanAdvance reports whether the view knows everything that it has shown, and shows nothing but the tree.
 func (v *View) CanAdvance() bool { return v.isTracking() && len(v.Placeholders) == 0 }
@@ -125,14 +111,14 @@ func (v *View) isTracking() bool {
 	return !v.isOverflowed
 }
 
-// observe records nodes before the kernel gets them. It returns false if the view is no longer at index.
-func (v *View) observe(index id.CommitIndex, nodes []tree.Node) bool {
+// Observe implements nodes.MovingTree.
+func (v *View) Observe(index id.CommitIndex, shown []tree.Node) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if index != v.index {
 		return false
 	}
-	for _, node := range nodes {
+	for _, node := range shown {
 		if _, isKnown := v.versions[node.Identity]; isKnown || !node.Exists() {
 			continue
 		}
@@ -141,39 +127,6 @@ func (v *View) observe(index id.CommitIndex, nodes []tree.Node) bool {
 		}
 	}
 	return true
-}
-
-// readPast runs read on the tree of the request's past directory. read returns the nodes that the kernel will learn of.
-func (r *request) readPast(read func(*tree.Snapshot) ([]tree.Node, error)) error {
-	for {
-		snapshot := r.inode.view.getSnapshot(r.fs.tree)
-		nodes, err := read(snapshot)
-		if r.fs.view != nil && r.inode.nodeID == fuse.FUSE_ROOT_ID { // No lookup has found the root.
-			root, loadErr := snapshot.Load(r, id.RootIdentity)
-			nodes, err = append(nodes, root), cmp.Or(err, loadErr)
-		}
-		if r.fs.view == nil || r.fs.view.observe(snapshot.GetIndex(), nodes) {
-			return err
-		}
-	}
-}
-
-// lookupPlaceholder answers the lookup of a name that the tree lacks, if a task mounts at or below it.
-func (r *request) lookupPlaceholder(name string, out *fuse.EntryOut) (isFound bool) {
-	if !r.fs.isTaskView() {
-		return false
-	}
-	isFound = r.inode.nodeID == fuse.FUSE_ROOT_ID && name == namespace.ControlDirectoryName ||
-		len(r.fs.view.Placeholders) > 0 && leadsToAny(r.fs.inodes.getName(dentry{r.inode, name}).Path, r.fs.view.Placeholders)
-	if isFound {
-		r.replyWithSyntheticEntry(name, placeholderDirectory, out)
-	}
-	return isFound
-}
-
-// leadsToAny reports whether directory is one of paths, or an ancestor of one.
-func leadsToAny(directory string, paths []string) bool {
-	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path+"/", directory+"/") })
 }
 
 // cachedInode is an inode of a view with the entry under which the kernel may have it.
@@ -185,30 +138,21 @@ type cachedInode struct {
 // walkCached visits the past inodes of a view, parents first. It skips what is below an inode if visit returns false.
 // The table is locked meanwhile.
 func (t *inodeTable) walkCached(visit func(cachedInode) bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	walkCachedLocked(cachedInode{inode: t.byNodeID[fuse.FUSE_ROOT_ID]}, visit)
+	t.Lock()
+	defer t.Unlock()
+	walkCachedLocked(cachedInode{inode: t.GetLocked(fuse.FUSE_ROOT_ID)}, visit)
 }
 
 func walkCachedLocked(top cachedInode, visit func(cachedInode) bool) {
-	if !top.isPast() || !visit(top) {
+	if !top.IsPast() || !visit(top) {
 		return
 	}
-	for name, children := range top.children {
-		for _, child := range children {
-			walkCachedLocked(cachedInode{child, dentry{top.inode, name}}, visit)
-		}
+	for entry, child := range top.IterateChildrenLocked() {
+		walkCachedLocked(cachedInode{child, entry}, visit)
 	}
 }
 
 // invalidateEntry drops an entry, and the unused entries below it, from the kernel's cache.
 func (v *View) invalidateEntry(entry dentry) error {
-	return checkNotification(v.fs.kernel.EntryNotify(entry.parent.nodeID, entry.name))
-}
-
-func checkNotification(status fuse.Status) error {
-	if status.Ok() || status == fuse.ENOENT { // The kernel has not cached it.
-		return nil
-	}
-	return errors.New("invalidate the kernel's cache: " + status.String())
+	return treefs.CheckNotification(v.fs.Kernel.EntryNotify(entry.Parent.ID, entry.Name))
 }

@@ -1,0 +1,84 @@
+package treefs
+
+import (
+	"cmp"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/mount/nodes"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// LookupOrigin is how a lookup relates to the profiles of tasks.
+type LookupOrigin uint8
+
+const (
+	// UnrecordedLookup belongs to no profile.
+	UnrecordedLookup LookupOrigin = iota
+	// RecordedLookup is a task's own, and enters its profile.
+	RecordedLookup
+	// PredictedLookup is made on behalf of a profile, ahead of its task.
+	PredictedLookup
+)
+
+// FindChild returns the node that name has in the request's directory, and that directory.
+func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, parent tree.Node, err error) {
+	isFill, isRecorded := origin == PredictedLookup, origin == RecordedLookup
+	var taskID uint32
+	var path string
+	if isRecorded {
+		taskID, path = r.GetThread().ProcessID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name))
+	}
+	isPredicted := func(found id.Identity) bool {
+		return isFill || isRecorded && r.fs.Accesses.IsPredicted(taskID, path, found)
+	}
+	err = r.ReadDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
+		if err := tree.RequireDirectory(directory); err != nil {
+			return err
+		}
+		parent = directory
+		child, err = snapshot.LookupWithPrefetch(r, directory, name, isPredicted)
+		if child.IsLost() && r.Inode.Kind != nodes.CurrentDirectory { // The kernel would keep its attributes if the block returned.
+			return tree.NewLostError()
+		}
+		return err
+	})
+	if isRecorded && err == nil {
+		r.fs.Accesses.RecordLookup(taskID, path, child)
+	}
+	return child, parent, err
+}
+
+// ReadDirectory calls read with the request's directory, which may no longer exist. As in tree.Read, read may run more
+// than once for a current directory.
+func (r *Request[State]) ReadDirectory(read func(snapshot *tree.Snapshot, directory tree.Node) error) error {
+	return r.ReadTree(func(snapshot *tree.Snapshot) error {
+		directory, err := snapshot.Load(r, r.Inode.Identity)
+		if err != nil {
+			return err
+		}
+		return read(snapshot, directory)
+	})
+}
+
+// ReadTree runs read on the tree that the request's directory belongs to.
+func (r *Request[State]) ReadTree(read func(*tree.Snapshot) error) error {
+	if r.Inode.Kind == nodes.PastDirectory {
+		return r.readPast(func(snapshot *tree.Snapshot) ([]tree.Node, error) { return nil, read(snapshot) })
+	}
+	return r.fs.Tree.Read(r, read)
+}
+
+// readPast runs read on the tree of the request's past directory. read returns the nodes that the kernel will learn of.
+func (r *Request[State]) readPast(read func(*tree.Snapshot) ([]tree.Node, error)) error {
+	for view := r.Inode.View; ; {
+		snapshot := view.GetSnapshot(r.fs.Tree)
+		shown, err := read(snapshot)
+		if r.Inode.IsRoot() { // No lookup has found the root.
+			root, loadErr := snapshot.Load(r, id.RootIdentity)
+			shown, err = append(shown, root), cmp.Or(err, loadErr)
+		}
+		if view.Moving == nil || view.Moving.Observe(snapshot.GetIndex(), shown) {
+			return err
+		}
+	}
+}
