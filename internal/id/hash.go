@@ -4,8 +4,11 @@ package id
 
 import (
 	"encoding/hex"
+	"math/bits"
+	"slices"
 
 	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/guts"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -13,8 +16,31 @@ import (
 // Hash names a block: the BLAKE3 hash of its bytes.
 type Hash [32]byte
 
-// HashBlock returns the name of the block that contains data.
-func HashBlock(data []byte) Hash { return blake3.Sum256(data) }
+// groupSize is the most that one call hashes with vector instructions.
+const groupSize = guts.MaxSIMD * guts.ChunkSize
+
+// HashBlock returns the name of the block that contains data. It runs on the calling goroutine, whereas blake3.Sum256
+// starts up to six others for one block (journal/cpu-per-byte.md).
+func HashBlock(data []byte) Hash {
+	if len(data) <= groupSize {
+		return blake3.Sum256(data)
+	}
+	root := hashSubtree(data, 0)
+	root.Flags |= guts.FlagRoot
+	output := guts.WordsToBytes(guts.CompressNode(root))
+	return Hash(output[:len(Hash{})])
+}
+
+// hashSubtree returns the root node of the BLAKE3 subtree over data, which starts at byte offset of the input.
+func hashSubtree(data []byte, offset int) guts.Node {
+	if len(data) <= groupSize {
+		// With spare capacity the library would read, and ignore, bytes that another goroutine may be writing.
+		return guts.CompressSlice(slices.Clip(data), &guts.IV, uint64(offset/guts.ChunkSize), 0)
+	}
+	leftSize := 1 << (bits.Len(uint(len(data)-1)) - 1)
+	left, right := hashSubtree(data[:leftSize], offset), hashSubtree(data[leftSize:], offset+leftSize)
+	return guts.ParentNode(guts.ChainingValue(left), guts.ChainingValue(right), &guts.IV, 0)
+}
 
 // IsZero reports whether h is the zero value, which names no block.
 func (h Hash) IsZero() bool { return h == Hash{} }
