@@ -42,6 +42,8 @@ type Channel struct {
 	readerCount int
 	// availableCount is the number of readers that are outside a handler.
 	availableCount atomic.Int32
+	// largeReadCount is the number of running handlers of READs of at least maxInlineReadBytes.
+	largeReadCount atomic.Int32
 	follower       follower
 	spinner        spinner
 	watchdog       watchdog

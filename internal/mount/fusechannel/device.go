@@ -13,16 +13,8 @@ import (
 // briefWaitTimeout is how long a reader keeps its Go processor and its core while it waits for a request.
 const briefWaitTimeout = 5 * time.Millisecond
 
-// The device is non-blocking, so most of its system calls bypass Go's scheduler. Its monitor thread would otherwise take
-// the processor from a reader that waits or has run for 10 ms, which costs more CPU than the request itself.
-
-func readDevice(device int, buffer []byte) (int, error) {
-	length, _, errno := syscall.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	return int(length), toError(errno)
-}
-
 func writeDevice(device int, parts []unix.Iovec) error {
-	_, _, errno := syscall.RawSyscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+	_, _, errno := syscall.Syscall(unix.SYS_WRITEV, uintptr(device), uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
 	return toError(errno)
 }
 
@@ -40,7 +32,8 @@ func appendVector(vector []unix.Iovec, parts ...[]byte) []unix.Iovec {
 // hasRawWaiter limits the process to one processor that is held by a waiting reader.
 var hasRawWaiter atomic.Bool
 
-// waitWithProcessor waits for a request for up to briefWaitTimeout, unless Go has no processor to spare.
+// waitWithProcessor waits for a request for up to briefWaitTimeout, unless Go has no processor to spare. It bypasses Go's
+// scheduler, which would nearly double the CPU time of requests that are 1 ms apart (journal/cpu-per-byte.md).
 func waitWithProcessor(device int) (hasWaited bool) {
 	if runtime.GOMAXPROCS(0) == 1 || hasRawWaiter.Swap(true) {
 		return false

@@ -131,6 +131,10 @@ func (r *reader) serveRequest() bool {
 	if r.isBacklogged(header.Pid) || header.Opcode == opcodeRead && getTransferSize(header) > maxInlineReadBytes {
 		r.EnsureReader()
 	}
+	if header.Opcode == opcodeRead && getTransferSize(header) >= maxInlineReadBytes {
+		r.largeReadCount.Add(1)
+		defer r.largeReadCount.Add(-1)
+	}
 	r.followCaller(header)
 	switch header.Opcode {
 	case opcodeRead, opcodeReadDir, opcodeReadDirPlus, opcodeGetXAttr, opcodeListXAttr, opcodeIoctl:
@@ -165,25 +169,20 @@ func (r *reader) runHandler(header *fuse.InHeader, request, reply []byte) {
 		if header.Opcode == opcodeInit {
 			r.capabilities.Store((*fuse.InitOut)(unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])).Flags64())
 		}
-		var err error
-		if header.Opcode == opcodeRelease { // It can free all pages of a file, for which a garbage collection must not wait.
-			_, err = unix.Write(r.device, reply[:length])
-		} else {
-			err = r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length]))
-		}
-		r.logReplyError(header.Opcode, err)
+		r.logReplyError(header.Opcode, r.writeReply(header.Unique, appendVector(make([]unix.Iovec, 0, 1), reply[:length])))
 	}
 }
 
 // receiveRequest returns the length of the next request, or zero if the reader must end.
 func (r *reader) receiveRequest(buffer []byte) int {
 	for {
-		length, err := readDevice(r.device, buffer)
+		length, err := unix.Read(r.device, buffer)
 		if errors.Is(err, unix.EAGAIN) {
 			r.backlogCount = 0
 			switch {
 			case r.pin.isPinned: // The caller needs this core.
 				r.pin.waitStartTime = cmp.Or(r.pin.waitStartTime, time.Now())
+			case r.largeReadCount.Load() > 0: // Its caller waits for the network, so spinning does not pay.
 			case r.availableCount.Load() == 1:
 				length, err = r.spinner.read(r.device, buffer)
 			case time.Since(r.lastRequestTime) < maxSpinTime: // A reader whose handler blocked is not worth keeping.
