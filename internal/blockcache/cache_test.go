@@ -161,6 +161,18 @@ func TestSlowOrFailingDiskNeverBlocksPut(t *testing.T) {
 	})
 }
 
+func TestFastStreamLosesNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := openCache(t, vfs.NewMem(), 1, 0)
+		var hashes []id.Hash
+		for serial := range MaxQueuedBytes>>20 + 16 {
+			hashes = append(hashes, putBlocks(cache, serial, 1, 1<<20)...)
+			time.Sleep(time.Millisecond)
+		}
+		require.Equal(t, len(hashes), countHits(cache.getWhole, hashes))
+	})
+}
+
 func TestDiskTierYieldsToFullFileSystem(t *testing.T) {
 	disk := vfs.NewMem()
 	cache := openCache(t, disk, 1, 0)

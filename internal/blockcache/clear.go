@@ -54,7 +54,7 @@ func (d *diskTier) forgetAll() {
 	defer d.mu.Unlock()
 	d.mu.locations, d.mu.segments, d.mu.size = map[key]location{}, nil, 0
 	d.mu.queue, d.mu.queuedData = nil, map[id.Hash][]byte{}
-	d.mu.queuedBytes = 0
+	d.queuedBytes.Store(0)
 }
 
 // removeAllFiles runs on the writer. It lists the directory, which also has the segments that an eviction failed to remove.

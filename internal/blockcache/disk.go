@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,17 +33,18 @@ type diskTier struct {
 		segments  []diskSegment // oldest first; changed only by the writer
 		size      int64
 
-		queue       []queuedBlock
-		queuedData  map[id.Hash][]byte // the queue and the batch that is being written
-		queuedBytes int64
-		isClosed    bool
+		queue      []queuedBlock
+		queuedData map[id.Hash][]byte // the queue and the batch that is being written
+		isClosed   bool
 	}
 
+	queuedBytes atomic.Int64 // of queuedData; changed under mu
 	queueSignal chan struct{}
 	requests    chan func()
 	stop        context.CancelFunc
 	stopped     chan struct{}
 	writer      segmentWriter
+	direct      directWriter
 }
 
 type diskSegment struct {
@@ -97,6 +99,12 @@ func openDiskTier(config Config, skippedBytes prometheus.Counter) (*diskTier, er
 	d.stop = stop
 	go d.runWriter(ctx)
 	return d, nil
+}
+
+func parseSegmentName(name string) (number uint32, suffix string, isSegment bool) {
+	numberText, extension, _ := strings.Cut(name, ".")
+	parsed, err := strconv.ParseUint(numberText, 10, 32)
+	return uint32(parsed), "." + extension, err == nil
 }
 
 func (d *diskTier) getPath(segment uint32, suffix string) string {
@@ -217,14 +225,13 @@ func (d *diskTier) enqueueLocked(hash id.Hash, data []byte) {
 		return
 	}
 	size := int64(len(data)) + entryOverhead
-	if d.mu.queuedBytes+size > MaxQueuedBytes {
+	if d.queuedBytes.Load()+size > MaxQueuedBytes {
 		d.skippedBytes.Add(float64(len(data)))
 		return
 	}
 	d.mu.queue = append(d.mu.queue, queuedBlock{hash, data})
 	d.mu.queuedData[hash] = data
-	d.mu.queuedBytes += size
-	if len(d.mu.queue) == 1 {
+	if d.queuedBytes.Add(size) >= batchSize || len(d.mu.queue) == 1 {
 		select {
 		case d.queueSignal <- struct{}{}:
 		default:
@@ -254,10 +261,4 @@ func (d *diskTier) close() {
 	d.mu.Unlock()
 	d.stop()
 	<-d.stopped
-}
-
-func parseSegmentName(name string) (number uint32, suffix string, isSegment bool) {
-	numberText, extension, _ := strings.Cut(name, ".")
-	parsed, err := strconv.ParseUint(numberText, 10, 32)
-	return uint32(parsed), "." + extension, err == nil
 }

@@ -11,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writeDelay collects blocks into one batch. With MaxQueuedBytes it also limits the disk tier to 256 MiB/s, so that
-// filling it takes little CPU time and disk bandwidth from a cold sequential read.
-const writeDelay = 250 * time.Millisecond
+// The writer appends its queue once that has batchSize bytes, or after writeDelay.
+const (
+	batchSize  = 4 << 20
+	writeDelay = 250 * time.Millisecond
+)
 
 // The disk tier's index takes about 50 bytes of memory for each block. It holds one block for each diskBytesPerBlock of
 // the tier's size, and at least minBlockLimit, so that a crawl of tiny blocks cannot grow it to gigabytes.
@@ -36,7 +38,9 @@ func (d *diskTier) runWriter(ctx context.Context) {
 	for {
 		select {
 		case <-d.queueSignal:
-			if delay == nil {
+			if d.queuedBytes.Load() >= batchSize {
+				d.writeQueue()
+			} else if delay == nil {
 				delay = time.After(writeDelay)
 			}
 		case <-delay:
@@ -60,31 +64,36 @@ func (d *diskTier) writeQueue() {
 	d.mu.queue = nil
 	d.mu.Unlock()
 
-	for remaining := blocks; len(remaining) > 0; {
+	for len(blocks) > 0 {
 		if d.writer.dataSize >= d.getSegmentSizeLimit() {
 			d.closeSegment()
 		}
 		var count int
 		var size int64
-		for ; count < len(remaining) && (count == 0 || d.writer.dataSize+size < d.getSegmentSizeLimit()); count++ {
-			size += int64(len(remaining[count].data)) + indexEntrySize
+		for ; count < len(blocks) && (count == 0 || size < batchSize && d.writer.dataSize+size < d.getSegmentSizeLimit()); count++ {
+			size += int64(len(blocks[count].data)) + indexEntrySize
 		}
 		if size <= d.config.DiskBytes && d.evictSegments(size) {
-			if err := d.appendBlocks(remaining[:count], size); err != nil {
+			if err := d.appendBlocks(blocks[:count], size); err != nil {
 				d.config.Logger.Warn("cannot write to the disk cache", "error", err)
 				d.closeSegment()
-				break
+				count = len(blocks)
 			}
 		}
-		remaining = remaining[count:]
+		d.releaseBlocks(blocks[:count])
+		blocks = blocks[count:]
 	}
+}
 
+// releaseBlocks frees the queue's space and its references to blocks that were written or discarded.
+func (d *diskTier) releaseBlocks(blocks []queuedBlock) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, block := range blocks {
 		delete(d.mu.queuedData, block.hash)
-		d.mu.queuedBytes -= int64(len(block.data)) + entryOverhead
+		d.queuedBytes.Add(-int64(len(block.data)) - entryOverhead)
 	}
+	clear(blocks)
 }
 
 // appendBlocks appends blocks, which take size bytes in both files together, to the newest segment.
@@ -103,16 +112,14 @@ func (d *diskTier) appendBlocks(blocks []queuedBlock, size int64) (err error) {
 			return err
 		}
 	}
-	// The block data is shared with readers, and vfs.File.Write may modify its argument, unlike WriteAt.
-	buffer := bufio.NewWriterSize(io.NewOffsetWriter(writer.dataFile, writer.dataSize), int(min(size, 64<<10)))
+	offset := writer.dataSize
 	var indexData []byte
 	for _, block := range blocks {
-		_, _ = buffer.Write(block.data) // Flush returns the error
 		location := location{writer.number, uint32(writer.dataSize), uint32(len(block.data))}
 		indexData = appendIndexEntry(indexData, indexEntry{getKey(block.hash), location})
 		writer.dataSize += int64(len(block.data))
 	}
-	if err := buffer.Flush(); err != nil {
+	if err := d.writeData(blocks, offset, writer.dataSize-offset); err != nil {
 		return err
 	}
 	if _, err := writer.indexFile.Write(bytes.Clone(indexData)); err != nil {
@@ -120,6 +127,19 @@ func (d *diskTier) appendBlocks(blocks []queuedBlock, size int64) (err error) {
 	}
 	entries = decodeIndex(indexData, writer.number, writer.dataSize)
 	return nil
+}
+
+// writeData writes blocks, which have size bytes, at offset of the newest data file.
+func (d *diskTier) writeData(blocks []queuedBlock, offset, size int64) error {
+	if d.direct.tryWrite(d.writer.dataFile, blocks, offset, size, &d.queuedBytes) {
+		return nil
+	}
+	// The block data is shared with readers, and vfs.File.Write may modify its argument, unlike WriteAt.
+	buffer := bufio.NewWriterSize(io.NewOffsetWriter(d.writer.dataFile, offset), int(min(size, 64<<10)))
+	for _, block := range blocks {
+		_, _ = buffer.Write(block.data) // Flush returns the error
+	}
+	return buffer.Flush()
 }
 
 func (d *diskTier) closeSegment() {

@@ -1,0 +1,75 @@
+package blockcache
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+	"unsafe"
+	"weak"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	directAlignment = 4096
+	minDirectSize   = 1 << 20
+	maxDirectSize   = batchSize + 1<<20 // A batch ends with the block that passes batchSize.
+
+	// A direct write that leaves more than maxDirectQueuedBytes in the queue was too slow. The page cache then takes the
+	// writes for directPauseFactor times its duration, which bounds the share of time that a slow disk can cost.
+	maxDirectQueuedBytes = MaxQueuedBytes / 4
+	directPauseFactor    = 20
+)
+
+type directBuffer [maxDirectSize + directAlignment]byte
+
+// directWriter writes large batches with O_DIRECT while the disk keeps up. The mount's page cache already holds what a
+// program has read, and a second copy costs up to 4 CPU-seconds per GiB on a virtual machine (journal/cpu-per-byte.md).
+// Only the writer goroutine uses it.
+type directWriter struct {
+	resumeTime time.Time
+	buffer     weak.Pointer[directBuffer] // An idle peer does not keep it.
+}
+
+// tryWrite writes blocks, which have size bytes, at offset. After false the caller must write all of them.
+func (w *directWriter) tryWrite(file vfs.File, blocks []queuedBlock, offset, size int64, queuedBytes *atomic.Int64) bool {
+	startTime := time.Now()
+	if size < minDirectSize || size > maxDirectSize || startTime.Before(w.resumeTime) || file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	err := writeDirect(file, w.joinBlocks(blocks, offset), offset)
+	if err != nil || queuedBytes.Load() > maxDirectQueuedBytes {
+		w.resumeTime = time.Now().Add(directPauseFactor * time.Since(startTime))
+	}
+	return err == nil
+}
+
+// joinBlocks copies blocks to an address that equals offset modulo directAlignment.
+func (w *directWriter) joinBlocks(blocks []queuedBlock, offset int64) []byte {
+	buffer := w.buffer.Value()
+	if buffer == nil {
+		buffer = new(directBuffer)
+		w.buffer = weak.Make(buffer)
+	}
+	data := buffer[(uintptr(offset)-uintptr(unsafe.Pointer(buffer)))%directAlignment:][:0]
+	for _, block := range blocks {
+		data = append(data, block.data...)
+	}
+	return data
+}
+
+// writeDirect sends only the partial pages at both ends through the page cache. It fails on a file system without O_DIRECT.
+func writeDirect(file vfs.File, data []byte, offset int64) error {
+	start := -offset & (directAlignment - 1)
+	end := start + (int64(len(data))-start)&^(directAlignment-1)
+	writeRange := func(start, end int64, flags int) error {
+		_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+		if err == nil {
+			_, err = file.WriteAt(data[start:end], offset+start)
+		}
+		return err
+	}
+	// The last call also runs after an error, because it clears the flag.
+	return errors.Join(writeRange(0, start, 0), writeRange(start, end, unix.O_DIRECT), writeRange(end, int64(len(data)), 0))
+}
