@@ -44,6 +44,9 @@ func (c *Credentials) GetDirectoryAccess(directory *version.Root) (canSearch, ca
 
 // admit is the last check of every mutation, on whichever peer drafts it. It precedes the mutation's first draft.
 func (c *Change) admit(ctx context.Context, effects ...effect) error {
+	if c.isPrediction {
+		return nil
+	}
 	described := make([]policy.Effect, len(effects))
 	for index, e := range effects {
 		described[index] = policy.Effect{

@@ -11,24 +11,37 @@ import (
 	"github.com/pumalo/pumalo/internal/version"
 )
 
-// applyOperation drafts pending in drafts, which other users' operations share. The nodes of the outcome are drafts
+// applyOperation drafts operation in drafts, which other users' operations share. The nodes of the outcome are drafts
 // until the commit.
-func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, pending *pendingOperation) (outcome Outcome, err error) {
-	operation := pending.operation
-	c := &Change{
-		namespace: n, drafts: drafts, author: tree.Author{User: operation.User, Host: operation.Host},
+func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, operation *namespacepb.Operation) (Outcome, error) {
+	c := n.newOperationChange(drafts, operation)
+	return c.applyOperation(ctx, operation, c.LookupEntry)
+}
+
+func (n *Namespace) newOperationChange(drafts *tree.Change, operation *namespacepb.Operation) *Change {
+	drafts.Author = tree.Author{User: operation.User, Host: operation.Host}
+	return &Change{
+		namespace: n, drafts: drafts, author: drafts.Author, isPrepared: operation.IsPrepared,
 		credentials: &Credentials{UID: operation.Uid, GID: operation.Gid, Groups: operation.Groups, User: operation.User},
-		isPrepared:  operation.IsPrepared,
 	}
-	drafts.Author = c.author
-	target, err := c.lookupEncoded(ctx, operation.Directory, operation.Name)
+}
+
+func (c *Change) applyOperation(ctx context.Context, operation *namespacepb.Operation, lookUp func(context.Context, Entry) (Location, error)) (outcome Outcome, err error) {
+	lookUpEncoded := func(directoryField, name []byte, base *namespacepb.Base) (Location, error) {
+		directory, err := id.IdentityFromBytes(directoryField)
+		if err != nil {
+			return Location{}, err
+		}
+		return lookUp(ctx, Entry{Directory: directory, Name: string(name), Base: decodeBase(base)})
+	}
+	target, err := lookUpEncoded(operation.Directory, operation.Name, operation.TargetBase)
 	if err != nil {
 		return outcome, err
 	}
 	outcome.Target = target.Node
 	switch kind, targetBase := operation.Kind, decodeBase(operation.TargetBase); kind {
 	case namespacepb.Operation_KIND_CREATE:
-		outcome.Node, err = c.applyCreate(ctx, target, pending)
+		outcome.Node, err = c.applyCreate(ctx, target, operation)
 	case namespacepb.Operation_KIND_LINK:
 		if outcome.Node, err = c.loadEncoded(ctx, operation.Identity); err != nil {
 			return outcome, err
@@ -41,7 +54,7 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, pen
 		err = c.Remove(ctx, target, kind == namespacepb.Operation_KIND_REMOVE_DIRECTORY, targetBase)
 	case namespacepb.Operation_KIND_RENAME, namespacepb.Operation_KIND_RENAME_NO_REPLACE, namespacepb.Operation_KIND_EXCHANGE:
 		var source Location
-		if source, err = c.lookupEncoded(ctx, operation.SourceDirectory, operation.SourceName); err == nil {
+		if source, err = lookUpEncoded(operation.SourceDirectory, operation.SourceName, operation.SourceBase); err == nil {
 			outcome.Node = source.Node
 			err = c.Rename(ctx, source, target, decodeBase(operation.SourceBase), targetBase, RenameMode(slices.Index(renameKinds[:], kind)))
 		}
@@ -51,8 +64,8 @@ func (n *Namespace) applyOperation(ctx context.Context, drafts *tree.Change, pen
 	return outcome, err
 }
 
-func (c *Change) applyCreate(ctx context.Context, target Location, pending *pendingOperation) (tree.Node, error) {
-	root, err := version.DecodeRoot(pending.operation.NewRoot)
+func (c *Change) applyCreate(ctx context.Context, target Location, operation *namespacepb.Operation) (tree.Node, error) {
+	root, err := version.DecodeRoot(operation.NewRoot)
 	if err != nil {
 		return tree.Node{}, err
 	}
@@ -63,8 +76,8 @@ func (c *Change) applyCreate(ctx context.Context, target Location, pending *pend
 	if err != nil {
 		return node, err
 	}
-	c.RequireSource(id.CommitIndex(pending.operation.SourceIndex))
-	for sources := pending.operation.SourceIdentities; len(sources) >= len(id.Identity{}); sources = sources[len(id.Identity{}):] {
+	c.RequireSource(id.CommitIndex(operation.SourceIndex))
+	for sources := operation.SourceIdentities; len(sources) >= len(id.Identity{}); sources = sources[len(id.Identity{}):] {
 		c.RequireUnpurged(id.Identity(sources))
 	}
 	return node, nil
@@ -76,12 +89,4 @@ func (c *Change) loadEncoded(ctx context.Context, field []byte) (tree.Node, erro
 		return tree.Node{}, err
 	}
 	return c.Load(ctx, identity)
-}
-
-func (c *Change) lookupEncoded(ctx context.Context, directoryField, name []byte) (Location, error) {
-	directory, err := id.IdentityFromBytes(directoryField)
-	if err != nil {
-		return Location{}, err
-	}
-	return c.LookupEntry(ctx, Entry{Directory: directory, Name: string(name)})
 }

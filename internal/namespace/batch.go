@@ -247,7 +247,7 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 	}
 	for _, pending := range batch {
 		if pending.result = (operationResult{err: filelock.ErrSessionLost}); !pending.lockSession.IsLost() {
-			pending.result.Outcome, pending.result.err = n.applyOperation(ctx, change, pending)
+			pending.result.Outcome, pending.result.err = n.applyOperation(ctx, change, pending.operation)
 		}
 		if requestID, hasID := getRequestID(pending.operation); hasID && !pending.needsRecall() {
 			operation := pointer.Operation{ID: requestID, Outcome: errkind.Of(pending.result.err)}
@@ -262,6 +262,7 @@ func (n *Namespace) applyBatch(ctx context.Context, change *tree.Change, batch [
 		}
 		if pending.hasForeignBlocks() {
 			change.Transaction.Epoch = min(change.Transaction.Epoch, id.Epoch(pending.operation.Epoch))
+			useStoredRoots(change, pending.operation)
 		}
 	}
 }

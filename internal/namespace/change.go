@@ -24,6 +24,8 @@ type Change struct {
 	isPrepared bool
 	directory  id.Identity // see SetDirectory
 	isRestore  bool        // see MarkAsRestore
+	// isPrediction marks a draft that is never committed; see prediction.go.
+	isPrediction bool
 }
 
 // Update runs build on the current tree and commits what it drafts, as tree.Tree.Update does. The commit is conditional

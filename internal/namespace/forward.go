@@ -129,6 +129,10 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	if upload != nil {
 		operation.Epoch = uint32(upload.GetEpoch())
 	}
+	defer func() { operation.KnownNodes, operation.StoredRoots = nil, nil }() // An attempt on this peer has another epoch.
+	if rootUpload := n.addPrediction(ctx, operation); rootUpload != nil {
+		defer rootUpload.Close()
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	method := applyOperationMethod
@@ -144,10 +148,8 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	}
 	result := n.decodeReply(&reply)
 	n.observeForwardedCommit(operation, result.Outcome)
-	if result.err == nil && result.Node.Exists() && result.Node.Pointer.Index != 0 {
-		// The save that follows a create then needs neither a pointer read nor a fetch.
-		n.Tree.Versions.CacheRoot(result.Node.Pointer.Version, result.Node.Root, len(reply.Node.Root))
-		n.Tree.Remember(result.Node.Identity, result.Node.Pointer)
+	if result.err == nil {
+		n.rememberNode(result.Node, reply.Node) // The save that follows a create then needs neither a pointer read nor a fetch.
 	}
 	return result, nil
 }
@@ -200,6 +202,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 		return nil, errkind.Invalid.Errorf("forwarded operation has no request ID")
 	}
 	n.observeOrigin(directory, caller.Name)
+	n.rememberKnownNodes(operation)
 	pending := pendingOperation{operation: operation}
 	if operation.LockSession != "" {
 		pending.lockSession = filelock.NewRemoteSession(n.Tree.Ring, operation.LockSession, id.CommitIndex(operation.LockSessionRevision))

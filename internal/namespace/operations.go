@@ -142,7 +142,7 @@ var errChecked = errors.New("the operation was only checked")
 // checkOperation drafts pending and discards the draft.
 func (n *Namespace) checkOperation(ctx context.Context, credentials *Credentials, pending *pendingOperation) error {
 	_, _, err := n.Update(ctx, credentials, func(change *Change) error {
-		_, err := n.applyOperation(ctx, change.drafts, pending)
+		_, err := n.applyOperation(ctx, change.drafts, pending.operation)
 		return cmp.Or(err, errChecked)
 	})
 	if errors.Is(err, errChecked) {

@@ -46,6 +46,8 @@ type Change struct {
 	upload   storage.Upload   // the blocks that the change itself stores
 	uploads  []storage.Upload // every upload that must be durable before the commit
 	guards   map[string]Guard // by record key
+	// storedRoots has what UseStoredRoot was given.
+	storedRoots map[id.Identity]StoredRoot
 	// lookedUpNames is nil unless AllowMerges was called.
 	lookedUpNames map[entryKey]bool
 }
@@ -261,6 +263,9 @@ func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
 	}
 	if drafted.base.Exists() && !root.Content.Equal(drafted.base.Root.Content) {
 		root.ContentSequence = root.Sequence
+	}
+	if c.adoptStoredRoot(drafted) {
+		return nil
 	}
 	drafted.result.Pointer.Version, err = versions.PutRoot(ctx, c.GetUpload(), root)
 	return err

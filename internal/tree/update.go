@@ -54,9 +54,13 @@ func (t *Tree) WaitThroughOutage(ctx context.Context, err error) error {
 	return t.Ring.CheckWritable(ctx)
 }
 
+func (t *Tree) newChange() *Change {
+	return &Change{Time: t.Now(), snapshot: t.newOptimisticSnapshot(), drafts: make(map[id.Identity]*draft)}
+}
+
 // TryUpdate makes one attempt of Update, and returns ErrRetry where Update would repeat.
 func (t *Tree) TryUpdate(ctx context.Context, build func(*Change) error) (*Change, pointer.Commit, error) {
-	change := &Change{Time: t.Now(), snapshot: t.newOptimisticSnapshot(), drafts: make(map[id.Identity]*draft)}
+	change := t.newChange()
 	change.Transaction.Epoch = math.MaxUint32
 	defer func() {
 		if change.upload != nil {

@@ -35,6 +35,12 @@ func (s *Store) LookupEntry(ctx context.Context, content Content, name string) (
 	return Entry{}, false, nil
 }
 
+// LookupCachedEntry is LookupEntry without I/O. The entry is zero if the name is unused or a node is not cached.
+func (s *Store) LookupCachedEntry(ctx context.Context, content Content, name string) Entry {
+	entry, _, _ := s.cachedView.LookupEntry(ctx, content, name)
+	return entry
+}
+
 // ListEntries returns, in name order, up to limit entries whose names sort after the name after. A limit that is
 // not positive returns them all. The caller owns the slice.
 func (s *Store) ListEntries(ctx context.Context, content Content, after string, limit int) ([]Entry, error) {

@@ -112,8 +112,11 @@ type Operation struct {
 	LockSession         string `protobuf:"bytes,19,opt,name=lock_session,json=lockSession,proto3" json:"lock_session,omitempty"`
 	LockSessionRevision uint64 `protobuf:"varint,20,opt,name=lock_session_revision,json=lockSessionRevision,proto3" json:"lock_session_revision,omitempty"`
 	IsPrepared          bool   `protobuf:"varint,30,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"` // create: the origin has checked the permissions, and new_root has its final owner and mode
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The origin's prediction of the operation's effect on files. The batcher may ignore it, and checks what it uses.
+	KnownNodes    []*Node       `protobuf:"bytes,31,rep,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`    // the source and the target, as the origin saw them last
+	StoredRoots   []*StoredRoot `protobuf:"bytes,32,rep,name=stored_roots,json=storedRoots,proto3" json:"stored_roots,omitempty"` // on three peers, with the stamp epoch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -300,6 +303,80 @@ func (x *Operation) GetIsPrepared() bool {
 	return false
 }
 
+func (x *Operation) GetKnownNodes() []*Node {
+	if x != nil {
+		return x.KnownNodes
+	}
+	return nil
+}
+
+func (x *Operation) GetStoredRoots() []*StoredRoot {
+	if x != nil {
+		return x.StoredRoots
+	}
+	return nil
+}
+
+type StoredRoot struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Identity       []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Version        []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	ChangeUnixNano int64                  `protobuf:"varint,3,opt,name=change_unix_nano,json=changeUnixNano,proto3" json:"change_unix_nano,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredRoot) Reset() {
+	*x = StoredRoot{}
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRoot) ProtoMessage() {}
+
+func (x *StoredRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRoot.ProtoReflect.Descriptor instead.
+func (*StoredRoot) Descriptor() ([]byte, []int) {
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredRoot) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *StoredRoot) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *StoredRoot) GetChangeUnixNano() int64 {
+	if x != nil {
+		return x.ChangeUnixNano
+	}
+	return 0
+}
+
 type Base struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -310,7 +387,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[1]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +399,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[1]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +412,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{1}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Base) GetIdentity() []byte {
@@ -360,13 +437,14 @@ type OperationReply struct {
 	Node          *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	Target        *Node                  `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	IsContended   bool                   `protobuf:"varint,5,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"` // the batcher recently served more than one peer for this directory
+	IsBatcher     bool                   `protobuf:"varint,6,opt,name=is_batcher,json=isBatcher,proto3" json:"is_batcher,omitempty"`       // the peer has recently found itself to be the directory's overlay root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperationReply) Reset() {
 	*x = OperationReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +456,7 @@ func (x *OperationReply) String() string {
 func (*OperationReply) ProtoMessage() {}
 
 func (x *OperationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[2]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +469,7 @@ func (x *OperationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationReply.ProtoReflect.Descriptor instead.
 func (*OperationReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{2}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OperationReply) GetErrorKind() uint32 {
@@ -429,6 +507,13 @@ func (x *OperationReply) GetIsContended() bool {
 	return false
 }
 
+func (x *OperationReply) GetIsBatcher() bool {
+	if x != nil {
+		return x.IsBatcher
+	}
+	return false
+}
+
 // SummaryRequest asks a directory's batcher about the newest versions that it knows, which need not be committed.
 type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +525,7 @@ type SummaryRequest struct {
 
 func (x *SummaryRequest) Reset() {
 	*x = SummaryRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +537,7 @@ func (x *SummaryRequest) String() string {
 func (*SummaryRequest) ProtoMessage() {}
 
 func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[3]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +550,7 @@ func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
 func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{3}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SummaryRequest) GetDirectory() []byte {
@@ -491,7 +576,7 @@ type SummaryReply struct {
 
 func (x *SummaryReply) Reset() {
 	*x = SummaryReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +588,7 @@ func (x *SummaryReply) String() string {
 func (*SummaryReply) ProtoMessage() {}
 
 func (x *SummaryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[4]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +601,7 @@ func (x *SummaryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryReply.ProtoReflect.Descriptor instead.
 func (*SummaryReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{4}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SummaryReply) GetVersions() []*VersionSummary {
@@ -537,7 +622,7 @@ type VersionSummary struct {
 
 func (x *VersionSummary) Reset() {
 	*x = VersionSummary{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +634,7 @@ func (x *VersionSummary) String() string {
 func (*VersionSummary) ProtoMessage() {}
 
 func (x *VersionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[5]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +647,7 @@ func (x *VersionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
 func (*VersionSummary) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{5}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionSummary) GetVersion() []byte {
@@ -588,15 +673,18 @@ func (x *VersionSummary) GetIsNameUnused() bool {
 
 // ContentionRequest asks a directory's batcher whether several peers are changing it.
 type ContentionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// If set, these name an operation that the caller has forwarded.
+	RequestSession  []byte `protobuf:"bytes,2,opt,name=request_session,json=requestSession,proto3" json:"request_session,omitempty"`
+	RequestSequence uint64 `protobuf:"varint,3,opt,name=request_sequence,json=requestSequence,proto3" json:"request_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContentionRequest) Reset() {
 	*x = ContentionRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +696,7 @@ func (x *ContentionRequest) String() string {
 func (*ContentionRequest) ProtoMessage() {}
 
 func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[6]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +709,7 @@ func (x *ContentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionRequest.ProtoReflect.Descriptor instead.
 func (*ContentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{6}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContentionRequest) GetDirectory() []byte {
@@ -631,16 +719,31 @@ func (x *ContentionRequest) GetDirectory() []byte {
 	return nil
 }
 
+func (x *ContentionRequest) GetRequestSession() []byte {
+	if x != nil {
+		return x.RequestSession
+	}
+	return nil
+}
+
+func (x *ContentionRequest) GetRequestSequence() uint64 {
+	if x != nil {
+		return x.RequestSequence
+	}
+	return 0
+}
+
 type ContentionReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsContended   bool                   `protobuf:"varint,1,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	IsAdvancing   bool                   `protobuf:"varint,2,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"` // the batcher has the named operation, and the directory's batches are finishing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentionReply) Reset() {
 	*x = ContentionReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +755,7 @@ func (x *ContentionReply) String() string {
 func (*ContentionReply) ProtoMessage() {}
 
 func (x *ContentionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[7]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,12 +768,19 @@ func (x *ContentionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentionReply.ProtoReflect.Descriptor instead.
 func (*ContentionReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ContentionReply) GetIsContended() bool {
 	if x != nil {
 		return x.IsContended
+	}
+	return false
+}
+
+func (x *ContentionReply) GetIsAdvancing() bool {
+	if x != nil {
+		return x.IsAdvancing
 	}
 	return false
 }
@@ -686,7 +796,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +808,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[8]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +821,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecallRequest) GetDirectory() []byte {
@@ -736,7 +846,7 @@ type RecallReply struct {
 
 func (x *RecallReply) Reset() {
 	*x = RecallReply{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +858,7 @@ func (x *RecallReply) String() string {
 func (*RecallReply) ProtoMessage() {}
 
 func (x *RecallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[9]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +871,7 @@ func (x *RecallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallReply.ProtoReflect.Descriptor instead.
 func (*RecallReply) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 type Node struct {
@@ -776,7 +886,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +898,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[10]
+	mi := &file_internal_namespace_namespacepb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +911,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetIdentity() []byte {
@@ -836,7 +946,7 @@ var File_internal_namespace_namespacepb_namespace_proto protoreflect.FileDescrip
 
 const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\n" +
-	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xa9\a\n" +
+	".internal/namespace/namespacepb/namespace.proto\x12\x10pumalo.namespace\"\xa3\b\n" +
 	"\tOperation\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .pumalo.namespace.Operation.KindR\x04kind\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x12\n" +
@@ -864,7 +974,10 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\flock_session\x18\x13 \x01(\tR\vlockSession\x122\n" +
 	"\x15lock_session_revision\x18\x14 \x01(\x04R\x13lockSessionRevision\x12\x1f\n" +
 	"\vis_prepared\x18\x1e \x01(\bR\n" +
-	"isPrepared\"\xa8\x01\n" +
+	"isPrepared\x127\n" +
+	"\vknown_nodes\x18\x1f \x03(\v2\x16.pumalo.namespace.NodeR\n" +
+	"knownNodes\x12?\n" +
+	"\fstored_roots\x18  \x03(\v2\x1c.pumalo.namespace.StoredRootR\vstoredRoots\"\xa8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\r\n" +
@@ -873,10 +986,15 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x15KIND_REMOVE_DIRECTORY\x10\x04\x12\x0f\n" +
 	"\vKIND_RENAME\x10\x05\x12\x1a\n" +
 	"\x16KIND_RENAME_NO_REPLACE\x10\x06\x12\x11\n" +
-	"\rKIND_EXCHANGE\x10\a\"M\n" +
+	"\rKIND_EXCHANGE\x10\a\"l\n" +
+	"\n" +
+	"StoredRoot\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\x12(\n" +
+	"\x10change_unix_nano\x18\x03 \x01(\x03R\x0echangeUnixNano\"M\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12)\n" +
-	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xcd\x01\n" +
+	"\x10content_sequence\x18\x02 \x01(\x04R\x0fcontentSequence\"\xec\x01\n" +
 	"\x0eOperationReply\x12\x1d\n" +
 	"\n" +
 	"error_kind\x18\x01 \x01(\rR\terrorKind\x12\x1d\n" +
@@ -884,7 +1002,9 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"error_text\x18\x02 \x01(\tR\terrorText\x12*\n" +
 	"\x04node\x18\x03 \x01(\v2\x16.pumalo.namespace.NodeR\x04node\x12.\n" +
 	"\x06target\x18\x04 \x01(\v2\x16.pumalo.namespace.NodeR\x06target\x12!\n" +
-	"\fis_contended\x18\x05 \x01(\bR\visContended\"B\n" +
+	"\fis_contended\x18\x05 \x01(\bR\visContended\x12\x1d\n" +
+	"\n" +
+	"is_batcher\x18\x06 \x01(\bR\tisBatcher\"B\n" +
 	"\x0eSummaryRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"L\n" +
@@ -893,11 +1013,14 @@ const file_internal_namespace_namespacepb_namespace_proto_rawDesc = "" +
 	"\x0eVersionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12$\n" +
-	"\x0eis_name_unused\x18\x03 \x01(\bR\fisNameUnused\"1\n" +
+	"\x0eis_name_unused\x18\x03 \x01(\bR\fisNameUnused\"\x85\x01\n" +
 	"\x11ContentionRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"4\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12'\n" +
+	"\x0frequest_session\x18\x02 \x01(\fR\x0erequestSession\x12)\n" +
+	"\x10request_sequence\x18\x03 \x01(\x04R\x0frequestSequence\"W\n" +
 	"\x0fContentionReply\x12!\n" +
-	"\fis_contended\x18\x01 \x01(\bR\visContended\"C\n" +
+	"\fis_contended\x18\x01 \x01(\bR\visContended\x12!\n" +
+	"\fis_advancing\x18\x02 \x01(\bR\visAdvancing\"C\n" +
 	"\rRecallRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"\r\n" +
@@ -921,33 +1044,36 @@ func file_internal_namespace_namespacepb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_namespace_namespacepb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_namespace_namespacepb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_namespace_namespacepb_namespace_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: pumalo.namespace.Operation.Kind
 	(*Operation)(nil),         // 1: pumalo.namespace.Operation
-	(*Base)(nil),              // 2: pumalo.namespace.Base
-	(*OperationReply)(nil),    // 3: pumalo.namespace.OperationReply
-	(*SummaryRequest)(nil),    // 4: pumalo.namespace.SummaryRequest
-	(*SummaryReply)(nil),      // 5: pumalo.namespace.SummaryReply
-	(*VersionSummary)(nil),    // 6: pumalo.namespace.VersionSummary
-	(*ContentionRequest)(nil), // 7: pumalo.namespace.ContentionRequest
-	(*ContentionReply)(nil),   // 8: pumalo.namespace.ContentionReply
-	(*RecallRequest)(nil),     // 9: pumalo.namespace.RecallRequest
-	(*RecallReply)(nil),       // 10: pumalo.namespace.RecallReply
-	(*Node)(nil),              // 11: pumalo.namespace.Node
+	(*StoredRoot)(nil),        // 2: pumalo.namespace.StoredRoot
+	(*Base)(nil),              // 3: pumalo.namespace.Base
+	(*OperationReply)(nil),    // 4: pumalo.namespace.OperationReply
+	(*SummaryRequest)(nil),    // 5: pumalo.namespace.SummaryRequest
+	(*SummaryReply)(nil),      // 6: pumalo.namespace.SummaryReply
+	(*VersionSummary)(nil),    // 7: pumalo.namespace.VersionSummary
+	(*ContentionRequest)(nil), // 8: pumalo.namespace.ContentionRequest
+	(*ContentionReply)(nil),   // 9: pumalo.namespace.ContentionReply
+	(*RecallRequest)(nil),     // 10: pumalo.namespace.RecallRequest
+	(*RecallReply)(nil),       // 11: pumalo.namespace.RecallReply
+	(*Node)(nil),              // 12: pumalo.namespace.Node
 }
 var file_internal_namespace_namespacepb_namespace_proto_depIdxs = []int32{
 	0,  // 0: pumalo.namespace.Operation.kind:type_name -> pumalo.namespace.Operation.Kind
-	2,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
-	2,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
-	11, // 3: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
-	11, // 4: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
-	6,  // 5: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 1: pumalo.namespace.Operation.target_base:type_name -> pumalo.namespace.Base
+	3,  // 2: pumalo.namespace.Operation.source_base:type_name -> pumalo.namespace.Base
+	12, // 3: pumalo.namespace.Operation.known_nodes:type_name -> pumalo.namespace.Node
+	2,  // 4: pumalo.namespace.Operation.stored_roots:type_name -> pumalo.namespace.StoredRoot
+	12, // 5: pumalo.namespace.OperationReply.node:type_name -> pumalo.namespace.Node
+	12, // 6: pumalo.namespace.OperationReply.target:type_name -> pumalo.namespace.Node
+	7,  // 7: pumalo.namespace.SummaryReply.versions:type_name -> pumalo.namespace.VersionSummary
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_namespace_namespacepb_namespace_proto_init() }
@@ -961,7 +1087,7 @@ func file_internal_namespace_namespacepb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_namespace_namespacepb_namespace_proto_rawDesc), len(file_internal_namespace_namespacepb_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,91 @@
+package namespace
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/errkind"
+	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
+	"github.com/pumalo/pumalo/internal/storage"
+	"github.com/pumalo/pumalo/internal/tree"
+)
+
+// A batcher that loaded and stored the files of hundreds of operations would wait for the slowest of hundreds of holders,
+// twice for each batch. So an origin drafts its operation on the versions that it saw last, stores the files' new roots,
+// and sends the files that it has assumed. The batcher drafts and checks the operation again: to it, the assumed files are
+// hints that the commit confirms, and it uses a stored root only if its own draft has that hash. A wrong prediction
+// therefore costs only time. See journal/busy-directories.md.
+
+// addPrediction sets the known nodes and stored roots of operation, as far as it can. Unless upload is nil, it has those
+// roots and is durable, and the caller closes it.
+func (n *Namespace) addPrediction(ctx context.Context, operation *namespacepb.Operation) (upload storage.Upload) {
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	roots, upload, _ := n.Tree.StoreRoots(ctx, func(drafts *tree.Change) error {
+		c := n.newOperationChange(drafts, operation)
+		c.isPrediction = true
+		_, err := c.applyOperation(ctx, operation, func(ctx context.Context, entry Entry) (Location, error) {
+			location, err := n.lookUpLastSeen(ctx, entry)
+			if location.Node.Exists() && !location.Node.IsDirectory() {
+				operation.KnownNodes = append(operation.KnownNodes, encodeNode(location.Node))
+			}
+			return location, err
+		})
+		return err
+	})
+	if upload == nil {
+		return nil
+	}
+	if upload.Wait(ctx) != nil {
+		upload.Close()
+		return nil
+	}
+	operation.Epoch = min(operation.Epoch, uint32(upload.GetEpoch()))
+	for _, root := range roots {
+		operation.StoredRoots = append(operation.StoredRoots,
+			&namespacepb.StoredRoot{Identity: root.Identity[:], Version: root.Version[:], ChangeUnixNano: root.ChangeTime.UnixNano()})
+	}
+	return upload
+}
+
+// lookUpLastSeen guesses the location of entry without I/O. A name whose directory node is not cached counts as unused.
+func (n *Namespace) lookUpLastSeen(ctx context.Context, entry Entry) (Location, error) {
+	location := Location{Parent: n.Tree.GetLastSeen(entry.Directory), Name: entry.Name}
+	if !location.Parent.IsDirectory() {
+		return location, errkind.NotFound
+	}
+	identity := entry.Base.Identity
+	if identity.IsZero() {
+		identity = n.Tree.Versions.LookupCachedEntry(ctx, location.Parent.Root.Content, entry.Name).Identity
+	}
+	if !identity.IsZero() {
+		location.Node = n.Tree.GetLastSeen(identity)
+	}
+	return location, nil
+}
+
+// rememberNode makes a committed node, which was decoded from encoded, the hint of its identity, unless that is newer.
+func (n *Namespace) rememberNode(node tree.Node, encoded *namespacepb.Node) {
+	if node.Exists() && node.Pointer.Index > n.Tree.GetLastSeen(node.Identity).Pointer.Index {
+		n.Tree.Versions.CacheRoot(node.Pointer.Version, node.Root, len(encoded.Root))
+		n.Tree.Remember(node.Identity, node.Pointer)
+	}
+}
+
+// rememberKnownNodes lets the batcher draft operation without a pointer read or a fetch.
+func (n *Namespace) rememberKnownNodes(operation *namespacepb.Operation) {
+	for _, encoded := range operation.KnownNodes {
+		if node, err := decodeNode(encoded); err == nil {
+			n.rememberNode(node, encoded)
+		}
+	}
+}
+
+func useStoredRoots(change *tree.Change, operation *namespacepb.Operation) {
+	for _, encoded := range operation.StoredRoots {
+		stored := tree.StoredRoot{ChangeTime: time.Unix(0, encoded.ChangeUnixNano)}
+		copy(stored.Identity[:], encoded.Identity)
+		copy(stored.Version[:], encoded.Version)
+		change.UseStoredRoot(stored)
+	}
+}
