@@ -31,6 +31,8 @@ type directoryQueue struct {
 	waiting []*pendingOperation
 	// storing is the batch whose blocks are not durable yet, and committing the one before it. Either may be nil.
 	storing, committing *directoryBatch
+	// advanceTime is when the queue was created, or a batch has last finished.
+	advanceTime time.Time
 }
 
 // directoryBatch is the operations of one transaction.
@@ -78,7 +80,7 @@ func (t *batchTable) add(directory id.Identity, pending *pendingOperation) (*dir
 	defer t.mu.Unlock()
 	queue := t.queues[directory]
 	if queue == nil {
-		queue = new(directoryQueue)
+		queue = &directoryQueue{advanceTime: time.Now()}
 		t.queues[directory] = queue
 	}
 	if len(queue.waiting) >= maxQueueLength {
@@ -115,6 +117,14 @@ func (t *batchTable) getCommittingVersion(directory id.Identity) id.Version {
 	return id.Version{}
 }
 
+// isAdvancing reports whether a batch of directory is running, and has not stalled.
+func (t *batchTable) isAdvancing(directory id.Identity) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	queue := t.queues[directory]
+	return queue != nil && time.Since(queue.advanceTime) < maxBatchStall
+}
+
 // finish ends b, after endStoring.
 func (t *batchTable) finish(b *directoryBatch) {
 	t.mu.Lock()
@@ -124,7 +134,7 @@ func (t *batchTable) finish(b *directoryBatch) {
 	if queue == nil {
 		return
 	}
-	if queue.committing == b {
+	if queue.advanceTime = time.Now(); queue.committing == b {
 		queue.committing = nil
 	}
 	if queue.storing == nil && queue.committing == nil {

@@ -43,5 +43,7 @@ func (n *Namespace) sampleContention(directory id.Identity) {
 
 func (n *Namespace) handleContentionRequest(_ context.Context, _ *rpc.Caller, request *namespacepb.ContentionRequest) (*namespacepb.ContentionReply, error) {
 	directory, err := id.IdentityFromBytes(request.Directory)
-	return &namespacepb.ContentionReply{IsContended: n.batches.isContended(directory)}, err
+	requestID, _ := getRequestID(request)
+	_, hasRequest := n.forwardedRequests.Load(requestID)
+	return &namespacepb.ContentionReply{IsContended: n.batches.isContended(directory), IsAdvancing: hasRequest && n.batches.isAdvancing(directory)}, err
 }

@@ -6,13 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
-	"github.com/pumalo/pumalo/internal/overlay"
 	"github.com/pumalo/pumalo/internal/pointer"
 	"github.com/pumalo/pumalo/internal/rpc"
 	"github.com/pumalo/pumalo/internal/storage"
@@ -25,13 +22,10 @@ import (
 // is slow or dead the origin can attempt the operation itself, and it still takes effect at most once.
 
 const (
-	// forwardTimeout is how long an origin waits for the batcher before it attempts the operation itself.
+	// forwardTimeout is how long an origin waits for a silent batcher before it attempts the operation itself.
 	forwardTimeout = time.Second
 	// maxTimeoutDoublings limits its growth when the operation returns to the batcher.
 	maxTimeoutDoublings = 2
-	// batcherLifetime is how long the address of a directory's batcher is reused.
-	batcherLifetime       = 2 * time.Second
-	maxTrackedDirectories = 4096
 )
 
 var applyOperationMethod = &rpc.Method{ID: 400, Name: "namespace.ApplyOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
@@ -40,21 +34,17 @@ var applyOperationMethod = &rpc.Method{ID: 400, Name: "namespace.ApplyOperation"
 // not have the method.
 var applyFencedOperationMethod = &rpc.Method{ID: 403, Name: "namespace.ApplyFencedOperation", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 
-// peerObservation is a peer that was associated with a directory at some time.
-type peerObservation struct {
-	peer string
-	time time.Time
+// requestReference is a message that can name a forwarded operation.
+type requestReference interface {
+	GetRequestSession() []byte
+	GetRequestSequence() uint64
 }
 
-func newPeerObservations() *otter.Cache[id.Identity, peerObservation] {
-	return otter.Must(&otter.Options[id.Identity, peerObservation]{MaximumSize: maxTrackedDirectories})
-}
-
-func getRequestID(operation *namespacepb.Operation) (requestID pointer.RequestID, hasID bool) {
-	if len(operation.RequestSession) != len(requestID.Session) {
+func getRequestID(message requestReference) (requestID pointer.RequestID, hasID bool) {
+	if len(message.GetRequestSession()) != len(requestID.Session) {
 		return requestID, false
 	}
-	return pointer.RequestID{Session: [16]byte(operation.RequestSession), Sequence: operation.RequestSequence}, true
+	return pointer.RequestID{Session: [16]byte(message.GetRequestSession()), Sequence: message.GetRequestSequence()}, true
 }
 
 // forward has the directory's batcher commit pending. If that fails it attempts the operation on this peer, and
@@ -133,7 +123,7 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	if rootUpload := n.addPrediction(ctx, operation); rootUpload != nil {
 		defer rootUpload.Close()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := n.watchBatcher(ctx, address, timeout, operation)
 	defer cancel()
 	method := applyOperationMethod
 	if operation.LockSession != "" {
@@ -146,22 +136,15 @@ func (n *Namespace) callBatcher(ctx context.Context, address string, timeout tim
 	if reply.IsContended {
 		n.batches.markContended(id.Identity(operation.Directory))
 	}
+	if reply.IsBatcher {
+		n.batchers.Set(id.Identity(operation.Directory), peerObservation{peer: address, time: time.Now()})
+	}
 	result := n.decodeReply(&reply)
 	n.observeForwardedCommit(operation, result.Outcome)
 	if result.err == nil {
 		n.rememberNode(result.Node, reply.Node) // The save that follows a create then needs neither a pointer read nor a fetch.
 	}
 	return result, nil
-}
-
-// findBatcher returns the address of the directory's batcher, or "" if there is none to use.
-func (n *Namespace) findBatcher(ctx context.Context, directory id.Identity) string {
-	if known, isKnown := n.batchers.GetIfPresent(directory); isKnown && time.Since(known.time) < batcherLifetime {
-		return known.peer
-	}
-	address := n.locateBatcher(ctx, directory)
-	n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
-	return address
 }
 
 // observeForwardedCommit keeps the last known tree from being older than an operation that the batcher committed.
@@ -174,14 +157,6 @@ func (n *Namespace) observeForwardedCommit(operation *namespacepb.Operation, out
 			n.Tree.RecordSeen(identity, index)
 		}
 	}
-}
-
-// locateBatcher is findBatcher without the cache.
-func (n *Namespace) locateBatcher(ctx context.Context, directory id.Identity) string {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
-	contact, _ := n.Overlay.FindRoot(ctx, overlay.HashID(directory[:]))
-	return contact.Address
 }
 
 // observeOrigin marks directory as contended if its last two operations came from different peers.
@@ -198,9 +173,12 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	if err != nil {
 		return nil, err
 	}
-	if _, hasID := getRequestID(operation); !hasID {
+	requestID, hasID := getRequestID(operation)
+	if !hasID {
 		return nil, errkind.Invalid.Errorf("forwarded operation has no request ID")
 	}
+	n.forwardedRequests.Store(requestID, nil)
+	defer n.forwardedRequests.Delete(requestID)
 	n.observeOrigin(directory, caller.Name)
 	n.rememberKnownNodes(operation)
 	pending := pendingOperation{operation: operation}
@@ -213,7 +191,7 @@ func (n *Namespace) handleForwardedOperation(ctx context.Context, caller *rpc.Ca
 	} else if !result.isSettled {
 		return nil, errkind.OutcomeUnknown.Errorf("the batch failed: %v", result.err) // The cause must not pass for a transport error.
 	}
-	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory)}
+	reply := &namespacepb.OperationReply{IsContended: n.batches.isContended(directory), IsBatcher: n.isBatcher(directory)}
 	if result.err != nil {
 		reply.ErrorKind, reply.ErrorText = uint32(errkind.Of(result.err)), result.err.Error()
 	} else {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pumalo/pumalo/internal/filelock"
 	"github.com/pumalo/pumalo/internal/id"
@@ -63,6 +64,9 @@ type Namespace struct {
 	// batchers has the address of each contended directory's batcher, and origins the last peer that asked this
 	// one to batch an operation on it.
 	batchers, origins *otter.Cache[id.Identity, peerObservation]
+	batcherChecks     singleflight.Group
+	// forwardedRequests has a key for the pointer.RequestID of each operation that this peer is batching for another.
+	forwardedRequests sync.Map
 	removedNames      *removedNameCache
 	deletedHolders    *deletedHolderCache
 }
