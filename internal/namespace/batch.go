@@ -137,16 +137,18 @@ func (b *directoryBatch) waitForPredecessor(ctx context.Context) error {
 
 // attemptBatch makes one attempt to commit operations. It builds on the version that the predecessor of b is committing.
 func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operations []*pendingOperation) (*tree.Change, error) {
-	predecessor := b.predecessor
+	predecessor, timer := b.predecessor, n.batchMetrics.startAttempt()
 	change, _, err := n.Tree.TryUpdate(ctx, func(change *tree.Change) error {
 		change.WaitsForBlocks = predecessor != nil || len(operations) > 1 // Operations gather meanwhile.
 		if predecessor != nil {
 			change.AssumeVersion(b.directory, predecessor.next)
 		}
 		change.BeforeCommit = func() error {
+			timer.startPhase(phasePredecessor)
 			if err := b.waitForPredecessor(ctx); err != nil {
 				return err
 			}
+			timer.startPhase(phaseCommit)
 			if predecessor != nil && !predecessor.hasCommittedNext {
 				return tree.ErrRetry
 			}
@@ -154,8 +156,10 @@ func (n *Namespace) attemptBatch(ctx context.Context, b *directoryBatch, operati
 			return nil
 		}
 		n.applyBatch(ctx, change, operations)
+		timer.startPhase(phaseStore)
 		return nil
 	})
+	timer.endAttempt(len(operations), err)
 	b.hasCommittedNext = err == nil && change.GetResult(b.directory).Pointer.Version == b.next
 	if err != nil {
 		err = cmp.Or(b.waitForPredecessor(ctx), err)

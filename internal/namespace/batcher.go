@@ -39,7 +39,9 @@ func (n *Namespace) findBatcher(ctx context.Context, directory id.Identity) stri
 		return known.peer
 	}
 	address := n.locateBatcher(ctx, directory)
-	n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
+	if ctx.Err() == nil { // The caller's timeout says nothing about the batcher.
+		n.batchers.Set(directory, peerObservation{peer: address, time: time.Now()})
+	}
 	return address
 }
 

@@ -56,6 +56,7 @@ type Namespace struct {
 	background sync.WaitGroup
 
 	batches         batchTable
+	batchMetrics    *batchMetrics
 	recalls         recallTable
 	openVersions    openVersionTable
 	rules           ruleCache
@@ -84,6 +85,7 @@ func New(config Config) *Namespace {
 	n.Policy = policy.New(config.Tree, config.Metrics)
 	n.removedNames, n.deletedHolders = newRemovedNameCache(), newDeletedHolderCache()
 	n.batches.initialize()
+	n.batchMetrics = newBatchMetrics(config.Metrics)
 	n.recalls.running = map[uint64]*recall{}
 	n.openVersions.initialize()
 	n.Locks = filelock.New(filelock.Config{Ring: config.Tree.Ring, Transport: config.Transport, Logger: config.Logger})

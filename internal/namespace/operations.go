@@ -179,7 +179,7 @@ func (n *Namespace) executeOnce(ctx context.Context, pending *pendingOperation) 
 		return Outcome{}, err
 	}
 	var result operationResult
-	if result.err = errContended; !pending.mayForward || !n.batches.isContended(directory) {
+	if result.err = errContended; !pending.mayForward || !n.checkContention(ctx, directory) {
 		result = n.submit(ctx, *pending)
 	}
 	if result.err == errContended { //nolint:errorlint // The sentinel is never wrapped.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/namespace/namespacepb"
 	"github.com/pumalo/pumalo/internal/storage"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -25,7 +24,7 @@ func (n *Namespace) addPrediction(ctx context.Context, operation *namespacepb.Op
 		c := n.newOperationChange(drafts, operation)
 		c.isPrediction = true
 		_, err := c.applyOperation(ctx, operation, func(ctx context.Context, entry Entry) (Location, error) {
-			location, err := n.lookUpLastSeen(ctx, entry)
+			location, err := c.lookUpLastSeen(ctx, entry)
 			if location.Node.Exists() && !location.Node.IsDirectory() {
 				operation.KnownNodes = append(operation.KnownNodes, encodeNode(location.Node))
 			}
@@ -48,18 +47,21 @@ func (n *Namespace) addPrediction(ctx context.Context, operation *namespacepb.Op
 	return upload
 }
 
-// lookUpLastSeen guesses the location of entry without I/O. A name whose directory node is not cached counts as unused.
-func (n *Namespace) lookUpLastSeen(ctx context.Context, entry Entry) (Location, error) {
-	location := Location{Parent: n.Tree.GetLastSeen(entry.Directory), Name: entry.Name}
-	if !location.Parent.IsDirectory() {
-		return location, errkind.NotFound
+// lookUpLastSeen guesses the location of entry. It fetches no node of the directory, and no file: what is not cached counts as absent.
+func (c *Change) lookUpLastSeen(ctx context.Context, entry Entry) (location Location, err error) {
+	location.Name = entry.Name
+	if location.Parent, err = c.Load(ctx, entry.Directory); err != nil {
+		return location, err
+	}
+	if err := tree.RequireDirectory(location.Parent); err != nil {
+		return location, err
 	}
 	identity := entry.Base.Identity
 	if identity.IsZero() {
-		identity = n.Tree.Versions.LookupCachedEntry(ctx, location.Parent.Root.Content, entry.Name).Identity
+		identity = c.namespace.Tree.Versions.LookupCachedEntry(ctx, location.Parent.Root.Content, entry.Name).Identity
 	}
 	if !identity.IsZero() {
-		location.Node = n.Tree.GetLastSeen(identity)
+		location.Node = c.namespace.Tree.GetLastSeen(identity)
 	}
 	return location, nil
 }
