@@ -63,4 +63,40 @@ say whether a request for attributes serves a permission check or a `stat`, whic
 A wrong guess: with two transactions for a frame and its sidecar instead of four, we expected half the time. But the first now starts
 only once the frame's data is synced, and both go through the batcher, where one took 37 ms under load against 11 for a save in place.
 
-500 writers were not measured again. Not built: each origin could store its own file's root.
+## Hundreds of writers
+
+At 62e90e5, 495 machines saved [42 frames a second](time-at-full-size.md) into one directory, and the batcher took 0.6 s for a change on 245.
+`TestFrameModel` runs frames on the fake clock: a round trip of 3-5 ms, free syncs and no CPU cost. With `-frames.stutter`, a random 2% of the peers, drawn
+again five times a second, delay each message. That stands for the machines whose hosts steal their time. It showed three causes.
+
+| Cause | Change |
+|---|---|
+| The batcher created the temporary file, and so had a hint of its empty version. The origin then saved it. **Every batch with a rename therefore conflicted once**, and took the batch behind it along. The batcher then fetched the files' roots, and stored new ones, each time waiting for the slowest of hundreds of holders | **Predictions.** The origin drafts the operation itself, stores the files' roots, and sends the files that it assumed |
+| After 1 s all origins competed with the batcher | **Progress.** An origin polls the batcher, and waits while that has its operation and has finished a batch within 3 s. The batcher's reply also renews its address |
+| A peer that had not written for 2 s first made two direct attempts. In a farm that is every frame | **Arrival.** If another peer changed the directory in the last 250 ms, the origin first asks the batcher whether it is contended |
+
+Frames a second, and p50/p99 in ms. Each column adds to the one before; one run each.
+
+| Writers of peers | Stutter | 62e90e5 | Predictions | Progress | Arrival |
+|---|---|---|---|---|---|
+| 2 of 16 | | 18; 104/334 | 24; 80/99 | | |
+| 16 of 32 | | 49; 355/473 | 144; 105/300 | | |
+| 200 | | 835; 179/545 | 1,476; 116/343 | | |
+| 200 | 100 ms | 359; 489/975 | 591; 289/635 | | |
+| 200 | 400 ms | 100; 1,023/5,403 | 578; 229/1,109 and 537; 281/919 | 400; 302/1,481 | 412; 267/1,347 |
+| 200 | 1.5 s | | 65; 731/8,643 | 155; 880/3,730 | 193; 960/2,842 |
+| 200, a frame each 5 s | 100 ms | 846/1,732 | 265/801 and 299/1,130 | 306/935 | 163/523 |
+| 200, a frame each 15 s | | | 143/326 | 132/288 | 112/147 |
+| 200, one frame each within 0.2 s | | | 299/361 | 375/435 | 200/282 |
+
+Progress seems to lose a quarter with a stutter of 400 ms, in three runs against two, and we did not trace that. It stays because it removes the collapse.
+
+Options that we did not take:
+
+- **The origin sends its assumptions, and the batcher compares them** and returns a mismatch. That is a second implementation of each mutation's rules, and needs a new method.
+  Now the batcher drafts as before, and uses a stored root only if its own draft hashes to it. An older batcher ignores the prediction.
+  The price is that a file's change time is the origin's, as for a save.
+- **Forwarding every operation that follows another peer's within 250 ms**, without the question, was as fast (113/143 and 175/267 ms in the last two rows). But two users who
+  merely take turns would then depend on a third machine.
+
+What remains: a batch still stores each leaf that it touches, so a slow holder of any of them delays all writers. A log of recent changes in the directory's root would make it one block.

@@ -20,6 +20,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/simnet"
+	"github.com/pumalo/pumalo/internal/testenv"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -98,7 +99,7 @@ func countCalls(cluster *namespacetest.Cluster) map[string]uint64 {
 // journal/busy-directories.md.
 func TestFrameModel(t *testing.T) {
 	if *modelPeerCount == 0 {
-		t.Skip("the model needs -frames.peers")
+		testenv.SkipOptional(t, "the model needs -frames.peers")
 	}
 	synctest.Test(t, func(t *testing.T) {
 		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: *modelPeerCount})
