@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -97,6 +98,8 @@ type records struct {
 type recorder struct {
 	name    string
 	timeout time.Duration
+	// isFailing is set while the latest sample is a failure.
+	isFailing atomic.Bool
 
 	mutex sync.Mutex
 	// origin is the start of the traffic.
@@ -123,6 +126,7 @@ func (r *recorder) addSample(series string, start, end time.Time) {
 		s.Latency = end.Sub(start)
 	}
 	r.Samples[series] = append(r.Samples[series], s)
+	r.isFailing.Store(s.HasFailed)
 }
 
 // addOperation records an operation that has just returned err.

@@ -52,11 +52,11 @@ func (w *workstation) saveFrame(ctx context.Context, writer *caller, framePath s
 	return expectations
 }
 
-// runFrames saves frames in a closed loop until Duration after start.
+// runFrames saves frames in a closed loop until Duration after start, and at least one.
 func (w *workstation) runFrames(ctx context.Context, start time.Time) {
 	writer := caller{writes: &w.writes}
 	directory, announcedIndex := w.plan.getFramesDirectory(), 0
-	for frameIndex := 0; time.Since(start) < w.Duration && ctx.Err() == nil; frameIndex++ {
+	for frameIndex := 0; (frameIndex == 0 || time.Since(start) < w.Duration) && ctx.Err() == nil; frameIndex++ {
 		expectations := w.saveFrame(ctx, &writer, w.getFramePath(directory, frameIndex))
 		if expectations == nil {
 			_ = bench.SleepUntil(ctx, time.Now().Add(frameRetryDelay)) // The loop's condition tests ctx.

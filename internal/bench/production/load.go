@@ -27,13 +27,17 @@ type loadCounters struct {
 type loader struct {
 	*Traffic
 	*recorder
-	mount    bench.Mount
-	counters loadCounters
-	buffers  sync.Pool
+	mount        bench.Mount
+	runDirectory string
+	counters     loadCounters
+	buffers      sync.Pool
 }
 
-func newLoader(traffic *Traffic, mount bench.Mount, r *recorder) *loader {
-	return &loader{Traffic: traffic, recorder: r, mount: mount, buffers: sync.Pool{New: func() any { return new(make([]byte, traffic.ReadSize)) }}}
+func newLoader(config *Config, mount bench.Mount, r *recorder) *loader {
+	return &loader{
+		Traffic: &config.Traffic, recorder: r, mount: mount, runDirectory: config.GetDirectory(),
+		buffers: sync.Pool{New: func() any { return new(make([]byte, config.ReadSize)) }},
+	}
 }
 
 // runLoad reads t, which was due at start, records its phases, and reports whether it succeeded.
@@ -72,13 +76,23 @@ func (l *loader) loadFile(ctx context.Context, read fileRead) error {
 		err = cmp.Or(err, os.NewSyscallError("close", unix.Close(descriptor)))
 		l.counters.pathTime.Add(int64(time.Since(start)))
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if l.isFileMissing(err) {
 		l.addWrongAnswer(bench.Stale, "%s does not exist", read.Path)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", read.Path, err)
 	}
 	return nil
+}
+
+// isFileMissing reports whether err denies that a file exists. If the run's directory is missing too, the file system
+// has been unmounted, which is an error but no wrong answer.
+func (l *loader) isFileMissing(err error) bool {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	_, err = l.mount.GetSize(l.runDirectory)
+	return err == nil
 }
 
 // resolveFile makes the failed lookups and the stat of f, and opens it.

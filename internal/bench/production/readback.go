@@ -3,9 +3,8 @@ package production
 import (
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -42,7 +41,7 @@ func (w *workstation) checkExpectation(e expectation) error {
 	}
 	f := bench.NewFile(e.Path, e.BaseSize)
 	extents := []bench.Extent{{Data: make([]byte, f.BaseSize+bench.MaxSizeGrowth)}}
-	if err := w.mount.ReadExtents(f.Path, extents, false); errors.Is(err, fs.ErrNotExist) {
+	if err := w.mount.ReadExtents(f.Path, extents, false); w.loader.isFileMissing(err) {
 		w.addWrongAnswer(bench.Stale, "%s does not exist after mount %d saved it", f.Path, e.WriterIndex)
 		return nil
 	} else if err != nil {
@@ -119,14 +118,37 @@ func (w *workstation) addFinalExpectations(expectations ...expectation) {
 	w.finalExpectations.values = append(w.finalExpectations.values, expectations...)
 }
 
-// exchangeExpectations waits for the end of all mounts' traffic, and returns the final expectations of the previous one.
+// trafficOutcome is what a mount tells the coordinator when its traffic has ended.
+type trafficOutcome struct {
+	Expectations []expectation
+	// IsFailing is set if the mount's latest operation has failed.
+	IsFailing bool
+}
+
+// exchangeExpectations waits for the end of all mounts' traffic, and returns the expectations that this one checks.
 func (w *workstation) exchangeExpectations(ctx context.Context) ([]expectation, error) {
-	return coordinator.Exchange(ctx, w.group, w.finalExpectations.values, func(all map[int][]expectation) func(int) []expectation {
-		indexes := w.group.MemberIndexes
-		return func(index int) []expectation {
-			return all[indexes[(slices.Index(indexes, index)+len(indexes)-1)%len(indexes)]]
-		}
+	outcome := trafficOutcome{w.finalExpectations.values, w.isFailing.Load()}
+	return coordinator.Exchange(ctx, w.group, outcome, func(outcomes map[int]trafficOutcome) func(int) []expectation {
+		assignments := assignReaders(outcomes)
+		return func(index int) []expectation { return assignments[index] }
 	})
+}
+
+// assignReaders gives the expectations of each mount to the next one that is not failing, so that a hung mount neither
+// delays the run nor leaves files unchecked. If half of the mounts or more are failing, all of them read.
+func assignReaders(outcomes map[int]trafficOutcome) map[int][]expectation {
+	indexes := slices.Sorted(maps.Keys(outcomes))
+	readers := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return outcomes[index].IsFailing })
+	if 2*len(readers) <= len(indexes) {
+		readers = indexes
+	}
+	assignments := map[int][]expectation{}
+	for _, index := range indexes {
+		position, _ := slices.BinarySearch(readers, index+1)
+		reader := readers[position%len(readers)]
+		assignments[reader] = append(assignments[reader], outcomes[index].Expectations...)
+	}
+	return assignments
 }
 
 // runFinalReadBack checks expectations. After a timeout, a thread's remaining reads time out without further waiting.

@@ -186,9 +186,10 @@ func (w *workstation) addRates(r *Report, samples map[string][]sample) {
 	}
 	for index, interval := range timeline {
 		start, latencies := time.Duration(index)*length, getSortedLatencies(dueSamples[index])
-		seconds := min(length, max(end, duration)-start+1).Seconds()
-		if start >= duration {
-			seconds = length.Seconds()
+		// The last interval is shorter if the traffic has left no backlog.
+		seconds := length.Seconds()
+		if start < duration {
+			seconds = min(length, max(end, duration)-start).Seconds()
 		}
 		timeline[index] = Interval{
 			start.Seconds(), math.Round(float64(len(latencies)) / seconds), math.Round(interval.CompletedPerSecond / seconds),

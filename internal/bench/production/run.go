@@ -6,8 +6,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/bench"
 	"github.com/pumalo/pumalo/internal/bench/coordinator"
-	"github.com/pumalo/pumalo/internal/bench/usage"
 	"github.com/pumalo/pumalo/internal/errkind"
 )
 
@@ -94,7 +91,7 @@ func newWorkstation(config *Config, hostName string, mount bench.Mount, localInd
 	if len(config.MetricsAddresses) > 0 {
 		w.metricsAddress = config.MetricsAddresses[localIndex]
 	}
-	w.loader = newLoader(w.Traffic, mount, w.recorder)
+	w.loader = newLoader(config, mount, w.recorder)
 	return w
 }
 
@@ -170,107 +167,6 @@ func (w *workstation) run(ctx context.Context, listener net.Listener, mountCount
 		return err
 	}
 	return handleReport(w.buildReport(results))
-}
-
-// measureTraffic runs the workload on all mounts at once, and then reads back what they saved.
-func (w *workstation) measureTraffic(ctx context.Context) error {
-	runTraffic := w.prepareTraffic(ctx)
-	if err := w.group.WaitForMembers(ctx); err != nil {
-		return err
-	}
-	w.printProgress("%s starts at %s", w.Workload, w.group.StartTime.Format(time.TimeOnly))
-	before := w.readUsage(ctx)
-	w.setOrigin(w.group.StartTime)
-	if err := bench.SleepUntil(ctx, w.group.StartTime); err != nil {
-		return err
-	}
-	// The machine's counters are read again, because it was idle until now.
-	w.result.OwnUsage = w.measureUsage(ctx, before, func() { runTraffic(w.group.StartTime) })
-	counters := &w.loader.counters
-	w.result.ThreadTime, w.result.ReadTime, w.result.PathTime = counters.threadTime.Load(), counters.readTime.Load(), counters.pathTime.Load()
-	w.result.ReadBytes = counters.readBytes.Load()
-	expectations, err := w.exchangeExpectations(ctx)
-	if err != nil {
-		return err
-	}
-	w.result.TotalUsage = w.readUsage(ctx).Subtract(before)
-	w.printProgress("reading back")
-	w.runFinalReadBack(ctx, expectations)
-	return w.group.WaitForMembers(ctx)
-}
-
-// prepareTraffic does this mount's unmeasured set-up, and returns the function that runs its traffic from start.
-func (w *workstation) prepareTraffic(ctx context.Context) func(start time.Time) {
-	w.connectToReader(ctx)
-	var savedFiles []bench.File
-	if w.isSaver(w.index) {
-		var err error
-		if savedFiles, err = w.createSavedFiles(ctx); err != nil {
-			w.addError("set-up", err)
-		}
-	}
-	var crowdTask task
-	if w.Workload == Crowd {
-		crowdTask = w.shots[0].drawTask(w.Traffic, w.newRandom(taskStream))
-	}
-	return func(start time.Time) {
-		var background sync.WaitGroup
-		defer background.Wait()
-		saves := w.newSaveSchedule(start)
-		background.Go(func() { w.runSaves(ctx, savedFiles, saves) })
-		if w.LockFileRate > 0 && w.index == 0 {
-			changes := newSchedule(start, w.LockFileRate, math.MaxInt64)
-			background.Go(func() { w.changeLockFile(ctx, changes) })
-			defer changes.stop()
-		}
-		switch w.Workload {
-		case Crowd:
-			w.runCrowdTask(ctx, crowdTask, start)
-			saves.stop()
-		case Farm:
-			w.runFarmTasks(ctx, start)
-			if w.LockFileRate > 0 && w.index == 0 {
-				_ = bench.SleepUntil(ctx, start.Add(w.getSaveDuration())) // The next barrier tests ctx.
-			}
-		case Frames:
-			w.runFrames(ctx, start)
-		}
-	}
-}
-
-// measureTCP records the time in which plain TCP delivers the bytes of a task.
-func (w *workstation) measureTCP(ctx context.Context) error {
-	if !w.MeasuresTCP {
-		return nil
-	}
-	byteCount := w.estimateTask().getByteCount()
-	w.printProgress("receiving %d bytes over plain TCP", byteCount)
-	elapsed, err := w.group.MeasureTCP(ctx, byteCount, w.Timeout)
-	if err != nil {
-		w.notes = append(w.notes, fmt.Sprintf("plain TCP on %s counts as a timeout: %v", w.name, err))
-		w.addSample(tcpSeries, w.group.StartTime, time.Time{})
-	} else {
-		w.addSample(tcpSeries, w.group.StartTime, w.group.StartTime.Add(elapsed))
-	}
-	return ctx.Err()
-}
-
-// readUsage returns the counters that can be read, and notes the first failure.
-func (w *workstation) readUsage(ctx context.Context) usage.Usage {
-	counters, err := usage.Read(ctx, w.group.GetLocalIP(), w.metricsAddress)
-	if err != nil && len(w.notes) == 0 {
-		w.notes = append(w.notes, fmt.Sprintf("some counters of %s are left out: %v", w.name, err))
-	}
-	return counters
-}
-
-// measureUsage returns the increase of the counters during work. The peer's count from before, which saves a request
-// at the start of work.
-func (w *workstation) measureUsage(ctx context.Context, before usage.Usage, work func()) usage.Usage {
-	machine, _ := usage.Read(ctx, w.group.GetLocalIP(), "") // readUsage notes a failure.
-	maps.Copy(before, machine)
-	work()
-	return w.readUsage(ctx).Subtract(before)
 }
 
 // callWithTimeout runs an unmeasured step that may write to the mount.
