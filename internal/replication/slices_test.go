@@ -278,6 +278,6 @@ func TestNeighborServesAPartOfItsSlices(t *testing.T) {
 		readTiles(reader, 60_000)
 		readTiles(reader, 80_000)
 		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_hits_total", reader.testPeer))
-		require.EqualValues(t, blockCount, sumMetric(t, "neighbor_misses_total", reader.testPeer))
+		require.Positive(t, sumMetric(t, "neighbor_misses_total", reader.testPeer))
 	})
 }

@@ -58,6 +58,7 @@ type Client struct {
 
 	loads          loadTable
 	swarm          *swarmDriver
+	typicalLatency atomic.Int64 // the mean time in which holders answer small requests
 	fetchLatencies [fetchClassCount]peers.LatencyEstimator
 	slowAnswerTime atomic.Int64 // the uptime of the last answer of a holder that took stallDelay
 	hedgeSlots     *semaphore.Weighted
@@ -78,6 +79,7 @@ func New(config Config) *Client {
 	for class := range c.fetchLatencies {
 		c.fetchLatencies[class].Initialize(initialFetchHedgeDelay)
 	}
-	c.server, c.swarm = startServer(c), startSwarmDriver(c)
+	c.swarm = startSwarmDriver(c)
+	c.server = startServer(c)
 	return c
 }

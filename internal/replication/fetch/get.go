@@ -260,11 +260,16 @@ func (c *Client) finishFromUpload(l *load) bool {
 func (c *Client) loadFromPeers(ctx context.Context, loads []*load, need swarm.Need) {
 	switch {
 	case len(loads) == 0:
-	case loads[0].isScan || need.Urgency == swarm.Awaited && !c.swarm.isInCrowd():
+	case loads[0].isScan || need.Urgency == swarm.Awaited && (!c.swarm.isInCrowd() || isTile(loads)):
 		c.fetchFromPeers(ctx, newFetches(loads, replicationpb.ModeAwaited, false))
 	default:
 		c.swarm.addLoads(loads, need)
 	}
+}
+
+// isTile reports whether loads are slices. The readers in a crowd seldom need the same ones, and the holders decline those.
+func isTile(loads []*load) bool {
+	return !slices.ContainsFunc(loads, func(l *load) bool { return l.IsWhole() })
 }
 
 // isLocal reports whether this peer probably has the answer to request.

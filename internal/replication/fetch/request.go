@@ -13,11 +13,11 @@ import (
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
-// requestBlocks makes one request, and finishes the fetches whose blocks arrive intact. It returns those that must be
+// requestBlocks makes one request to a holder, and finishes the fetches whose blocks arrive intact. It returns those that must be
 // requested again.
 func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches []*fetch) (deferred []*fetch, err error) {
 	request := replicationpb.NewFetchRequest(sliceutil.Map(fetches, func(f *fetch) blockslice.Request { return f.Request }), target.mode)
-	if target.mode != replicationpb.ModeNeighbor && !fetches[0].isScan {
+	if !fetches[0].isScan {
 		request.Reader = c.Peers.Self.Encoded
 	}
 	request.IgnoresCache = fetches[0].ignoresCaches // a scan is never batched with the fetches of another call
@@ -26,14 +26,12 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		f.beginRequest(startTime)
 		defer f.endRequest(startTime)
 	}
-	target.source.PendingReadCount.Add(1)
-	response, err := c.callFetch(ctx, target.source, request)
-	target.source.PendingReadCount.Add(-1)
+	response, err := c.callHolder(ctx, target.source, request)
 	var declined []*load
 	for index, f := range fetches {
 		switch {
 		case err != nil:
-			c.recordFetchFailure(ctx, target, f)
+			c.recordFetchFailure(ctx, f)
 		case response.Results[index].IsDeferred:
 			deferred = append(deferred, f)
 		case response.Results[index].IsDeclined && target.mode.MayDecline():
@@ -44,7 +42,7 @@ func (c *Client) requestBlocks(ctx context.Context, target fetchTarget, fetches 
 		}
 	}
 	if err == nil && request.Reader != nil {
-		c.swarm.recordHolderAnswer(declined, target.mode, response.Readers)
+		c.swarm.recordHolderAnswer(declined, target.mode, request, response)
 	}
 	return deferred, err
 }
@@ -53,23 +51,23 @@ func (c *Client) applyFetchResult(ctx context.Context, target fetchTarget, f *fe
 	token purgefence.Token,
 ) {
 	switch answer := blockslice.NewAnswer(f.Request, result.Data, result.Proof); {
-	case !result.IsFound && target.mode == replicationpb.ModeNeighbor:
-		c.metrics.neighborMisses.Inc()
 	case result.IsBucketComplete:
 		f.recordDenial(target.source, result)
 	case !result.IsFound:
 		f.recordDenial(target.source, result)
 		c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
 	case !c.verifySlice(target.source, f.Hash, answer):
-		c.recordFetchFailure(ctx, target, f)
+		c.recordFetchFailure(ctx, f)
 	default:
-		c.metrics.recordHit(target, f, answer.GetEncodedSize())
 		c.finishFromPeers(f, answer, token)
 	}
 }
 
 // finishFromPeers finishes f with a verified result from other peers.
 func (c *Client) finishFromPeers(f *fetch, result blockslice.Slice, token purgefence.Token) {
+	if f.isFinished.Load() {
+		c.metrics.duplicateBytes.Add(float64(result.GetEncodedSize()))
+	}
 	if !f.isScan {
 		c.metrics.peerReadBytes.Add(float64(result.GetEncodedSize()))
 		c.Throttle.RecordForeground(result.GetEncodedSize())
@@ -90,10 +88,7 @@ func (c *Client) putThroughFence(put func(id.Hash, blockslice.Slice) blockslice.
 	return put(hash, content)
 }
 
-func (c *Client) recordFetchFailure(ctx context.Context, target fetchTarget, f *fetch) {
-	if target.mode == replicationpb.ModeNeighbor {
-		return
-	}
+func (c *Client) recordFetchFailure(ctx context.Context, f *fetch) {
 	if ctx.Err() == nil {
 		c.Locator.MarkStale(c.Layout.GetBucket(f.Hash))
 	}

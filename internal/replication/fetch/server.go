@@ -39,7 +39,7 @@ type server struct {
 func startServer(client *Client) *server {
 	s := &server{
 		Config: &client.Config, client: client, metrics: client.metrics, servingSlots: semaphore.NewWeighted(maxServingCount),
-		popularity:   swarm.NewPopularity(newRandom()),
+		popularity:   swarm.NewPopularity(client.Peers.Self.Zone, newRandom()),
 		serveLimiter: rate.NewLimiter(rate.Limit(client.ServeBytesPerSecond), replicationpb.MaxBatchBytes),
 	}
 	rpc.Handle(s.Transport, replicationpb.FetchMethod, s.handleFetch)
@@ -57,7 +57,12 @@ func (s *server) handleFetch(ctx context.Context, _ *rpc.Caller, message *replic
 	mode := replicationpb.FetchMode(message.Mode)
 	// A reader that uses another mode runs an earlier release, which offers no blocks.
 	if reader := s.Peers.DecodeOptionalPeer(message.Reader); reader != nil && (mode.MayDecline() || mode == replicationpb.ModeServe) {
-		response.Readers = s.recordReader(reader, requests, mode, results)
+		demand := s.recordReader(reader, requests, mode, results)
+		response.Readers = sliceutil.Map(demand.Readers, func(named *peers.Peer) *replicationpb.Contact { return named.Encoded })
+		response.RecentRequestCount = uint32(demand.RequestCount)
+	}
+	if message.SwarmMessage != nil {
+		_, _ = s.client.swarm.handleMessage(ctx, nil, message.SwarmMessage) // It may be lost.
 	}
 	if mode == replicationpb.ModeThrottledRepair {
 		s.waitForThrottle(ctx, requests)
@@ -103,11 +108,10 @@ func (s *server) waitForThrottle(ctx context.Context, requests []blockslice.Requ
 	s.Throttle.WaitForBytes(ctx, size)
 }
 
-// recordReader declines hot blocks if mode allows it, and returns other readers of the blocks.
+// recordReader declines hot blocks if mode allows it, and returns the demand for them.
 func (s *server) recordReader(reader *peers.Peer, requests []blockslice.Request, mode replicationpb.FetchMode,
 	results []replicationpb.FetchResult,
-) []*replicationpb.Contact {
-	var readers []*peers.Peer
+) (demand swarm.Demand) {
 	for index, request := range requests {
 		entry, _ := s.Store.Stat(request.Hash)
 		cached, _ := s.Cache.GetFromMemory(request.Hash) // stale locations also send readers to a former holder
@@ -116,13 +120,12 @@ func (s *server) recordReader(reader *peers.Peer, requests []blockslice.Request,
 			continue
 		}
 		size = cmp.Or(request.CountBytes(), size)
-		var isHot bool
-		isHot, readers = s.popularity.RecordRequest(s.Peers.GetUptime(), swarm.GetKey(request), size, mode == replicationpb.ModeAwaited, reader, readers)
+		isHot := s.popularity.RecordRequest(s.Peers.GetUptime(), swarm.GetKey(request), size, mode == replicationpb.ModeAwaited, reader, &demand)
 		if results[index].IsDeclined = isHot && mode.MayDecline(); results[index].IsDeclined {
 			s.metrics.declinedHotBlocks.Inc()
 		}
 	}
-	return sliceutil.Map(readers, func(named *peers.Peer) *replicationpb.Contact { return named.Encoded })
+	return demand
 }
 
 func (s *server) answerRequest(request blockslice.Request, result *replicationpb.FetchResult) {

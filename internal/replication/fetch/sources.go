@@ -194,7 +194,7 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 					rank++
 				}
 			}
-			return rank<<16 + int(holder.PendingReadCount.Load())
+			return rank*maxHolderCost + c.getHolderCost(holder.Peer, f.Hash)
 		})
 		target := fetchTarget{source, f.mode}
 		batch := openBatches[target]

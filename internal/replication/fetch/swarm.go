@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// batchInterval is the longest wait of an event that is not urgent. It collects a burst of prefetches into few requests.
+	// batchInterval collects a burst of prefetches into few requests.
 	batchInterval = time.Millisecond
+	// idleEventDelay is the longest wait of an event for which no program or neighbor waits. Each wake-up costs as much as a tile.
+	idleEventDelay = 20 * time.Millisecond
 	// maxQueuedMessageCount limits the messages of other peers that wait for the scheduler.
 	maxQueuedMessageCount = 256
 )
@@ -32,6 +34,9 @@ type event func(now time.Duration)
 type swarmDriver struct {
 	client    *Client
 	scheduler *swarm.Scheduler[*load]
+	// These are of the last plan.
+	planTime    time.Duration
+	awaitsOffer bool
 
 	crowdEndTime       atomic.Int64 // the last result of Scheduler.GetCrowdEndTime
 	queuedMessageCount atomic.Int32
@@ -40,7 +45,7 @@ type swarmDriver struct {
 	mu           sync.Mutex
 	events       []event
 	batchTimer   *time.Timer
-	batchEndTime time.Duration // the uptime at which batchTimer fires, or has fired
+	batchEndTime time.Duration // the uptime at which batchTimer fires; zero if it is stopped
 	// predictionTime is the uptime of the last call of addPredictions.
 	predictionTime time.Duration
 }
@@ -62,15 +67,15 @@ func (d *swarmDriver) wakeLoop() {
 	}
 }
 
-// postEvent queues e, and never waits. Unless isUrgent, e may stay queued for batchInterval.
-func (d *swarmDriver) postEvent(isUrgent bool, e event) {
+// postEvent queues e for at most maxDelay, and never waits.
+func (d *swarmDriver) postEvent(maxDelay time.Duration, e event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.events = append(d.events, e); isUrgent {
+	if d.events = append(d.events, e); maxDelay == 0 {
 		d.wakeLoop()
-	} else if now := d.client.Peers.GetUptime(); now >= d.batchEndTime {
-		d.batchEndTime = now + batchInterval
-		d.batchTimer.Reset(batchInterval)
+	} else if endTime := d.client.Peers.GetUptime() + maxDelay; d.batchEndTime == 0 || endTime < d.batchEndTime {
+		d.batchEndTime = endTime
+		d.batchTimer.Reset(maxDelay)
 	}
 }
 
@@ -106,7 +111,7 @@ func (d *swarmDriver) runLoop() {
 		}
 		clear(events)
 		plan := d.scheduler.GetPlan(now)
-		d.crowdEndTime.Store(int64(d.scheduler.GetCrowdEndTime(now)))
+		d.recordPlan(now, plan)
 		if plan.WakeTime < wakeTime {
 			wakeTime = plan.WakeTime
 			timer.Reset(wakeTime - now)
@@ -115,9 +120,21 @@ func (d *swarmDriver) runLoop() {
 			go d.runTransfer(transfer)
 		}
 		for _, message := range plan.Messages {
-			d.sendMessage(message)
+			_ = c.Transport.Send(message.Peer.Address, replicationpb.SwarmMethod, d.encodeMessage(message)) // A neighbor that offers nothing is replaced.
 		}
 	}
+}
+
+// recordPlan updates crowdEndTime and the metrics.
+func (d *swarmDriver) recordPlan(now time.Duration, plan swarm.Plan[*load]) {
+	m, previousEndTime := d.client.metrics, time.Duration(d.crowdEndTime.Swap(int64(d.scheduler.GetCrowdEndTime(now))))
+	m.crowdSeconds.Add(max(min(now, previousEndTime)-d.planTime, 0).Seconds())
+	if d.awaitsOffer {
+		m.offerWaitSeconds.Add((now - d.planTime).Seconds())
+	}
+	m.lateTransfers.Add(float64(plan.LateCount))
+	m.swarmMessages.Add(float64(len(plan.Messages)))
+	d.planTime, d.awaitsOffer = now, plan.AwaitsOffer
 }
 
 // isInCrowd reports whether other readers are fetching the same blocks, so that the holders would decline most of them.
@@ -140,14 +157,9 @@ func (d *swarmDriver) runTransfer(transfer *swarm.Transfer[*load]) {
 	if fetches := selectUnfinished(newFetches(transfer.Items, mode, transfer.IsBackground)); transfer.Source == nil {
 		c.fetchFromPeers(c.Lifetime, fetches)
 	} else {
-		ctx, cancel := context.WithTimeout(c.Lifetime, RequestTimeout)
-		for remaining := fetches; len(remaining) > 0; remaining = selectUnfinished(remaining) {
-			remaining, _ = c.requestBlocks(ctx, fetchTarget{transfer.Source, mode}, remaining) // The scheduler plans the others again.
-		}
-		hasFailed = len(selectUnfinished(fetches)) > 0
-		cancel()
+		hasFailed = !c.fetchFromNeighbor(transfer.Source, fetches, d.encodeMessage(transfer.Message))
 	}
-	d.postEvent(true, func(now time.Duration) { d.scheduler.EndTransfer(now, transfer, hasFailed) })
+	d.postEvent(0, func(now time.Duration) { d.scheduler.EndTransfer(now, transfer, hasFailed) })
 }
 
 // addWant passes l to the scheduler, at need or at any earlier need of l.
@@ -164,7 +176,7 @@ func (d *swarmDriver) promoteWant(now time.Duration, l *load, need swarm.Need) {
 
 // addLoads takes over loads.
 func (d *swarmDriver) addLoads(loads []*load, need swarm.Need) {
-	d.postEvent(true, func(now time.Duration) {
+	d.postEvent(0, func(now time.Duration) {
 		for _, l := range loads {
 			d.addWant(now, l, need, false)
 		}
@@ -176,14 +188,14 @@ func (d *swarmDriver) promoteLoads(loads []*load, need swarm.Need) {
 	if len(loads) == 0 {
 		return
 	}
-	d.postEvent(true, func(now time.Duration) {
+	d.postEvent(0, func(now time.Duration) {
 		for _, l := range loads {
 			d.promoteWant(now, l, need)
 		}
 	})
 }
 
-// addPredictions is urgent only for the first call of a burst.
+// addPredictions delays all calls of a burst but the first.
 func (d *swarmDriver) addPredictions(predictions []prediction) {
 	if len(predictions) == 0 {
 		return
@@ -191,9 +203,12 @@ func (d *swarmDriver) addPredictions(predictions []prediction) {
 	d.mu.Lock()
 	previousTime := d.predictionTime
 	d.predictionTime = d.client.Peers.GetUptime()
-	isFirst := d.predictionTime-previousTime >= batchInterval
+	delay := batchInterval
+	if d.predictionTime-previousTime >= batchInterval {
+		delay = 0
+	}
 	d.mu.Unlock()
-	d.postEvent(isFirst, func(now time.Duration) {
+	d.postEvent(delay, func(now time.Duration) {
 		for _, p := range predictions {
 			if p.isNew {
 				d.addWant(now, p.load, p.predictedNeed, false)
@@ -206,7 +221,11 @@ func (d *swarmDriver) addPredictions(predictions []prediction) {
 
 // recordResult ends the want of l, and offers its result to the neighbors. It precedes any other load of the same request.
 func (d *swarmDriver) recordResult(l *load) {
-	d.postEvent(false, func(time.Duration) {
+	delay := idleEventDelay
+	if d.isInCrowd() {
+		delay = batchInterval
+	}
+	d.postEvent(delay, func(time.Duration) {
 		if d.scheduler.RemoveWant(l.Request); l.err == nil {
 			d.scheduler.RecordArrival(l.Hash, l.result)
 		}
@@ -214,13 +233,23 @@ func (d *swarmDriver) recordResult(l *load) {
 }
 
 // recordHolderAnswer takes over the loads that a holder has declined to a request in mode.
-func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.FetchMode, contacts []*replicationpb.Contact) {
+func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.FetchMode, request *replicationpb.FetchRequest,
+	response *replicationpb.FetchResponse,
+) {
+	if isTileRequest(request) && len(declined) == 0 {
+		return // The readers of one tile seldom have the next.
+	}
 	table := d.client.Peers
-	readers := slices.DeleteFunc(sliceutil.Map(contacts, table.DecodeOptionalPeer), func(reader *peers.Peer) bool {
+	demand := swarm.Demand{RequestCount: int(response.RecentRequestCount)}
+	demand.Readers = slices.DeleteFunc(sliceutil.Map(response.Readers, table.DecodeOptionalPeer), func(reader *peers.Peer) bool {
 		return reader == nil || reader == table.Self || table.IsDown(reader)
 	})
-	d.postEvent(len(declined)+len(readers) > 0, func(now time.Duration) {
-		d.scheduler.RecordHolderAnswer(now, len(declined) > 0, readers)
+	delay := idleEventDelay
+	if len(declined)+len(demand.Readers) > 0 {
+		delay = 0
+	}
+	d.postEvent(delay, func(now time.Duration) {
+		d.scheduler.RecordHolderAnswer(now, len(declined) > 0, demand)
 		for _, l := range declined {
 			need := l.need
 			if mode == replicationpb.ModeAwaited {
@@ -231,12 +260,19 @@ func (d *swarmDriver) recordHolderAnswer(declined []*load, mode replicationpb.Fe
 	})
 }
 
-func (d *swarmDriver) sendMessage(message swarm.Message) {
+func (d *swarmDriver) recordTileLatency(latency time.Duration) {
+	d.postEvent(idleEventDelay, func(now time.Duration) { d.scheduler.RecordAwaitedSlice(now, latency) })
+}
+
+// encodeMessage returns nil for a message without a peer.
+func (d *swarmDriver) encodeMessage(message swarm.Message) *replicationpb.SwarmMessage {
+	if message.Peer == nil {
+		return nil
+	}
 	wants := replicationpb.NewFetchRequest(message.Wants, 0)
 	wants.Reader = d.client.Peers.Self.Encoded
 	offers := sliceutil.Map(message.Offers, func(key swarm.Key) uint64 { return uint64(key) })
-	_ = d.client.Transport.Send(message.Peer.Address, replicationpb.SwarmMethod, // A neighbor that offers nothing is replaced.
-		&replicationpb.SwarmMessage{Wants: wants, UrgentCount: uint32(message.UrgentCount), Offers: offers})
+	return &replicationpb.SwarmMessage{Wants: wants, UrgentCount: uint32(message.UrgentCount), Offers: offers}
 }
 
 func (d *swarmDriver) handleMessage(_ context.Context, _ *rpc.Caller, encoded *replicationpb.SwarmMessage) (*replicationpb.Empty, error) {
@@ -253,7 +289,7 @@ func (d *swarmDriver) handleMessage(_ context.Context, _ *rpc.Caller, encoded *r
 		d.queuedMessageCount.Add(-1)
 		return nil, errkind.Overloaded.Errorf("%d swarm messages are queued, the limit is %d", count-1, maxQueuedMessageCount)
 	}
-	d.postEvent(true, func(now time.Duration) {
+	d.postEvent(0, func(now time.Duration) {
 		d.queuedMessageCount.Add(-1)
 		d.scheduler.HandleMessage(now, message, d.client.isLocal)
 	})

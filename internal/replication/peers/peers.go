@@ -33,6 +33,8 @@ type Peer struct {
 	ReadBackoff, WriteBackoff Backoff
 	// PendingReadCount is the number of this node's requests for blocks that the peer has not answered.
 	PendingReadCount atomic.Int32
+	// ReadLatency is the mean time in which it answers a small one, or zero if it has answered none.
+	ReadLatency atomic.Int64
 	// IsAlwaysOn is what the peer last said of itself.
 	IsAlwaysOn atomic.Bool
 	// AlwaysOnRetryTime is the uptime until which no save waits for a copy on this peer, which is full or stalled.

@@ -395,9 +395,10 @@ type FetchRequest struct {
 	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`    // a FetchMode
 	Reader *Contact               `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"` // set if the holder may name this reader to others
 	// Both are empty, or have an element for each hash. A peer may ignore them, and send whole blocks.
-	LeafSets      []uint64 `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
-	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
-	IgnoresCache  bool     `protobuf:"varint,6,opt,name=ignores_cache,json=ignoresCache,proto3" json:"ignores_cache,omitempty"`  // only stored copies are sent; earlier releases ignore it
+	LeafSets      []uint64      `protobuf:"fixed64,4,rep,packed,name=leaf_sets,json=leafSets,proto3" json:"leaf_sets,omitempty"`      // bit i requests the 4 KiB at offset 4096 * i; 0 requests the whole block
+	BlockSizes    []uint32      `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"` // a block of another size is sent whole
+	IgnoresCache  bool          `protobuf:"varint,6,opt,name=ignores_cache,json=ignoresCache,proto3" json:"ignores_cache,omitempty"`  // only stored copies are sent; earlier releases ignore it
+	SwarmMessage  *SwarmMessage `protobuf:"bytes,7,opt,name=swarm_message,json=swarmMessage,proto3" json:"swarm_message,omitempty"`   // saves a replication.Swarm to the same peer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,13 +475,21 @@ func (x *FetchRequest) GetIgnoresCache() bool {
 	return false
 }
 
+func (x *FetchRequest) GetSwarmMessage() *SwarmMessage {
+	if x != nil {
+		return x.SwarmMessage
+	}
+	return nil
+}
+
 type FetchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*FetchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	PurgeToken    *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
-	Readers       []*Contact             `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"` // other readers of the requested blocks
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Results            []*FetchResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	PurgeToken         *uint32                `protobuf:"varint,2,opt,name=purge_token,json=purgeToken,proto3,oneof" json:"purge_token,omitempty"`
+	Readers            []*Contact             `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"`                                                    // other readers of the requested blocks
+	RecentRequestCount uint32                 `protobuf:"varint,4,opt,name=recent_request_count,json=recentRequestCount,proto3" json:"recent_request_count,omitempty"` // of the most popular of them, within about 200 ms
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
@@ -532,6 +541,13 @@ func (x *FetchResponse) GetReaders() []*Contact {
 		return x.Readers
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetRecentRequestCount() uint32 {
+	if x != nil {
+		return x.RecentRequestCount
+	}
+	return 0
 }
 
 type FetchResult struct {
@@ -1760,7 +1776,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\ris_substitute\x18\x01 \x01(\bR\fisSubstitute\x12 \n" +
 	"\fis_always_on\x18\x02 \x01(\bR\n" +
 	"isAlwaysOn\x120\n" +
-	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\xd2\x01\n" +
+	"\x14required_purge_token\x18\x03 \x01(\rR\x12requiredPurgeToken\"\x99\x02\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x123\n" +
@@ -1768,12 +1784,14 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tleaf_sets\x18\x04 \x03(\x06R\bleafSets\x12\x1f\n" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
 	"blockSizes\x12#\n" +
-	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\"\xb7\x01\n" +
+	"\rignores_cache\x18\x06 \x01(\bR\fignoresCache\x12E\n" +
+	"\rswarm_message\x18\a \x01(\v2 .pumalo.replication.SwarmMessageR\fswarmMessage\"\xe9\x01\n" +
 	"\rFetchResponse\x129\n" +
 	"\aresults\x18\x01 \x03(\v2\x1f.pumalo.replication.FetchResultR\aresults\x12$\n" +
 	"\vpurge_token\x18\x02 \x01(\rH\x00R\n" +
 	"purgeToken\x88\x01\x01\x125\n" +
-	"\areaders\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\areadersB\x0e\n" +
+	"\areaders\x18\x03 \x03(\v2\x1b.pumalo.replication.ContactR\areaders\x120\n" +
+	"\x14recent_request_count\x18\x04 \x01(\rR\x12recentRequestCountB\x0e\n" +
 	"\f_purge_token\"\xf8\x01\n" +
 	"\vFetchResult\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
@@ -1926,20 +1944,21 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: pumalo.replication.StoreRequest.blocks:type_name -> pumalo.replication.Block
 	4,  // 1: pumalo.replication.StoreRequest.receipts:type_name -> pumalo.replication.ReceiptRequest
 	1,  // 2: pumalo.replication.FetchRequest.reader:type_name -> pumalo.replication.Contact
-	8,  // 3: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
-	1,  // 4: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
-	6,  // 5: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
-	1,  // 6: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
-	1,  // 7: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
-	15, // 8: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
-	15, // 9: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
-	1,  // 10: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
-	25, // 11: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 3: pumalo.replication.FetchRequest.swarm_message:type_name -> pumalo.replication.SwarmMessage
+	8,  // 4: pumalo.replication.FetchResponse.results:type_name -> pumalo.replication.FetchResult
+	1,  // 5: pumalo.replication.FetchResponse.readers:type_name -> pumalo.replication.Contact
+	6,  // 6: pumalo.replication.SwarmMessage.wants:type_name -> pumalo.replication.FetchRequest
+	1,  // 7: pumalo.replication.Load.contact:type_name -> pumalo.replication.Contact
+	1,  // 8: pumalo.replication.AssignRequest.members:type_name -> pumalo.replication.Contact
+	15, // 9: pumalo.replication.AssignResponse.load:type_name -> pumalo.replication.Load
+	15, // 10: pumalo.replication.StatusReply.load:type_name -> pumalo.replication.Load
+	1,  // 11: pumalo.replication.SurveyRequest.sender:type_name -> pumalo.replication.Contact
+	25, // 12: pumalo.replication.SurveyResponse.last_members:type_name -> pumalo.replication.SurveyResponse.LastMembersEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }

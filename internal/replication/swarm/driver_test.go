@@ -189,6 +189,7 @@ func (d *driver) startTransfer(transfer *swarm.Transfer[*testWant]) {
 		d.scheduleEvent(latency, func() { d.endHolderTransfer(transfer) })
 		return
 	}
+	d.answerMessage(transfer.Message)
 	behavior := d.neighbors[slices.IndexFunc(d.neighbors, func(n testNeighbor) bool { return n.peer == transfer.Source })].behavior
 	switch behavior {
 	case servesSlowly:
@@ -214,7 +215,7 @@ func (d *driver) endHolderTransfer(transfer *swarm.Transfer[*testWant]) {
 		readers = append(readers, d.drawNeighbor())
 	}
 	hasDeclined := !transfer.MustServe && d.random.Float64() < d.declineProbability
-	d.scheduler.RecordHolderAnswer(d.now, hasDeclined, readers)
+	d.scheduler.RecordHolderAnswer(d.now, hasDeclined, swarm.Demand{Readers: readers})
 	for _, w := range transfer.Items {
 		if !hasDeclined {
 			d.deliverWant(w)

@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// These are the least times between two messages to one neighbor.
+	// These are the least times between two messages to one neighbor. One that goes with a request costs nothing.
 	urgentMessageInterval = 250 * time.Microsecond
-	crowdMessageInterval  = 2 * time.Millisecond // of urgent ones in a crowd
+	crowdMessageInterval  = 8 * time.Millisecond // of urgent ones in a crowd
 	messageInterval       = 50 * time.Millisecond
 
 	// MaxMessageCount limits the wants of one message, and its offers.
 	MaxMessageCount = 4096
+	// maxAttachedCount limits both together in a message that goes with a request.
+	maxAttachedCount = 512
 
 	// A neighbor's want is kept for one to two generations. Each ends after interestLifetime or maxInterestCount blocks.
 	interestLifetime = 10 * time.Second
@@ -60,20 +62,25 @@ func (t *neighborTable) takeMessages(now, urgentInterval time.Duration) (message
 	nextTime = Never
 	for _, n := range t.slots {
 		// All messages that are not urgent leave at the same instants, which wakes this peer least often.
-		dueTime := n.sendTime.Truncate(messageInterval) + messageInterval
+		dueTime := (n.sendTime + messageInterval/2).Truncate(messageInterval) + messageInterval
 		if n.hasUrgentOffer || len(n.urgentWants) > 0 {
 			dueTime = n.sendTime + urgentInterval
 		}
 		switch {
-		case len(n.urgentWants)+len(n.laterWants)+len(n.offers) == 0:
+		case n.countEntries() == 0:
 		case now < dueTime:
 			nextTime = min(nextTime, dueTime)
 		default:
-			messages = append(messages, Message{n.peer, append(n.urgentWants, n.laterWants...), len(n.urgentWants), n.offers})
-			n.outbox = outbox{sendTime: now}
+			messages = append(messages, n.takeMessage(now))
 		}
 	}
 	return messages, nextTime
+}
+
+func (n *neighbor) takeMessage(now time.Duration) Message {
+	message := Message{n.peer, append(n.urgentWants, n.laterWants...), len(n.urgentWants), n.offers}
+	n.outbox = outbox{sendTime: now}
+	return message
 }
 
 func (p *planner[Item]) getUrgentInterval() time.Duration {
@@ -82,6 +89,8 @@ func (p *planner[Item]) getUrgentInterval() time.Duration {
 	}
 	return urgentMessageInterval
 }
+
+func (o *outbox) countEntries() int { return len(o.urgentWants) + len(o.laterWants) + len(o.offers) }
 
 func (o *outbox) addOffer(key Key, isUrgent bool) {
 	if len(o.offers) < MaxMessageCount {

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	seedBytes      = 2 << 20
 	maxSeedCount   = 32
 
+	// demandTimeConstant is the time in which the weight of a request falls to 1/e.
+	demandTimeConstant = 200 * time.Millisecond
+
 	popularitySlotCount = 4096
 	maxReaderCount      = 32
 	// readerLifetime is how long the readers of a block are named after its last request.
@@ -27,20 +31,33 @@ const (
 	maxNamingCount = 7
 )
 
+// Demand is what a holder knows of the other readers of the blocks of one request.
+type Demand struct {
+	// Readers are some of them, in the zone of the request's sender.
+	Readers []*peers.Peer
+	// RequestCount is the most requests that one of the blocks has had within about demandTimeConstant.
+	RequestCount int
+}
+
 // Popularity is a holder's record of who has requested its blocks. A block takes over the slot of another. It is safe
 // for concurrent use.
 type Popularity struct {
+	zone string // the holder's
+
 	mu     sync.Mutex
 	random *rand.Rand
 	slots  []blockPopularity // allocated on first use
 }
 
-// NewPopularity returns an empty record, which becomes the only user of random.
-func NewPopularity(random *rand.Rand) *Popularity { return &Popularity{random: random} }
+// NewPopularity returns the empty record of a holder in zone, which becomes the only user of random.
+func NewPopularity(zone string, random *rand.Rand) *Popularity {
+	return &Popularity{zone: zone, random: random}
+}
 
 type blockPopularity struct {
 	key                          Key
 	requestTime, intervalEndTime time.Duration
+	recentCount                  float64       // of requests, each of which decays with demandTimeConstant
 	servedZones                  []string      // one for each time that it was sent in the interval
 	readers                      []blockReader // a sample
 }
@@ -50,8 +67,9 @@ type blockReader struct {
 	namingCount int // in the interval
 }
 
-// RecordRequest reports whether to decline size bytes to reader, and appends other readers in its zone to named.
-func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwaited bool, reader *peers.Peer, named []*peers.Peer) (isDeclined bool, _ []*peers.Peer) {
+// RecordRequest reports whether to decline size bytes to reader, and adds what is known of its other readers to demand.
+func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwaited bool, reader *peers.Peer, demand *Demand) (isDeclined bool) {
+	named := demand.Readers
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.slots == nil {
@@ -61,6 +79,9 @@ func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwait
 	if block.key != key || now-block.requestTime >= readerLifetime {
 		*block = blockPopularity{key: key}
 	}
+	block.recentCount *= math.Exp(float64(block.requestTime-now) / float64(demandTimeConstant))
+	demand.RequestCount = max(demand.RequestCount, int(block.recentCount+0.5))
+	block.recentCount++
 	if block.requestTime = now; now >= block.intervalEndTime {
 		block.intervalEndTime, block.servedZones = now+seedInterval, nil
 		for index := range block.readers {
@@ -75,8 +96,9 @@ func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwait
 			}
 		}
 	}
+	isRepeated := slices.ContainsFunc(block.readers, func(known blockReader) bool { return known.Peer == reader })
 	switch {
-	case slices.ContainsFunc(block.readers, func(known blockReader) bool { return known.Peer == reader }):
+	case isRepeated:
 	case len(block.readers) < maxReaderCount:
 		block.readers = append(block.readers, blockReader{Peer: reader})
 	default:
@@ -89,11 +111,18 @@ func (p *Popularity) RecordRequest(now time.Duration, key Key, size int, isAwait
 		}
 	}
 	seedCount := largeSeedCount
-	if isAwaited && size < maxTransferBytes {
+	switch {
+	case isAwaited && size < maxTransferBytes:
 		seedCount = min(seedBytes/size, maxSeedCount)
+	// A block should enter another zone once. A reader there that has not got it from the named ones asks again.
+	case reader.Zone != p.zone && isRepeated:
+		seedCount = 1
+	case reader.Zone != p.zone && size >= maxTransferBytes:
+		seedCount = 0
 	}
 	if isDeclined = hasOtherReader && servedCount >= seedCount; !isDeclined {
 		block.servedZones = append(block.servedZones, reader.Zone)
 	}
-	return isDeclined, named
+	demand.Readers = named
+	return isDeclined
 }

@@ -35,6 +35,8 @@ const (
 
 	// sourceBudgetDivisor limits one source to a part of the budget.
 	sourceBudgetDivisor = 4
+	// maxGuessBytes limits what a source is asked for without having offered it.
+	maxGuessBytes = 512 << 10
 )
 
 // Urgency is the first criterion of a want's priority.
@@ -119,6 +121,8 @@ type Transfer[Item any] struct {
 	// IsBackground is set for large blocks that are not yet due.
 	IsBackground bool
 	Items        []Item
+	// Message goes to Source with the request, unless its Peer is nil.
+	Message Message
 
 	neighbor  *neighbor
 	wants     []*want[Item]
@@ -134,6 +138,9 @@ type Plan[Item any] struct {
 	Transfers []*Transfer[Item]
 	Messages  []Message
 	WakeTime  time.Duration
+	// AwaitsOffer is set if a program waits for a block that has no transfer. LateCount counts the newly late transfers.
+	AwaitsOffer bool
+	LateCount   int
 }
 
 // Scheduler is one peer's queue of wants, each of which has an Item of the caller.
@@ -197,7 +204,7 @@ func (s *Scheduler[Item]) Promote(now time.Duration, request blockslice.Request,
 		return
 	}
 	if w.urgency == Later && need.Urgency > Later {
-		w.dueTime, w.isFollower = now, s.interests.getNeighbors(request)&s.neighbors.sources != 0
+		w.dueTime = now
 		w.sentTo &= w.offeredBy // The others learn that it is urgent.
 		s.urgentWants.wants = append(s.urgentWants.wants, w)
 	}
@@ -221,9 +228,10 @@ func (s *Scheduler[Item]) RemoveWant(request blockslice.Request) {
 
 // GetPlan starts the transfers that are due.
 func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
+	previousCount := len(s.transfers)
 	s.releaseLateTransfers(now)
 	p := planner[Item]{
-		Scheduler: s, Plan: Plan[Item]{WakeTime: Never}, now: now, spread: s.crowd.getSpread(now), sources: s.neighbors.getSources(now),
+		Scheduler: s, Plan: Plan[Item]{WakeTime: Never, LateCount: previousCount - len(s.transfers)}, now: now, spread: s.crowd.getSpread(now), sources: s.neighbors.getSources(now),
 		available: s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor), responsive: s.neighbors.getAvailable(now, math.MaxInt),
 	}
 	p.likely = s.neighbors.getLikelySources(now) & p.responsive
@@ -237,6 +245,7 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 	for _, w := range s.urgentWants.wants {
 		p.planTransfer(w)
 		p.queueWant(w)
+		p.AwaitsOffer = p.AwaitsOffer || w.urgency == Awaited && w.transfer == nil
 	}
 	isTick := now >= s.tickTime
 	if isTick {
@@ -244,7 +253,7 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 		s.laterWants.compact(false)
 	}
 	for _, w := range s.laterWants.wants {
-		if !isTick && (!s.window.hasRoom() || p.sources != 0 && p.available == 0) {
+		if !isTick && (!s.window.hasRoom(now) || p.spread > 0 && p.sources != 0 && p.available == 0) {
 			break
 		} else if w.isRemoved || w.urgency > Later {
 			continue
@@ -256,6 +265,11 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 	}
 	if len(s.laterWants.wants) > 0 {
 		p.WakeTime = min(p.WakeTime, s.tickTime)
+	}
+	for _, t := range p.Transfers {
+		if t.neighbor != nil && t.neighbor.countEntries() > 0 && t.neighbor.countEntries() <= maxAttachedCount {
+			t.Message = t.neighbor.takeMessage(now)
+		}
 	}
 	var flushTime time.Duration
 	p.Messages, flushTime = s.neighbors.takeMessages(now, p.getUrgentInterval())
@@ -277,7 +291,7 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 	if w.transfer != nil {
 		return
 	}
-	hasBudget := w.urgency == Awaited || p.window.hasRoom()
+	hasBudget := w.urgency == Awaited || p.window.hasRoom(p.now)
 	candidates := w.offeredBy & p.available
 	if candidates == 0 && w.urgency > Later {
 		candidates = w.offeredBy & p.responsive
@@ -289,12 +303,17 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 			p.available &^= source.bit
 		}
 	case hasBudget && p.shouldGuess(w):
-		w.wasGuessed = true
-		p.addToTransfer(p.now, &p.Plan, w, p.neighbors.chooseSource(p.likely, w.size), false)
+		if source := p.neighbors.chooseSource(p.likely, w.size); source.pendingBytes < maxGuessBytes {
+			w.wasGuessed = true
+			p.addToTransfer(p.now, &p.Plan, w, source, false)
+		}
 	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
 	case hasBudget || p.spread > 0 && w.offeredBy == 0 && !p.isSeeding():
 		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
+		if p.spread > 0 && w.urgency > Later && !w.isFollower {
+			w.isFollower = p.interests.getNeighbors(w.request) != 0
+		}
 		if holderTime := w.getHolderTime(w.urgency, p.spread, p.expectsOffer(w), probeDelay); p.now >= holderTime {
 			p.seedRoom--
 			p.addToTransfer(p.now, &p.Plan, w, nil, w.urgency > Later && w.hasReachedDeclineLimit(w.size))
@@ -310,10 +329,9 @@ func (p *planner[Item]) shouldGuess(w *want[Item]) bool {
 	return p.likely != 0 && p.spread == 0 && w.size < maxTransferBytes && w.urgency != Awaited && !w.wasGuessed && w.declineCount == 0 && w.holderTransfer == nil
 }
 
-// expectsOffer reports whether w waits for the sources before it goes to its holders.
+// expectsOffer reports whether w waits for the sources before it goes to its holders. Outside a crowd nothing does.
 func (p *planner[Item]) expectsOffer(w *want[Item]) bool {
-	isInCrowd := p.spread > 0 || w.declineCount > 0
-	return p.sources != 0 && (isInCrowd || w.offeredBy == 0 && w.urgency == Later && w.size >= maxTransferBytes && p.crowd.unsharedCount < maxUnsharedCount)
+	return p.sources != 0 && (p.spread > 0 || w.declineCount > 0)
 }
 
 func (s *Scheduler[Item]) isSeeding() bool {
@@ -421,9 +439,9 @@ func (s *Scheduler[Item]) getNextLateTime() time.Duration {
 }
 
 // RecordHolderAnswer learns from an answer of a holder, which may have declined blocks and named readers of them.
-func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool, readers []*peers.Peer) {
-	s.crowd.recordAnswer(now, hasDeclined, len(readers) > 0)
-	for _, reader := range readers {
+func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool, demand Demand) {
+	s.crowd.recordAnswer(now, hasDeclined, demand.RequestCount)
+	for _, reader := range demand.Readers {
 		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor)
 		if available.count() < minAvailableSourceCount {
 			s.addSource(now, reader, maxSourceCount)

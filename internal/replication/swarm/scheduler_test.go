@@ -63,33 +63,29 @@ func TestLoneAwaitedWantPassesHangingNeighbors(t *testing.T) {
 	})
 }
 
-func TestWantsOutsideACrowdWaitOnlyForLikelyOffers(t *testing.T) {
-	for name, test := range map[string]struct {
-		need          swarm.Need
-		unsharedCount int
-		expectsWait   bool
-	}{
-		"later":                             {swarm.Need{Delay: time.Second}, 0, true},
-		"due":                               {swarm.Need{Urgency: swarm.Due}, 0, false},
-		"awaited":                           {swarm.Need{Urgency: swarm.Awaited}, 0, false},
-		"later, with another load's source": {swarm.Need{Delay: time.Second}, 100, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scheduler := swarm.NewScheduler[int](rand.New(rand.NewPCG(1, 1)))
-			source := &peers.Peer{}
-			scheduler.RecordHolderAnswer(0, false, []*peers.Peer{source})
-			for range test.unsharedCount {
-				scheduler.RecordHolderAnswer(0, false, nil)
-			}
-			random := rand.New(rand.NewPCG(1, 2))
-			stored := newRequest(random, blockslice.MaxBlockSize)
-			scheduler.AddWant(0, stored, 0, test.need, false)
-			scheduler.HandleMessage(0, swarm.Message{Peer: source, Offers: []swarm.Key{swarm.GetKey(stored)}}, nil)
-			scheduler.RemoveWant(stored)
-			scheduler.AddWant(0, newRequest(random, blockslice.MaxBlockSize), 0, test.need, false)
-			require.Equal(t, test.expectsWait, len(scheduler.GetPlan(0).Transfers) == 0)
-		})
+func TestOnlyWantsInACrowdWaitForOffers(t *testing.T) {
+	for _, need := range []swarm.Need{{Delay: time.Second}, {Urgency: swarm.Due}, {Urgency: swarm.Awaited}} {
+		for requestCount, expectsWait := range map[int]bool{0: false, 3: false, 100: true} {
+			d := newDriver(t, 0)
+			d.scheduler.RecordHolderAnswer(0, false, swarm.Demand{Readers: []*peers.Peer{{}}, RequestCount: requestCount})
+			d.scheduler.AddWant(0, newRequest(d.random, blockslice.MaxBlockSize), nil, need, false)
+			require.Equal(t, expectsWait, len(d.scheduler.GetPlan(0).Transfers) == 0, "need %v, %d requests", need, requestCount)
+		}
 	}
+}
+
+func TestPredictionsYieldToDelayedTiles(t *testing.T) {
+	countStartedBlocks := func(tileLatency time.Duration) int {
+		d := newDriver(t, 0)
+		d.scheduler.RecordAwaitedSlice(0, 3*time.Millisecond)
+		for range 20 {
+			d.scheduler.RecordAwaitedSlice(0, tileLatency)
+			d.scheduler.AddWant(0, newRequest(d.random, blockslice.MaxBlockSize), nil, swarm.Need{Delay: time.Second}, false)
+		}
+		return len(d.scheduler.GetPlan(0).Transfers)
+	}
+	require.Equal(t, 8, countStartedBlocks(3*time.Millisecond))
+	require.Equal(t, 1, countStartedBlocks(20*time.Millisecond))
 }
 
 // measureSmallestBudget returns the number of small blocks that d starts at once after a long series of slow transfers.
@@ -129,7 +125,7 @@ func TestBytesInFlightReturnToZero(t *testing.T) {
 		for _, n := range d.neighbors {
 			d.now += time.Hour
 			request := newRequest(d.random, blockslice.MaxBlockSize)
-			d.scheduler.RecordHolderAnswer(d.now, false, []*peers.Peer{n.peer})
+			d.scheduler.RecordHolderAnswer(d.now, false, swarm.Demand{Readers: []*peers.Peer{n.peer}})
 			d.scheduler.AddWant(d.now, request, nil, swarm.Need{Delay: time.Second}, false)
 			d.scheduler.HandleMessage(d.now, swarm.Message{Peer: n.peer, Offers: []swarm.Key{swarm.GetKey(request)}}, nil)
 			transfers := d.scheduler.GetPlan(d.now).Transfers
@@ -193,7 +189,7 @@ func TestMemoryIsBoundedWhateverNeighborsSend(t *testing.T) {
 func TestMessagesStayWithinTheirLimit(t *testing.T) {
 	d := newDriver(t, 0)
 	source := &peers.Peer{}
-	d.scheduler.RecordHolderAnswer(0, false, []*peers.Peer{source})
+	d.scheduler.RecordHolderAnswer(0, false, swarm.Demand{Readers: []*peers.Peer{source}})
 	incoming := swarm.Message{Peer: source}
 	for range 2*swarm.MaxMessageCount + 1 {
 		d.scheduler.AddWant(0, newRequest(d.random, 1), nil, swarm.Need{Delay: time.Second}, false)

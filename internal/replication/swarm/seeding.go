@@ -12,15 +12,16 @@ import (
 const (
 	minSpread = 100 * time.Millisecond
 	maxSpread = time.Minute
+	// A block with minCrowdRequestCount recent requests at one holder shows a crowd, before any is declined. The spread then
+	// starts at spreadPerRequest for each.
+	minCrowdRequestCount = 4
+	spreadPerRequest     = 15 * time.Millisecond
 	// crowdLifetime is how long the spread outlasts the last sign of a crowd.
 	crowdLifetime = 2 * time.Second
 
 	// offerDelay is how long a want that is not due waits for its sources' answers.
 	offerDelay = 75 * time.Millisecond
-	// After maxUnsharedCount answers that name no reader, the sources are those of an earlier load, and nothing waits for them.
-	// Even one other reader is known to a third of the holders.
-	maxUnsharedCount = 32
-	// maxFollowerDelay is how long a due block waits for a neighbor that wanted it first.
+	// maxFollowerDelay is how long a due block waits for a neighbor that wants it too.
 	maxFollowerDelay = 250 * time.Millisecond
 	// declineDelay is how long a declined block waits for the readers that have it.
 	declineDelay = 300 * time.Millisecond
@@ -37,9 +38,6 @@ type crowd struct {
 	spread, endTime time.Duration
 	// seedLimit bounds the blocks at holders for which no program waits. Each costs a connection, and few are needed.
 	seedLimit int
-	// unsharedCount is the number of holders' answers since one named a reader. An offer shows no reader, since a source
-	// also offers the blocks that it stores.
-	unsharedCount int
 }
 
 func (c *crowd) getSpread(now time.Duration) time.Duration {
@@ -56,20 +54,18 @@ func (c *crowd) getSeedLimit(now time.Duration) int {
 	return c.seedLimit
 }
 
-func (c *crowd) recordAnswer(now time.Duration, hasDeclined, hasNamedReader bool) {
-	if c.unsharedCount++; hasNamedReader {
-		c.unsharedCount = 0
-	}
+func (c *crowd) recordAnswer(now time.Duration, hasDeclined bool, requestCount int) {
+	isHot := hasDeclined || requestCount >= minCrowdRequestCount
 	switch c.seedLimit = c.getSeedLimit(now); {
-	case !hasDeclined:
+	case !isHot:
 		c.seedLimit = min(c.seedLimit+1, maxSeedLimit)
 	case c.seedLimit == maxSeedLimit:
 		c.seedLimit = minSeedLimit
 	default:
 		c.seedLimit = max(c.seedLimit/2, minSeedLimit)
 	}
-	if c.spread = c.getSpread(now); hasDeclined {
-		c.spread, c.endTime = min(max(2*c.spread, minSpread), maxSpread), now+crowdLifetime
+	if c.spread = c.getSpread(now); isHot {
+		c.spread, c.endTime = min(max(2*c.spread, minSpread, time.Duration(requestCount)*spreadPerRequest), maxSpread), now+crowdLifetime
 	} else if c.spread /= 2; c.spread < minSpread {
 		c.spread = 0
 	}
@@ -85,7 +81,7 @@ type seeding struct {
 	startTime, dueTime time.Duration
 	spreadFraction     float64
 	declineCount       int
-	// isFollower is set if a neighbor wanted the block before it was due here. The first of any readers is no follower.
+	// isFollower is set once the block is due, and a neighbor wants it too.
 	isFollower bool
 }
 

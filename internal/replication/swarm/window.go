@@ -36,11 +36,17 @@ type window struct {
 	recentLatencies [4]time.Duration
 	// overtakingStartTime is the latest start of a transfer that has ended.
 	overtakingStartTime time.Duration
+	slices              sliceLatency
 }
 
 func (w *window) getBudget() int { return cmp.Or(w.budget, initialBudget) }
 
-func (w *window) hasRoom() bool { return w.pendingBytes < w.getBudget() }
+func (w *window) hasRoom(now time.Duration) bool {
+	if w.slices.isDelayed(now) {
+		return w.pendingBytes < w.getBudget()/yieldDivisor
+	}
+	return w.pendingBytes < w.getBudget()
+}
 
 func (w *window) addSample(startTime, latency time.Duration, size int) {
 	w.overtakingStartTime = max(w.overtakingStartTime, startTime)

@@ -1,0 +1,64 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/peers"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
+)
+
+// A block is requested from the holder that should answer first. That avoids new connections, slow machines, and the queues
+// behind this peer's own large requests.
+
+const (
+	// maxLatencySampleBytes is the size of the largest response whose latency is mostly the holder's.
+	maxLatencySampleBytes = 64 << 10
+	// dialFactor is the latency of a request that opens a connection, over that of a later one.
+	dialFactor = 4
+	// maxHolderCost is above every result of getHolderCost.
+	maxHolderCost = 1 << 24
+)
+
+func isTileRequest(request *replicationpb.FetchRequest) bool {
+	return replicationpb.FetchMode(request.Mode) == replicationpb.ModeAwaited && len(request.LeafSets) > 0
+}
+
+// callHolder is callFetch that records the latency of holder. Concurrent updates may lose a sample.
+func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
+	startTime := c.Peers.GetUptime()
+	holder.PendingReadCount.Add(1)
+	response, err := c.callFetch(ctx, holder, request)
+	holder.PendingReadCount.Add(-1)
+	latency, size := min(c.Peers.GetUptime()-startTime, time.Second), 0
+	for _, result := range response.GetResults() {
+		size += len(result.Data)
+	}
+	switch mean, typical := time.Duration(holder.ReadLatency.Load()), time.Duration(c.typicalLatency.Load()); {
+	case err != nil && (mean == 0 || latency < mean):
+	case mean == 0:
+		holder.ReadLatency.Store(int64(max(min(latency, cmp.Or(typical, latency/dialFactor)), 1)))
+	case size <= maxLatencySampleBytes:
+		holder.ReadLatency.Store(int64(mean + (latency-mean)/4))
+		c.typicalLatency.Store(int64(cmp.Or(typical, latency) + (latency-cmp.Or(typical, latency))/16))
+	}
+	if err == nil && isTileRequest(request) {
+		c.metrics.awaitedSlices.Inc()
+		c.metrics.awaitedSliceSeconds.Add(latency.Seconds())
+		c.swarm.recordTileLatency(latency)
+	}
+	return response, err
+}
+
+// getHolderCost orders the holders of hash that are otherwise equal. All readers order those in other zones alike, so that one
+// holder knows whether the block has entered their zone.
+func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash) int {
+	if holder.Zone != c.Peers.Self.Zone {
+		return int(binary.LittleEndian.Uint32(holder.ID[len(holder.ID)-4:])^binary.LittleEndian.Uint32(hash[len(hash)-4:])) % maxHolderCost
+	}
+	latency := time.Duration(cmp.Or(holder.ReadLatency.Load(), dialFactor*c.typicalLatency.Load(), int64(initialFetchHedgeDelay)))
+	return min(int(latency.Microseconds()+1)*int(1+holder.PendingReadCount.Load()), maxHolderCost-1)
+}
