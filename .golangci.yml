@@ -219,7 +219,18 @@ linters:
             - github.com/pumalo/pumalo/internal/id
             - github.com/pumalo/pumalo/internal/overlay
             - github.com/pumalo/pumalo/internal/profile
+            - github.com/pumalo/pumalo/internal/readahead
             - github.com/pumalo/pumalo/internal/rpc
+            - github.com/pumalo/pumalo/internal/tree
+            - github.com/pumalo/pumalo/internal/version
+        readahead:
+          files: ["**/internal/readahead/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/pumalo/pumalo/internal/goroutine
+            - github.com/pumalo/pumalo/internal/id
+            - github.com/pumalo/pumalo/internal/sliceutil
             - github.com/pumalo/pumalo/internal/tree
             - github.com/pumalo/pumalo/internal/version
         openfile:
@@ -254,6 +265,7 @@ linters:
             - github.com/pumalo/pumalo/internal/pointer
             - github.com/pumalo/pumalo/internal/process
             - github.com/pumalo/pumalo/internal/profile
+            - github.com/pumalo/pumalo/internal/readahead
             - github.com/pumalo/pumalo/internal/ring/lease
             - github.com/pumalo/pumalo/internal/taskview
             - github.com/pumalo/pumalo/internal/tree

@@ -31,7 +31,6 @@ type directoryState struct {
 	// attributeTimer drops the kernel's attributes when their lease ends.
 	attributeTimer  atomic.Pointer[time.Timer]
 	sentPermissions sentPermissions
-	listing         listingState
 }
 
 // moveAttempt is a system call whose lookup has asked the kernel to move a directory to another parent.

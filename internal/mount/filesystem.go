@@ -58,7 +58,8 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 		canSuspend:         hasSleepStates(cmp.Or(liveConfig.SleepStatesPath, "/sys/power/state")),
 	}
 	fs.Initialize(config, liveConfig.Metrics)
-	fs.Inodes, fs.Accesses, fs.GetPastInodeNumber = &fs.inodes.Table, config.Profiles.NewRecorder(profile.RecorderConfig{}), getPastInodeNumber
+	fs.Inodes, fs.GetPastInodeNumber = &fs.inodes.Table, getPastInodeNumber
+	fs.StartPredictions(profile.RecorderConfig{})
 	root := &inode{Kind: nodes.CurrentDirectory, Identity: id.RootIdentity}
 	fs.inodes.initialize(root)
 	fs.changes.initialize()

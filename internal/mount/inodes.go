@@ -10,7 +10,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
-	"github.com/pumalo/pumalo/internal/mount/treefs"
 	"github.com/pumalo/pumalo/internal/openfile"
 )
 
@@ -27,7 +26,6 @@ type inodeState struct {
 	entryCache entryCache
 	directoryState
 
-	readahead  treefs.Readahead
 	appends    appendState
 	attributes fileAttributes
 	// lastAttributes are those that the kernel got last for a current directory.
@@ -47,7 +45,6 @@ type inodeTable struct {
 	currentDirectories map[id.Identity]*inode
 	// pendingReplies is indexed by thread ID.
 	pendingReplies map[uint32]pendingReply
-	walk           walkState
 }
 
 func (t *inodeTable) initialize(root *inode) {

@@ -91,8 +91,6 @@ func (r *request) lookupCurrent(name string, out *fuse.EntryOut) error {
 		if timeout > 0 && inodes.cacheEntry(entry, child.Identity, parent.Pointer.Version, changeCount, r.Caller.Pid, timeout) {
 			out.SetEntryTimeout(timeout)
 		}
-	} else if positions := inodes.recordWalkStep(entry); positions != nil {
-		r.fs.Tree.PrefetchListedFiles(positions)
 	}
 	if child.Root.Kind == version.KindSymlink {
 		r.recordFollowedSymlink(name, child)

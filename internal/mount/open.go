@@ -130,6 +130,7 @@ func (r *request) findCreatedFile(name string, intent openfile.Intent) (node tre
 func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func() (tree.Node, error), out *fuse.OpenOut) error {
 	// Without a ring majority the save would fail only at the close, whose result shells and many programs ignore.
 	if intent.Writes {
+		r.RecordWriter(opened)
 		if err := r.fs.Tree.Ring.CheckWritable(r); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer
 		}
 		offset, length := int64(input.Offset), int(input.Size)
 		fs.Accesses.RecordRead(r.Inode.Identity, offset, int64(length))
-		r.PrefetchForRead(&r.Inode.State.readahead, state.Node, offset, int64(length))
+		r.RecordRead(state.Node, offset, int64(length))
 		var slices [][]byte
 		if r.Inode.Kind == nodes.CurrentFile {
 			handle := fs.files.Get(input.Fh)

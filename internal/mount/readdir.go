@@ -75,7 +75,7 @@ func (r *request) startListing(handle *directoryHandle) error {
 	}
 	err := r.LoadListedDirectory(&handle.Listing)
 	if err == nil && r.Inode.Kind == nodes.CurrentDirectory {
-		r.recordListing(handle.Directory)
+		r.RecordListing(handle.Directory)
 	}
 	return err
 }

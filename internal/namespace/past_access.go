@@ -162,15 +162,12 @@ func (e *pastEvaluation) loadSuccessors(ctx context.Context, entries []*PastEntr
 	for index, entry := range entries {
 		identities[len(entries)+index] = entry.identity
 		if directory := e.accesses[entry.Parent].atPath; directory.IsDirectory() {
-			if e.current != nil && len(entries) == 1 && entry.kind == version.KindFile { // A program that looks up one file will need its neighbors.
-				_, err := e.current.LookupWithPrefetch(ctx, directory, entry.Name, func(id.Identity) bool { return false })
-				if err != nil {
-					return nil, nil, err
-				}
-			}
 			found, _, err := e.Tree.Versions.LookupEntry(ctx, directory.Root.Content, entry.Name)
 			if err != nil {
 				return nil, nil, err
+			}
+			if e.current != nil && len(entries) == 1 && entry.kind == version.KindFile && found.Kind == entry.kind {
+				e.Tree.PrefetchNeighbors(directory, found)
 			}
 			if found.Kind == entry.kind || entry.identity.IsZero() {
 				identities[index] = found.Identity

@@ -14,8 +14,8 @@ import (
 
 // Status is the part of a thread's /proc status that the mount uses.
 type Status struct {
-	ProcessID uint32
-	Groups    []uint32
+	ProcessID, ProcessGroupID uint32
+	Groups                    []uint32
 	// IsTerminating reports a pending, unblocked signal with which users end a program.
 	IsTerminating bool
 	// IsKilled reports a pending signal that ends the thread as soon as its system call returns.
@@ -30,7 +30,7 @@ func ReadStatus(threadID uint32) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10))}
+	status := Status{ProcessID: uint32(parseField(text, "Tgid", 10)), ProcessGroupID: uint32(parseField(text, "NSpgid", 10))}
 	for field := range strings.FieldsSeq(findField(text, "Groups")) {
 		group, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {

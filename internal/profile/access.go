@@ -7,6 +7,7 @@ import (
 	"github.com/pumalo/pumalo/internal/errkind"
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/profile/profilepb"
+	"github.com/pumalo/pumalo/internal/readahead"
 )
 
 const (
@@ -18,12 +19,14 @@ const (
 	maxRangesPerFile = 256
 	maxBytesPerFile  = 4 << 20
 	maxOffset        = 1 << 62
+	// Smaller files keep their ranges, which a view's filler reads.
+	minWholeFileSize = 1 << 20
 	// maxDecodedPathBytes bounds what the shared prefixes of one message expand to.
 	maxDecodedPathBytes = 32 << 20
 )
 
 // Range is whole pages of a file.
-type Range struct{ Offset, Length int64 }
+type Range = readahead.Range
 
 // Access is a name that a task looked up.
 type Access struct {
@@ -32,7 +35,9 @@ type Access struct {
 	// Identity is what the name was, or zero if it was unused. It may be outdated.
 	Identity    id.Identity
 	IsDirectory bool
-	Ranges      []Range
+	// IsWhole is set, in place of Ranges, for a file above minWholeFileSize that the task has read whole.
+	IsWhole bool
+	Ranges  []Range
 }
 
 // addRange reports whether added was new, and within the limits.
@@ -49,6 +54,15 @@ func (a *Access) countBytes() (byteCount int64) {
 		byteCount += r.Length
 	}
 	return byteCount
+}
+
+// mergeRanges joins adjacent ranges, because a block that arrives in slices is hashed and copied again.
+func mergeRanges(ranges []Range) []Range {
+	merged := readahead.MergeRanges(ranges)
+	if len(merged) > 0 {
+		merged[0] = readahead.ExtendToBlock(merged[0])
+	}
+	return merged
 }
 
 // splitPath returns the directory of path, which is empty for the root, and the last name.
@@ -71,7 +85,7 @@ func encodeAccesses(accesses []Access) []*profilepb.Access {
 			sharedLength++
 		}
 		message.SharedLength, message.Suffix, message.IsDirectory = uint32(sharedLength), []byte(access.Path[sharedLength:]), access.IsDirectory
-		if !access.Identity.IsZero() {
+		if message.IsWhole = access.IsWhole; !access.Identity.IsZero() {
 			message.Identity = access.Identity[:]
 		}
 		for _, r := range access.Ranges {
@@ -98,9 +112,10 @@ func decodeAccesses(messages []*profilepb.Access) ([]Access, error) {
 			return nil, errkind.Invalid.Errorf("the path of access %d of a profile is not absolute, or is too long", index)
 		}
 		copy(access.Identity[:], message.Identity)
+		access.IsWhole = message.IsWhole
 		for pair := range slices.Chunk(message.Ranges[:min(len(message.Ranges), 2*maxRangesPerFile)], 2) {
 			if pair[0] < maxOffset/pageSize && pair[1] > 0 && pair[1] <= maxBytesPerFile/pageSize {
-				access.addRange(Range{int64(pair[0]) * pageSize, int64(pair[1]) * pageSize})
+				access.addRange(Range{Offset: int64(pair[0]) * pageSize, Length: int64(pair[1]) * pageSize})
 			}
 		}
 		previous = access.Path

@@ -16,8 +16,9 @@ var GetKey = getKey
 func drawAccesses(t *rapid.T) []Access {
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Access {
 		access := Access{Path: "/" + rapid.StringMatching(`[ab/\xff]{0,4}`).Draw(t, "path"), IsDirectory: rapid.Bool().Draw(t, "isDirectory"), Identity: id.Identity{rapid.Byte().Draw(t, "identity")}}
+		access.IsWhole = rapid.Bool().Draw(t, "isWhole")
 		for _, page := range rapid.SliceOfN(rapid.Int64Range(0, 5), 0, 4).Draw(t, "pages") {
-			access.addRange(Range{page * pageSize, pageSize})
+			access.addRange(Range{Offset: page * pageSize, Length: pageSize})
 		}
 		return access
 	}), 1, 20).Draw(t, "accesses")
@@ -63,7 +64,7 @@ func TestProfileConvergesToRepeatedReports(t *testing.T) {
 }
 
 func FuzzDecodeAccesses(f *testing.F) {
-	seed, err := (&profilepb.ReportRequest{Accesses: encodeAccesses([]Access{{Path: "/a/b", Ranges: []Range{{0, pageSize}}}, {Path: "/a/c"}})}).MarshalVT()
+	seed, err := (&profilepb.ReportRequest{Accesses: encodeAccesses([]Access{{Path: "/a/b", Ranges: []Range{{Length: pageSize}}}, {Path: "/a/c"}})}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -14,33 +16,34 @@ import (
 const (
 	// The first batch is small, so that the files which a task needs first do not wait for all roots.
 	firstBatchFileCount = 32
-	maxBatchFileCount   = 128
+	maxBatchFileCount   = 512
 	prefetchTimeout     = 5 * time.Second
 )
 
 // prefetcher loads the accesses of one session. It ignores failures, which the call that needs the data reports.
 type prefetcher struct {
 	*Recorder
-	index id.CommitIndex // zero for the current tree
-
-	// sparse is guarded by Recorder.mu.
-	sparse sparseState
+	readahead.TaskKey
+	// isOutdated is set once a directory is known to have been replaced. Files then wait until their names are resolved.
+	isOutdated atomic.Bool
+	// loadingBytes estimates what has been started and is not yet charged to the task.
+	loadingBytes atomic.Int64
 
 	mu sync.Mutex
 	// directories has the node that each directory's path was found to have, which may not exist.
 	directories map[string]tree.Node
 }
 
-func (r *Recorder) newPrefetcher() *prefetcher {
-	p := &prefetcher{Recorder: r, directories: map[string]tree.Node{}}
+func (r *Recorder) newPrefetcher(groupID uint32) *prefetcher {
+	p := &prefetcher{Recorder: r, TaskKey: readahead.TaskKey{GroupID: groupID}, directories: map[string]tree.Node{}}
 	if r.GetIndex != nil {
-		p.index = r.GetIndex()
+		p.Index = r.GetIndex()
 	}
 	return p
 }
 
-// start loads accesses in the background, in concurrent batches.
-func (p *prefetcher) start(accesses []Access) {
+// start loads accesses in the background, in concurrent batches. isEstablished reports that a task which has ended made them.
+func (p *prefetcher) start(accesses []Access, isEstablished bool) {
 	if len(accesses) == 0 {
 		return
 	}
@@ -48,7 +51,7 @@ func (p *prefetcher) start(accesses []Access) {
 	ctx, cancel := context.WithTimeout(p.service.lifetime, prefetchTimeout)
 	var batches, directoryLoad sync.WaitGroup
 	directoryLoad.Go(func() { p.loadDirectories(ctx, accesses) })
-	for remaining, limit := accesses, firstBatchFileCount; len(remaining) > 0; limit = min(2*limit, maxBatchFileCount) {
+	for remaining, limit := accesses, firstBatchFileCount; len(remaining) > 0; limit = min(4*limit, maxBatchFileCount) {
 		count := 0
 		for fileCount := 0; count < len(remaining) && fileCount < limit; count++ {
 			if isFile(remaining[count]) {
@@ -56,7 +59,8 @@ func (p *prefetcher) start(accesses []Access) {
 			}
 		}
 		batch := slices.Clone(remaining[:count])
-		batches.Go(func() { p.loadBatch(ctx, batch, directoryLoad.Wait) })
+		p.loadingBytes.Add(estimateBytes(batch...))
+		batches.Go(func() { p.loadBatch(ctx, batch, isEstablished, directoryLoad.Wait) })
 		remaining = remaining[count:]
 	}
 	go func() {
@@ -66,6 +70,19 @@ func (p *prefetcher) start(accesses []Access) {
 }
 
 func isFile(access Access) bool { return !access.Identity.IsZero() && !access.IsDirectory }
+
+// estimateBytes returns what the task will probably be charged for accesses.
+func estimateBytes(accesses ...Access) (byteCount int64) {
+	for _, access := range accesses {
+		if isFile(access) {
+			byteCount += max(access.countBytes(), readahead.RootEstimateBytes)
+		}
+	}
+	return byteCount
+}
+
+// getRoom returns the bytes that the task's budget has for further accesses.
+func (p *prefetcher) getRoom() int64 { return p.Predictor.GetRoom(p.TaskKey) - p.loadingBytes.Load() }
 
 // loadDirectories resolves every directory that has one of accesses. Their recorded identities are loaded first and at
 // once, so only a directory that has been replaced costs round trips for each level.
@@ -87,7 +104,7 @@ func (p *prefetcher) loadDirectories(ctx context.Context, accesses []Access) {
 	if len(unresolved) == 0 {
 		return
 	}
-	_, _ = p.service.Tree.Preload(ctx, p.index, recorded)
+	_, _ = p.service.Tree.Preload(ctx, p.Index, recorded)
 	for len(unresolved) > 0 && ctx.Err() == nil {
 		var paths []string
 		var identities []id.Identity
@@ -123,7 +140,7 @@ func (p *prefetcher) findEntry(ctx context.Context, path string) version.Entry {
 
 // loadNodes returns a node for each of identities. That of a zero identity, or after a failure, does not exist.
 func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []tree.Node {
-	loaded, _ := p.service.Tree.Preload(ctx, p.index, slices.DeleteFunc(slices.Clone(identities), id.Identity.IsZero))
+	loaded, _ := p.service.Tree.Preload(ctx, p.Index, slices.DeleteFunc(slices.Clone(identities), id.Identity.IsZero))
 	nodes := make([]tree.Node, len(identities))
 	for index, identity := range identities {
 		if !identity.IsZero() && len(loaded) > 0 {
@@ -134,48 +151,53 @@ func (p *prefetcher) loadNodes(ctx context.Context, identities []id.Identity) []
 }
 
 // loadBatch loads the recorded files at once, and then those whose names turn out to have other identities.
-func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, waitForDirectories func()) {
-	identities, replacements := make([]id.Identity, len(batch)), make([]id.Identity, len(batch))
+func (p *prefetcher) loadBatch(ctx context.Context, batch []Access, isEstablished bool, waitForDirectories func()) {
+	identities, replacements, isOutdated := make([]id.Identity, len(batch)), make([]id.Identity, len(batch)), p.isOutdated.Load()
+	defer p.loadingBytes.Add(-estimateBytes(batch...))
 	for index, access := range batch {
 		if isFile(access) {
 			identities[index] = access.Identity
 		}
 	}
 	recorded := p.loadNodes(ctx, identities)
-	for index, node := range recorded {
-		p.loadRanges(ctx, node, batch[index])
+	if !isOutdated {
+		p.listFiles(batch, recorded, recorded, isEstablished)
 	}
 	waitForDirectories()
 	for index := range batch {
 		access := &batch[index]
-		if entry := p.findEntry(ctx, access.Path); entry.Identity != access.Identity {
-			if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) {
-				replacements[index] = entry.Identity
-			}
+		entry := p.findEntry(ctx, access.Path)
+		isReplaced := entry.Identity != access.Identity
+		if access.Identity, access.IsDirectory = entry.Identity, entry.Kind == version.KindDirectory; isFile(*access) && (isReplaced || isOutdated) {
+			replacements[index] = entry.Identity
 		}
 	}
-	for index, node := range p.loadNodes(ctx, replacements) {
-		// A file of another size has another layout.
-		if previous := recorded[index]; node.Exists() && (!previous.Exists() || previous.Root.Content.Size != node.Root.Content.Size) {
-			batch[index].Ranges = nil
-			p.service.Tree.PrefetchFirstBlock(ctx, node)
-		}
-		p.loadRanges(ctx, node, batch[index])
-	}
+	p.listFiles(batch, p.loadNodes(ctx, replacements), recorded, isEstablished)
 	if p.OnPrefetch != nil && ctx.Err() == nil {
 		p.OnPrefetch(batch)
 	}
 }
 
-func (p *prefetcher) loadRanges(ctx context.Context, node tree.Node, access Access) {
-	if !node.Exists() || node.Root.Kind != version.KindFile {
-		return
+// listFiles passes the files among nodes to the predictor. It drops the ranges of those whose layout differs from the recorded one.
+func (p *prefetcher) listFiles(batch []Access, nodes, recorded []tree.Node, isEstablished bool) {
+	var files []readahead.ListedFile
+	for index, node := range nodes {
+		if !node.Exists() || node.IsDirectory() {
+			continue
+		}
+		access, previous := &batch[index], recorded[index]
+		isResized := !previous.Exists() || previous.Root.Content.Size != node.Root.Content.Size
+		if isResized {
+			access.Ranges = nil
+		}
+		_, name := splitPath(access.Path)
+		files = append(files, readahead.ListedFile{
+			Name: name, Node: node, Ranges: mergeRanges(access.Ranges), IsWhole: access.IsWhole, IsLayoutUnknown: isResized,
+			IsConfirmed: isEstablished && previous.Identity == node.Identity,
+		})
+		p.service.prefetchedBytes.Add(float64(access.countBytes()))
 	}
-	for _, r := range access.Ranges {
-		_ = p.service.Tree.Versions.PrefetchRange(ctx, node.Root.Content, r.Offset, r.Length)
-	}
-	p.service.prefetchedBytes.Add(float64(access.countBytes()))
-	if len(access.Ranges) > 0 && access.countBytes() < node.Root.Content.Size {
-		p.addSparseFile(node, access.Ranges)
+	if len(files) > 0 {
+		p.Predictor.ListFiles(p.TaskKey, files)
 	}
 }

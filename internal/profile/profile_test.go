@@ -18,6 +18,7 @@ import (
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/namespace/namespacetest"
 	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/simnet"
 	"github.com/pumalo/pumalo/internal/tree"
 	"github.com/pumalo/pumalo/internal/version"
@@ -40,9 +41,10 @@ var superuser = &namespace.Credentials{User: "root"}
 
 type fixture struct {
 	*namespacetest.Cluster
-	offset    int64 // of the reads
-	t         *testing.T
-	recorders []*profile.Recorder
+	offset     int64 // of the reads
+	t          *testing.T
+	recorders  []*profile.Recorder
+	predictors []*readahead.Predictor
 
 	mu       sync.Mutex
 	contents map[string][]byte
@@ -73,7 +75,8 @@ func runOnNewCluster(t *testing.T, test func(*testing.T, *fixture)) {
 		for index, peer := range f.Peers {
 			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
 			t.Cleanup(func() { _ = service.Close() })
-			f.recorders = append(f.recorders, service.NewRecorder(profile.RecorderConfig{OnPrefetch: func(accesses []profile.Access) {
+			f.predictors = append(f.predictors, readahead.New(t.Context(), readahead.NewSource(f.Namespaces[index].Tree), 10<<30))
+			f.recorders = append(f.recorders, service.NewRecorder(profile.RecorderConfig{Predictor: f.predictors[index], OnPrefetch: func(accesses []profile.Access) {
 				f.mu.Lock()
 				defer f.mu.Unlock()
 				f.prefetched[index] = append(f.prefetched[index], accesses...)
@@ -131,12 +134,14 @@ func (f *fixture) load(peerIndex int, paths []string, thinkTime time.Duration) t
 				return err
 			}))
 			walked += "/" + name
-			recorder.RecordLookup(1, walked, node)
+			recorder.RecordLookup(1, 0, walked, node)
 		}
 		if !assert.True(f.t, node.Exists(), path) {
 			break
 		}
 		recorder.RecordRead(node.Identity, f.offset, readLength)
+		// Without a location the predictor starts no walk, so only profiles load other files.
+		f.predictors[peerIndex].RecordRead(readahead.Caller{}, node, readahead.Range{Offset: f.offset, Length: readLength}, func() []readahead.Position { return nil })
 		parts, err := peerTree.Versions.ReadSlices(ctx, node.Root.Content, f.offset, readLength)
 		assert.NoError(f.t, err)
 		expected := f.contents[path]
@@ -184,29 +189,33 @@ func TestSecondTaskLoadsInAFewRoundTrips(t *testing.T) {
 	})
 }
 
-func TestNameThatWasMissingDoesNotStopOtherPrefetching(t *testing.T) {
+func TestNamesInADirectoryThatATaskWritesAreNotListed(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		paths := f.createFiles("shot", shotFileCount)
 		f.load(1, paths, 0)
-		f.recorders[1].RecordLookup(1, "/shot/unpublished", tree.Node{})
+		f.recorders[1].RecordLookup(1, 0, "/shot/unpublished", tree.Node{})
+		f.recorders[1].RecordLookup(1, 0, "/shot/output/frame", tree.Node{})
+		f.recorders[1].RecordWrite(1, "/shot/output/frame.tmp")
 		time.Sleep(reportDelay)
 		f.load(2, paths[:10], roundTrip)
 		require.Contains(t, f.listPrefetchedFiles(2), "/shot/unpublished")
-		last := f.prefetched[2][slices.IndexFunc(f.prefetched[2], func(access profile.Access) bool { return access.Path == paths[shotFileCount-1] })]
-		require.True(t, f.recorders[2].IsPredicted(1, last.Path, last.Identity))
-		require.False(t, f.recorders[2].IsPredicted(1, last.Path, id.NewIdentity()))
-		require.False(t, f.recorders[2].IsPredicted(1, "/shot/unpublished", id.NewIdentity()))
+		require.NotContains(t, f.listPrefetchedFiles(2), "/shot/output/frame")
 	})
 }
 
-func TestSmallFilesAreLoadedWholeOnceTheRangesDiffer(t *testing.T) {
-	// Each wait for a range admits about three whole files. A reader that always overtakes their loads takes about 85 ms.
-	requireMedianBelow(t, unaidedTime/2, func(_ *testing.T, f *fixture) time.Duration {
-		paths := f.createFiles("shot", shotFileCount)
-		f.offset = readOffset - 4*readLength
+func TestScansChangeNoProfileAndCreateNone(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		paths, otherPaths := f.createFiles("shot", shotFileCount), f.createFiles("other", shotFileCount)
 		f.runTask(1, paths)
+		f.offset = 0
+		for range 4 {
+			f.runTask(1, slices.Concat(otherPaths, paths[:shotFileCount/2]))
+		}
 		f.offset = readOffset
-		return f.runTask(2, paths)
+		f.load(2, paths[:10], 10*roundTrip)
+		require.Contains(t, f.listPrefetchedFiles(2), paths[shotFileCount-1])
+		f.load(3, otherPaths[:10], 10*roundTrip)
+		require.Empty(t, f.listPrefetchedFiles(3))
 	})
 }
 

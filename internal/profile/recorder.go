@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -25,10 +26,16 @@ const (
 	maxSessions    = 4
 	// queriesPerSession bounds the directories for which a trace asks, at first and after each new session.
 	queriesPerSession = 12
+
+	// A task is a scan while it has looked up minScannedFileCount files larger than maxHeaderBytes, and read beyond that in none.
+	minScannedFileCount = 4
+	maxHeaderBytes      = 128 << 10
 )
 
 // RecorderConfig describes the mount whose accesses a Recorder sees.
 type RecorderConfig struct {
+	// Predictor is the mount's. It proposes the listed ranges, and has the budget of each task.
+	Predictor *readahead.Predictor
 	// GetIndex returns the commit index of a pinned tree. It is nil for the current tree, whose kernel hides no lookup.
 	GetIndex func() id.CommitIndex
 	// OnPrefetch, if not nil, is called with accesses whose roots are cached and whose ranges are on their way. Their
@@ -46,12 +53,11 @@ type Recorder struct {
 	traces map[uint32]*trace
 	// files has the latest access of each file, to which its reads belong.
 	files map[id.Identity]*tracedAccess
-	// sparseFiles has the files of which a profile has listed only parts.
-	sparseFiles map[id.Identity]*sparseFile
 }
 
 // trace is the distinct names that one task has used, in order. It is guarded by Recorder.mu.
 type trace struct {
+	groupID  uint32
 	accesses []*tracedAccess
 	byPath   map[string]*tracedAccess
 	files    []*tracedAccess
@@ -62,6 +68,23 @@ type trace struct {
 	queryBudget  int
 	lastNewTime  time.Time
 	isEnded      bool
+	// writtenDirectories have files that the task has opened for writing.
+	writtenDirectories map[string]bool
+	// largeFileCount files are larger than maxHeaderBytes.
+	largeFileCount    int
+	hasReadPastHeader bool
+}
+
+// isScan reports a task such as find, du or file. Its votes would remove the ranges of right profiles, and add other shots to them.
+func (t *trace) isScan() bool { return t.largeFileCount >= minScannedFileCount && !t.hasReadPastHeader }
+
+// isOutput reports a directory that the task writes to, or a name in one that it has not read. Later tasks must not lease those.
+func (t *trace) isOutput(access *tracedAccess) bool {
+	directory, _ := splitPath(access.Path)
+	if access.IsDirectory {
+		directory = access.Path
+	}
+	return t.writtenDirectories[directory] && access.readBytes == 0
 }
 
 // prediction is a name that the profile of a session lists.
@@ -73,33 +96,27 @@ type prediction struct {
 
 type tracedAccess struct {
 	Access
-	wasPredicted bool
+	trace           *trace
+	size, readBytes int64
+	wasPredicted    bool
 	// changeCount counts the ranges that were added.
 	changeCount int
 }
 
 // NewRecorder returns a Recorder for one mount.
 func (s *Service) NewRecorder(config RecorderConfig) *Recorder {
-	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}, sparseFiles: map[id.Identity]*sparseFile{}}
+	return &Recorder{RecorderConfig: config, service: s, files: map[id.Identity]*tracedAccess{}}
 }
 
-// IsPredicted reports whether an earlier task has found identity at path, so that the profile also has what follows it.
-func (r *Recorder) IsPredicted(taskID uint32, path string, identity id.Identity) bool {
+// RecordLookup records that a task has found node, which may not exist, under path. groupID is that of its readahead.TaskKey.
+func (r *Recorder) RecordLookup(taskID, groupID uint32, path string, node tree.Node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	t := r.traces[taskID]
-	return t != nil && t.predictions[path].identity == identity
-}
-
-// RecordLookup records that a task has found node, which may not exist, under path.
-func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t := r.findTraceLocked(taskID)
+	t := r.findTraceLocked(taskID, groupID)
 	if t == nil || t.byPath[path] != nil || len(t.accesses) >= maxAccessCount || len(path) > maxPathLength {
 		return
 	}
-	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}}
+	access := &tracedAccess{Access: Access{Path: path, IsDirectory: node.IsDirectory()}, trace: t}
 	if predictor := t.predictions[path].session; predictor != nil {
 		access.wasPredicted = true
 		predictor.recordHitLocked()
@@ -119,7 +136,10 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 		return
 	}
 	if access.Identity = node.Identity; !access.IsDirectory {
-		r.files[node.Identity], t.files = access, append(t.files, access)
+		r.files[node.Identity], t.files, access.size = access, append(t.files, access), node.Root.Content.Size
+		if access.size > maxHeaderBytes && r.GetIndex == nil { // The filler of a pinned tree hides reads.
+			t.largeFileCount++
+		}
 		if len(t.files) >= anchorWindow && len(t.files)%anchorInterval == 0 {
 			r.chooseAnchorLocked(t)
 		}
@@ -130,23 +150,44 @@ func (r *Recorder) RecordLookup(taskID uint32, path string, node tree.Node) {
 func (r *Recorder) RecordRead(file id.Identity, offset, length int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if sparse := r.sparseFiles[file]; sparse != nil {
-		sparse.recordReadLocked(offset)
+	access, start := r.files[file], offset/pageSize*pageSize
+	if access == nil || access.IsWhole || offset >= maxOffset {
+		return
 	}
-	start := offset / pageSize * pageSize
-	if access := r.files[file]; access != nil && offset < maxOffset && access.addRange(Range{start, (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
+	t := access.trace
+	t.hasReadPastHeader = t.hasReadPastHeader || offset+length > maxHeaderBytes
+	if access.readBytes += length; access.size > minWholeFileSize {
+		t.lastNewTime = time.Now() // A large file may take longer than traceIdleTimeout.
+	}
+	if access.size > minWholeFileSize && 8*access.readBytes >= 7*access.size {
+		access.IsWhole, access.Ranges = true, nil
+		access.changeCount++
+	} else if access.addRange(Range{Offset: start, Length: (offset + length - start + pageSize - 1) / pageSize * pageSize}) {
 		access.changeCount++
 	}
 }
 
-func (r *Recorder) findTraceLocked(taskID uint32) *trace {
+// RecordWrite records that a task has opened the file at path for writing.
+func (r *Recorder) RecordWrite(taskID uint32, path string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t := r.traces[taskID]; t != nil && len(t.writtenDirectories) < maxAccessCount {
+		directory, _ := splitPath(path)
+		t.writtenDirectories[directory] = true
+	}
+}
+
+func (r *Recorder) findTraceLocked(taskID, groupID uint32) *trace {
 	t := r.traces[taskID]
 	if t == nil && len(r.traces) < maxTraceCount {
 		if r.traces == nil {
 			r.traces = map[uint32]*trace{}
 			go r.sweepTraces()
 		}
-		t = &trace{byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{}, queryBudget: queriesPerSession}
+		t = &trace{
+			groupID: groupID, byPath: map[string]*tracedAccess{}, firstIndexes: map[string]int{"": 0}, predictions: map[string]prediction{},
+			writtenDirectories: map[string]bool{}, queryBudget: queriesPerSession,
+		}
 		r.traces[taskID] = t
 	}
 	return t
@@ -196,7 +237,7 @@ func (r *Recorder) chooseAnchorLocked(t *trace) {
 			predictedCount++
 		}
 	}
-	if 2*predictedCount > anchorWindow || len(t.sessions) >= maxSessions {
+	if 2*predictedCount > anchorWindow || t.isOutput(window[0]) || len(t.sessions) >= maxSessions {
 		return
 	}
 	anchor := ""
@@ -232,15 +273,6 @@ func (r *Recorder) sweepTraces() {
 	}
 }
 
-// EndTask reports the accesses of a task now, instead of after it has been idle.
-func (r *Recorder) EndTask(taskID uint32) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.traces[taskID] != nil {
-		r.endTraceLocked(taskID)
-	}
-}
-
 func (r *Recorder) endTraceLocked(taskID uint32) {
 	t := r.traces[taskID]
 	delete(r.traces, taskID)
@@ -251,7 +283,6 @@ func (r *Recorder) endTraceLocked(taskID uint32) {
 		}
 	}
 	for _, s := range t.sessions {
-		s.prefetcher.removeSparseFilesLocked()
 		s.progress.Notify()
 	}
 }

@@ -148,6 +148,7 @@ func (s *Service) handleExchange(ctx context.Context, _ *rpc.Caller, request *pr
 		offered := stored.getPage(request.AfterSequence)
 		response.Accesses, response.LastSequence = encodeAccesses(offered.accesses), offered.lastSequence
 		response.HasMore, response.IsEstablished = offered.hasMore, offered.isEstablished
+		response.LeaderAccessCount, response.ReaderCount = uint32(offered.leaderAccessCount), uint32(offered.readerCount)
 	}
 	return response, nil
 }
@@ -196,7 +197,7 @@ func (s *Service) exchange(ctx context.Context, at cursor, additions []Access, a
 		return page{}, err
 	}
 	accesses, err := decodeAccesses(response.Accesses)
-	return page{accesses, max(response.LastSequence, at.afterSequence), response.HasMore, response.IsEstablished}, err
+	return page{accesses, max(response.LastSequence, at.afterSequence), response.HasMore, response.IsEstablished, int(response.LeaderAccessCount), int(response.ReaderCount)}, err
 }
 
 // findProfile returns the first page of the directory's profile, and the copy that has answered.

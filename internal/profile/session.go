@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// A task prefetches at most this far ahead of its use of a profile, which is what a wrong profile can cost: the
-	// roots of windowFileCount files, and windowBytes of their ranges.
+	// A task prefetches only while its readahead budget has room, and at most this far ahead of the names that it has used,
+	// since a view's filler uses up what the budget has been charged: windowFileCount files, and windowBytes of their ranges.
 	windowFileCount = 512
 	windowBytes     = 16 << 20
 	// Each name that the task then uses allows these, so the window keeps ahead of a task that follows the profile.
@@ -18,11 +19,20 @@ const (
 	bytesPerHit = 128 << 10
 	// refillHitCount is the number of hits after which a full window moves on.
 	refillHitCount = 32
-	frontierLength = 64
+	// roomPollInterval is how often a session asks the budget again that had no room.
+	roomPollInterval = 5 * time.Millisecond
+	frontierLength   = 64
 
 	// While no task has ended, a session exchanges accesses at an interval that grows with its age.
 	minLiveInterval  = 8 * time.Millisecond
 	liveIntervalPart = 32
+	// A file of which more than maxLiveReadBytes have been read is left to the readahead of the tasks that follow.
+	maxLiveReadBytes = 512 << 10
+	// One peer answers all readers of a profile. So those beyond maxLiveReaderCount take only what it has when they begin, and
+	// about maxReporterCount report.
+	maxLiveReaderCount  = 32
+	maxReporterCount    = 8
+	minCrowdReaderCount = 8
 	// confirmedReportInterval is the share of tasks that report although their profile has predicted nearly everything.
 	confirmedReportInterval = 4
 )
@@ -51,6 +61,8 @@ type session struct {
 	sentChangeCounts      map[*tracedAccess]int
 	firstUnconfirmedIndex int
 	exchangedCount        int
+	// readerCount is that of the first answer, and leaderAccessCount that of the last.
+	readerCount, leaderAccessCount int
 }
 
 // addSessionLocked returns nil if the trace has no room for the session, or has it already.
@@ -59,7 +71,7 @@ func (r *Recorder) addSessionLocked(t *trace, at cursor) *session {
 		return nil
 	}
 	s := &session{recorder: r, trace: t, cursor: at, firstIndex: t.firstIndexes[at.directory], progress: goroutine.NewSignal(), sentChangeCounts: map[*tracedAccess]int{}}
-	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher()
+	s.firstUnconfirmedIndex, s.prefetcher = s.firstIndex, r.newPrefetcher(t.groupID)
 	t.sessions, t.queryBudget = append(t.sessions, s), queriesPerSession
 	return s
 }
@@ -75,19 +87,32 @@ func (s *session) run(offered page) {
 	r, service, startTime := s.recorder, s.recorder.service, time.Now()
 	for service.lifetime.Err() == nil {
 		s.pending, s.afterSequence = append(s.pending, offered.accesses...), offered.lastSequence
+		s.readerCount, s.leaderAccessCount = cmp.Or(s.readerCount, offered.readerCount), offered.leaderAccessCount
+		if offered.readerCount >= minCrowdReaderCount && !offered.isEstablished {
+			r.Predictor.RecordCrowd(s.prefetcher.TaskKey)
+		}
+		var room int64
+		if len(s.pending) > 0 {
+			room = s.prefetcher.getRoom()
+		}
 		r.mu.Lock()
 		s.isEstablished = offered.isEstablished
-		admitted, isEnded := s.admitLocked(), s.trace.isEnded
+		admitted, isEnded := s.admitLocked(room), s.trace.isEnded
+		lacksRoom := len(s.pending) > 0 && s.hasWindowLocked()
 		r.mu.Unlock()
 		if isEnded {
 			s.report()
 			return
 		}
-		s.prefetcher.start(admitted)
+		s.prefetcher.start(admitted, offered.isEstablished)
 		offered.accesses = nil
 		switch {
-		case len(s.pending) >= maxPageAccessCount || (offered.isEstablished && !offered.hasMore):
-			s.progress.Wait(service.lifetime)
+		case len(s.pending) >= maxPageAccessCount || !offered.hasMore && (offered.isEstablished || s.readerCount > maxLiveReaderCount):
+			if lacksRoom {
+				s.progress.WaitWithTimeout(service.lifetime, roomPollInterval+time.Since(startTime)/liveIntervalPart)
+			} else {
+				s.progress.Wait(service.lifetime)
+			}
 			continue
 		case !offered.hasMore:
 			goroutine.Sleep(service.lifetime, minLiveInterval+time.Since(startTime)/liveIntervalPart)
@@ -105,10 +130,14 @@ func (s *session) run(offered page) {
 	}
 }
 
-// admitLocked takes the pending accesses that fit into the window, and makes them the trace's predictions.
-func (s *session) admitLocked() (admitted []Access) {
+func (s *session) hasWindowLocked() bool {
+	return s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount)
+}
+
+// admitLocked takes the pending accesses that fit into the window and into room, and makes them the trace's predictions.
+func (s *session) admitLocked(room int64) (admitted []Access) {
 	count := 0
-	for ; count < len(s.pending) && s.fileCount < windowFileCount+filesPerHit*s.hitCount && s.byteCount < windowBytes+bytesPerHit*int64(s.hitCount); count++ {
+	for ; count < len(s.pending) && s.hasWindowLocked() && room > 0; count++ {
 		access := s.pending[count]
 		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
@@ -118,15 +147,19 @@ func (s *session) admitLocked() (admitted []Access) {
 			}
 			s.trace.predictions[access.Path] = predicted
 		}
+		if used != nil && access.IsDirectory && used.Identity != access.Identity {
+			s.prefetcher.isOutdated.Store(true)
+		}
 		switch {
 		case used != nil && predictor == nil:
 			s.hitCount++ // The task was ahead of its profile.
 			fallthrough
 		case used != nil || predictor != nil:
-			if len(access.Ranges) == 0 || (used != nil && len(used.Ranges) >= len(access.Ranges)) {
+			if len(access.Ranges) == 0 && !access.IsWhole || used != nil && (used.IsWhole || len(used.Ranges) >= len(access.Ranges)) {
 				continue
 			}
 		}
+		room -= estimateBytes(access)
 		if admitted, s.byteCount = append(admitted, access), s.byteCount+access.countBytes(); !access.Identity.IsZero() {
 			s.fileCount++
 		}
@@ -170,26 +203,37 @@ func (s *session) takeAdditions() (additions []Access, accessCount int) {
 	s.recorder.mu.Lock()
 	defer s.recorder.mu.Unlock()
 	accesses := s.trace.accesses
-	if s.isEstablished {
+	if s.isEstablished || s.trace.isScan() || s.readerCount > maxLiveReaderCount {
+		s.exchangedCount = len(accesses)
 		return nil, 0
 	}
+	isLeading := len(accesses)-s.firstIndex >= s.leaderAccessCount
 	end := min(len(accesses), s.firstUnconfirmedIndex+maxPageAccessCount)
 	for _, access := range accesses[s.firstUnconfirmedIndex:end] {
 		if sentCount, isSent := s.sentChangeCounts[access]; !access.wasPredicted && (!isSent || sentCount != access.changeCount) {
 			s.sentChangeCounts[access] = access.changeCount
-			additions = append(additions, access.Access)
+			added := access.Access
+			if access.readBytes > maxLiveReadBytes {
+				added.Ranges = nil
+			}
+			if isLeading && !s.trace.isOutput(access) {
+				additions = append(additions, added)
+			}
 		}
 	}
 	s.firstUnconfirmedIndex, s.exchangedCount = max(s.firstUnconfirmedIndex, end-reexaminedCount), end
 	return additions, len(accesses) - s.firstIndex
 }
 
-// report sends the accesses of an ended trace, unless they are too few to be a load or say nothing new.
+// report sends the accesses of an ended trace, unless they are too few to be a load, are a scan's, or say nothing new.
 func (s *session) report() {
 	var accesses []Access
 	fileCount, unpredictedCount := 0, 0
 	s.recorder.mu.Lock()
 	for _, access := range s.trace.accesses[s.firstIndex:] {
+		if s.trace.isOutput(access) {
+			continue
+		}
 		if accesses = append(accesses, access.Access); !access.Identity.IsZero() && !access.IsDirectory {
 			fileCount++
 		}
@@ -199,8 +243,9 @@ func (s *session) report() {
 	}
 	isConfirmed := s.isEstablished && 16*unpredictedCount < len(accesses) && 16*s.hitCount > 15*len(s.trace.predictions)
 	isComplete := s.recorder.GetIndex == nil
+	isLoad := len(accesses) > 0 && (!isComplete || fileCount >= anchorWindow) && !s.trace.isScan()
 	s.recorder.mu.Unlock()
-	if (isComplete && fileCount < anchorWindow) || len(accesses) == 0 || (isConfirmed && rand.IntN(confirmedReportInterval) != 0) {
+	if !isLoad || isConfirmed && rand.IntN(confirmedReportInterval) != 0 || rand.IntN(max(s.readerCount, 1)) >= maxReporterCount {
 		return
 	}
 	s.recorder.service.report(s.directory, accesses, isComplete)

@@ -2,6 +2,7 @@ package profile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ const (
 	maxPageAccessCount = 2048
 	maxPageRangeCount  = 8192
 
+	// readerLifetime is the mean time for which a task that has begun to follow a profile counts as its reader.
+	readerLifetime = 5 * time.Second
+
 	accessOverheadBytes, rangeOverheadBytes = 160, 24
 )
 
@@ -34,6 +38,9 @@ type storedProfile struct {
 	// leaderAccessCount is the progress of the running task that is furthest ahead.
 	leaderAccessCount uint32
 	byteCount         int
+	// readerCount is as of readerTime.
+	readerCount float64
+	readerTime  time.Time
 }
 
 type storedAccess struct {
@@ -76,11 +83,12 @@ func (p *storedProfile) addLive(accesses []Access, accessCount uint32) {
 		if entry == nil {
 			return
 		}
-		isNew, previousCount := entry.score == 0, len(entry.Ranges)
+		isNew, previousCount, becomesWhole := entry.score == 0, len(entry.Ranges), access.IsWhole && !entry.IsWhole
+		entry.IsWhole = entry.IsWhole || access.IsWhole
 		entry.Identity, entry.IsDirectory, entry.score, entry.useTime = access.Identity, access.IsDirectory, offeredScore, time.Now()
 		entry.addRanges(access.Ranges, offeredScore)
 		p.byteCount += rangeOverheadBytes * (len(entry.Ranges) - previousCount)
-		if !isNew && len(entry.Ranges) > previousCount {
+		if !isNew && (becomesWhole || len(entry.Ranges) > previousCount) {
 			index := p.findSequenceLocked(entry.sequence)
 			p.lastSequence++
 			p.entries, entry.sequence = append(slices.Delete(p.entries, index, index+1), entry), p.lastSequence
@@ -121,7 +129,8 @@ func (p *storedProfile) addReport(accesses []Access, isComplete bool) {
 		} else {
 			entry.score = min(entry.score+1, maxScore)
 		}
-		if len(access.Ranges) > 0 { // Otherwise the task has found the file in its kernel's cache.
+		if len(access.Ranges) > 0 || access.IsWhole { // Otherwise the task has found the file in its kernel's cache.
+			entry.IsWhole = access.IsWhole
 			entry.voteOnRanges(access.Ranges, initialScore)
 		}
 	}
@@ -164,12 +173,18 @@ type page struct {
 	accesses               []Access
 	lastSequence           uint64
 	hasMore, isEstablished bool
+	// These are as in profilepb.ExchangeResponse.
+	leaderAccessCount, readerCount int
 }
 
 func (p *storedProfile) getPage(afterSequence uint64) page {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	result, rangeCount := page{lastSequence: afterSequence, isEstablished: p.isEstablished}, 0
+	if afterSequence == 0 {
+		p.readerCount, p.readerTime = 1+p.readerCount*math.Exp(-float64(time.Since(p.readerTime))/float64(readerLifetime)), time.Now()
+	}
+	result := page{lastSequence: afterSequence, isEstablished: p.isEstablished, leaderAccessCount: int(p.leaderAccessCount), readerCount: int(p.readerCount)}
+	rangeCount := 0
 	for _, entry := range p.entries[p.findSequenceLocked(afterSequence+1):] {
 		if result.hasMore = len(result.accesses) >= maxPageAccessCount || rangeCount >= maxPageRangeCount; result.hasMore {
 			break
@@ -177,9 +192,9 @@ func (p *storedProfile) getPage(afterSequence uint64) page {
 		if result.lastSequence = entry.sequence; entry.score < offeredScore {
 			continue
 		}
-		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory}
+		offered := Access{Path: entry.Path, Identity: entry.Identity, IsDirectory: entry.IsDirectory, IsWhole: entry.IsWhole}
 		for index, r := range entry.Ranges {
-			if entry.rangeScores[index] >= offeredScore {
+			if entry.rangeScores[index] >= offeredScore && !entry.IsWhole {
 				offered.Ranges = append(offered.Ranges, r)
 			}
 		}

@@ -34,7 +34,7 @@ func lookUpAndWait(t *testing.T, reader *tree.Tree, name string) (found tree.Nod
 	require.NoError(t, reader.Read(t.Context(), func(snapshot *tree.Snapshot) error {
 		directory, err := snapshot.Load(t.Context(), id.RootIdentity)
 		if err == nil {
-			found, err = snapshot.LookupWithPrefetch(t.Context(), directory, name, func(id.Identity) bool { return false })
+			found, err = snapshot.LookupAndReport(t.Context(), directory, name, func(entry version.Entry, _ bool) { reader.PrefetchNeighbors(directory, entry) })
 		}
 		return err
 	}))
@@ -44,7 +44,7 @@ func lookUpAndWait(t *testing.T, reader *tree.Tree, name string) (found tree.Nod
 
 func isPrefetched(reader *tree.Tree, node tree.Node) bool {
 	_, isCached := reader.Versions.GetCachedRoot(node.Pointer.Version)
-	return isCached && !reader.NeedsLease(node.Identity)
+	return isCached && reader.IsPreloaded(0, node.Identity)
 }
 
 func TestLookupPrefetchesNeighborsButAnswersWithTheCurrentVersion(t *testing.T) {
@@ -63,24 +63,5 @@ func TestLookupPrefetchesNeighborsButAnswersWithTheCurrentVersion(t *testing.T) 
 		}
 		changed := changeNode(t, writer, files[6])
 		require.Equal(t, changed.Pointer.Version, lookUpAndWait(t, reader, "06").Pointer.Version)
-	})
-}
-
-func TestLookupPrefetchesANewSubtreeAndItsLaterChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := namespacetest.Start(t, namespacetest.Options{PeerCount: 4})
-		writer, reader := cluster.Namespaces[0], cluster.Namespaces[1].Tree
-		require.False(t, lookUpAndWait(t, reader, "shot").Exists())
-
-		shot := createNode(t, writer, id.RootIdentity, "shot", version.KindDirectory)
-		layer := createNode(t, writer, shot.Identity, "layer", version.KindDirectory)
-		file := createNode(t, writer, layer.Identity, "file", version.KindFile)
-		lookUpAndWait(t, reader, "shot")
-		require.True(t, isPrefetched(reader, file))
-
-		changed := changeNode(t, writer, file)
-		require.False(t, isPrefetched(reader, changed))
-		lookUpAndWait(t, reader, "shot")
-		require.True(t, isPrefetched(reader, changed))
 	})
 }

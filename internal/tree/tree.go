@@ -58,11 +58,7 @@ type Tree struct {
 	fixedPointers *otter.Cache[fixedKey, pointer.Pointer]
 	listings      *otter.Cache[string, recordListing] // by prefix
 
-	rootBudget, contentBudget, directoryBudget prefetchBudget
-	// expansionTimes has the time at which the subdirectories of each directory were last prefetched.
-	expansionTimes *otter.Cache[id.Identity, time.Time]
-	// subtreeTimes has the time at which the subtree of each directory was last prefetched.
-	subtreeTimes *otter.Cache[fixedKey, time.Time]
+	neighbors neighborState
 
 	// lossTimes has the time at which each lost root was last searched for, and placeholders what its entry last led to.
 	lossTimes    *otter.Cache[id.Version, time.Time]
@@ -120,17 +116,13 @@ func New(config Config) *Tree {
 		config.SeenIndexes = new(SeenIndexes)
 	}
 	return &Tree{
-		Config:          config,
-		rootBudget:      prefetchBudget{capacity: rootBudgetCapacity},
-		contentBudget:   prefetchBudget{capacity: contentBudgetCapacity},
-		directoryBudget: prefetchBudget{capacity: directoryBudgetCapacity},
-		expansionTimes:  otter.Must(&otter.Options[id.Identity, time.Time]{MaximumSize: maxSubtreeTimes}),
-		subtreeTimes:    otter.Must(&otter.Options[fixedKey, time.Time]{MaximumSize: maxSubtreeTimes}),
-		lossTimes:       otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
-		placeholders:    otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
-		listings:        otter.Must(&otter.Options[string, recordListing]{MaximumSize: maxListings}),
-		hints:           otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
-		fixedPointers:   otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		Config:        config,
+		neighbors:     newNeighborState(),
+		lossTimes:     otter.Must(&otter.Options[id.Version, time.Time]{MaximumSize: maxLostVersions}),
+		placeholders:  otter.Must(&otter.Options[id.Version, *version.Root]{MaximumSize: maxLostVersions}),
+		listings:      otter.Must(&otter.Options[string, recordListing]{MaximumSize: maxListings}),
+		hints:         otter.Must(&otter.Options[id.Identity, pointer.Pointer]{MaximumSize: maxCachedPointers}),
+		fixedPointers: otter.Must(&otter.Options[fixedKey, pointer.Pointer]{MaximumSize: maxCachedPointers}),
 	}
 }
 

@@ -24,7 +24,8 @@ type PastView struct {
 	Moving MovingTree
 }
 
-func (v PastView) getIndex() id.CommitIndex {
+// GetIndex returns the view's commit index, which is zero for an inode of the current tree.
+func (v PastView) GetIndex() id.CommitIndex {
 	if v.Moving != nil {
 		return v.Moving.GetIndex()
 	}
@@ -36,7 +37,7 @@ func (v PastView) GetSnapshot(source *tree.Tree) *tree.Snapshot {
 	if v.IsLagging {
 		return source.AtLagging(v.Index)
 	}
-	return source.At(v.getIndex())
+	return source.At(v.GetIndex())
 }
 
 // PastName is where an inode is in a past tree. It is immutable.
@@ -90,7 +91,7 @@ func (t *Table[State]) AttachPast(entry Entry[State], node tree.Node, name PastN
 			attached = t.AddLocked(&Inode[State]{Kind: PastFile, Identity: node.Identity, Past: name, content: PastContent{Pointer: node.Pointer}})
 			t.pastFiles[key] = attached
 		}
-		attached.content.SourceIndex = max(attached.content.SourceIndex, view.getIndex())
+		attached.content.SourceIndex = max(attached.content.SourceIndex, view.GetIndex())
 	}
 	t.AttachLocked(entry, attached)
 	return attached

@@ -35,7 +35,7 @@ func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 func (r *request) lookupStored(name string, out *fuse.EntryOut) error {
 	origin := treefs.RecordedLookup
 	if r.isFill() {
-		origin = treefs.PredictedLookup
+		origin = treefs.UnrecordedLookup
 	}
 	found, err := r.FindPastChild(name, origin)
 	if err != nil || !found.Exists() && r.lookupPlaceholder(name, out) {

@@ -45,7 +45,7 @@ func (fs *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, _ []by
 		}
 		offset, length := int64(input.Offset), int(input.Size)
 		r.recordRead(offset, int64(length))
-		r.PrefetchForRead(&r.Inode.State.readahead, state.Node, offset, int64(length))
+		r.RecordRead(state.Node, offset, int64(length))
 		slices, err := r.ReadPastFile(state.Node, offset, length)
 		if err == nil {
 			result = r.NewReadResult(slices)

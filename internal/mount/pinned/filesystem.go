@@ -29,7 +29,6 @@ type (
 
 // inodeState is what an inode of a pinned mount has beyond one of the live mount.
 type inodeState struct {
-	readahead treefs.Readahead
 	// readRanges are the first reads of a file in a task's view. The lock of inodeTable guards them.
 	readRanges []profile.Range
 	// isPolled is set while the kernel may keep the inode's entry for so long that View.CheckPermissions must cover it.
@@ -59,7 +58,7 @@ func newView(config treefs.Config, index id.CommitIndex, source string) *View {
 	fs.Initialize(config, nil) // A peer may have any number of pinned mounts, whose metrics would collide.
 	fs.inodes.Initialize(&inode{Kind: nodes.PastDirectory, Identity: id.RootIdentity, View: nodes.PastView{Moving: fs.view}})
 	fs.Inodes = &fs.inodes.Table
-	fs.Accesses = config.Profiles.NewRecorder(profile.RecorderConfig{GetIndex: fs.view.GetIndex, OnPrefetch: fs.view.startFill})
+	fs.StartPredictions(profile.RecorderConfig{GetIndex: fs.view.GetIndex, OnPrefetch: fs.view.startFill})
 	fs.GetPastInodeNumber = func(node tree.Node, _ nodes.PastView) uint64 { return node.Identity.InodeNumber() }
 	options := config.NewMountOptions()
 	options.Options, options.FsName, options.ExplicitDataCacheControl = append(options.Options, "ro"), source, true

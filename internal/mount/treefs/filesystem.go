@@ -23,6 +23,7 @@ import (
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/profile"
+	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Directory string
 	Namespace *namespace.Namespace
 	Profiles  *profile.Service
+	// CacheBytes is the size of the disk cache, which bounds readahead, or zero for the default.
+	CacheBytes int64
 	// SocketPath is shown as the mount's source, which is how commands find the peer of a path. A pinned
 	// mount appends @ and its index.
 	SocketPath string
@@ -72,11 +75,14 @@ type FileSystem[State any] struct {
 	Lifetime    context.Context
 	EndLifetime context.CancelFunc
 
-	Kernel   *fusechannel.Channel
-	Inodes   *nodes.Table[State]
-	Accesses *profile.Recorder
+	Kernel *fusechannel.Channel
+	Inodes *nodes.Table[State]
 	// GetPastInodeNumber returns the st_ino of a node in a past tree.
 	GetPastInodeNumber func(tree.Node, nodes.PastView) uint64
+
+	// Accesses and predictor are set by StartPredictions.
+	Accesses  *profile.Recorder
+	predictor *readahead.Predictor
 
 	threads  *otter.Cache[fuse.Caller, *Thread]
 	failures *prometheus.CounterVec

@@ -6,44 +6,37 @@ import (
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
 )
 
 // LookupOrigin is how a lookup relates to the profiles of tasks.
 type LookupOrigin uint8
 
 const (
-	// UnrecordedLookup belongs to no profile.
+	// UnrecordedLookup belongs to no profile, or is made on behalf of one.
 	UnrecordedLookup LookupOrigin = iota
 	// RecordedLookup is a task's own, and enters its profile.
 	RecordedLookup
-	// PredictedLookup is made on behalf of a profile, ahead of its task.
-	PredictedLookup
 )
 
 // FindChild returns the node that name has in the request's directory, and that directory.
 func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, parent tree.Node, err error) {
-	isFill, isRecorded := origin == PredictedLookup, origin == RecordedLookup
-	var taskID uint32
-	var path string
-	if isRecorded {
-		taskID, path = r.GetThread().ProcessID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name))
-	}
-	isPredicted := func(found id.Identity) bool {
-		return isFill || isRecorded && r.fs.Accesses.IsPredicted(taskID, path, found)
-	}
+	caller := r.getPredictedCaller()
 	err = r.ReadDirectory(func(snapshot *tree.Snapshot, directory tree.Node) (err error) {
 		if err := tree.RequireDirectory(directory); err != nil {
 			return err
 		}
 		parent = directory
-		child, err = snapshot.LookupWithPrefetch(r, directory, name, isPredicted)
+		child, err = snapshot.LookupAndReport(r, directory, name, func(entry version.Entry, isCached bool) {
+			r.fs.predictor.RecordLookup(caller, directory, entry, isCached, r.locateInode)
+		})
 		if child.IsLost() && r.Inode.Kind != nodes.CurrentDirectory { // The kernel would keep its attributes if the block returned.
 			return tree.NewLostError()
 		}
 		return err
 	})
-	if isRecorded && err == nil {
-		r.fs.Accesses.RecordLookup(taskID, path, child)
+	if origin == RecordedLookup && err == nil {
+		r.fs.Accesses.RecordLookup(r.GetThread().ProcessID, caller.GroupID, r.fs.Inodes.GetEntryPath(r.Inode.NewEntry(name)), child)
 	}
 	return child, parent, err
 }

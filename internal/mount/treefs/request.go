@@ -128,9 +128,9 @@ func (r *Request[State]) Finish() {
 
 // Thread is what /proc said about a calling thread.
 type Thread struct {
-	ProcessID   uint32 // zero if unknown
-	Credentials namespace.Credentials
-	readTime    time.Time
+	ProcessID, ProcessGroupID uint32 // zero if unknown
+	Credentials               namespace.Credentials
+	readTime                  time.Time
 }
 
 // GetThread describes the caller.
@@ -141,7 +141,7 @@ func (r *Request[State]) GetThread() *Thread {
 	}
 	status, _ := process.ReadStatus(r.Caller.Pid) // An unknown thread has no supplementary groups.
 	current := &Thread{
-		ProcessID: status.ProcessID, readTime: time.Now(),
+		ProcessID: status.ProcessID, ProcessGroupID: status.ProcessGroupID, readTime: time.Now(),
 		Credentials: *namespace.NewCredentials(r.Caller.Uid, r.Caller.Gid, status.Groups),
 	}
 	fs.threads.Set(r.Caller, current)

@@ -29,7 +29,8 @@ type Access struct {
 	Suffix        []byte   `protobuf:"bytes,2,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	Identity      []byte   `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"` // empty if the name was unused
 	IsDirectory   bool     `protobuf:"varint,4,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
-	Ranges        []uint64 `protobuf:"varint,5,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // pairs of offset and length, in pages of 4 KiB
+	Ranges        []uint64 `protobuf:"varint,5,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`           // pairs of offset and length, in pages of 4 KiB
+	IsWhole       bool     `protobuf:"varint,6,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"` // a large file was read whole, and has no ranges
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +98,13 @@ func (x *Access) GetRanges() []uint64 {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Access) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
 }
 
 // Route leads a request to the overlay root of key, one hop at a time.
@@ -222,13 +230,15 @@ func (x *ExchangeRequest) GetAccessCount() uint32 {
 }
 
 type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accesses      []*Access              `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`
-	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	IsEstablished bool                   `protobuf:"varint,4,opt,name=is_established,json=isEstablished,proto3" json:"is_established,omitempty"` // a task has reported, so the profile no longer grows live
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Accesses          []*Access              `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`
+	LastSequence      uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	HasMore           bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	IsEstablished     bool                   `protobuf:"varint,4,opt,name=is_established,json=isEstablished,proto3" json:"is_established,omitempty"`               // a task has reported, so the profile no longer grows live
+	LeaderAccessCount uint32                 `protobuf:"varint,5,opt,name=leader_access_count,json=leaderAccessCount,proto3" json:"leader_access_count,omitempty"` // the progress of the running task that is furthest ahead
+	ReaderCount       uint32                 `protobuf:"varint,6,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`                     // the tasks that have begun to follow the profile in the last seconds
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -287,6 +297,20 @@ func (x *ExchangeResponse) GetIsEstablished() bool {
 		return x.IsEstablished
 	}
 	return false
+}
+
+func (x *ExchangeResponse) GetLeaderAccessCount() uint32 {
+	if x != nil {
+		return x.LeaderAccessCount
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetReaderCount() uint32 {
+	if x != nil {
+		return x.ReaderCount
+	}
+	return 0
 }
 
 // ReportRequest has every access of a task that has ended.
@@ -391,13 +415,14 @@ var File_internal_profile_profilepb_profile_proto protoreflect.FileDescriptor
 
 const file_internal_profile_profilepb_profile_proto_rawDesc = "" +
 	"\n" +
-	"(internal/profile/profilepb/profile.proto\x12\x0epumalo.profile\"\x9c\x01\n" +
+	"(internal/profile/profilepb/profile.proto\x12\x0epumalo.profile\"\xb7\x01\n" +
 	"\x06Access\x12#\n" +
 	"\rshared_length\x18\x01 \x01(\rR\fsharedLength\x12\x16\n" +
 	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\fR\bidentity\x12!\n" +
 	"\fis_directory\x18\x04 \x01(\bR\visDirectory\x12\x16\n" +
-	"\x06ranges\x18\x05 \x03(\x04R\x06ranges\"6\n" +
+	"\x06ranges\x18\x05 \x03(\x04R\x06ranges\x12\x19\n" +
+	"\bis_whole\x18\x06 \x01(\bR\aisWhole\"6\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\thop_count\x18\x02 \x01(\rR\bhopCount\"\xbe\x01\n" +
@@ -405,12 +430,14 @@ const file_internal_profile_profilepb_profile_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x15.pumalo.profile.RouteR\x05route\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x124\n" +
 	"\tadditions\x18\x03 \x03(\v2\x16.pumalo.profile.AccessR\tadditions\x12!\n" +
-	"\faccess_count\x18\x04 \x01(\rR\vaccessCount\"\xad\x01\n" +
+	"\faccess_count\x18\x04 \x01(\rR\vaccessCount\"\x80\x02\n" +
 	"\x10ExchangeResponse\x122\n" +
 	"\baccesses\x18\x01 \x03(\v2\x16.pumalo.profile.AccessR\baccesses\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12%\n" +
-	"\x0eis_established\x18\x04 \x01(\bR\risEstablished\"\x91\x01\n" +
+	"\x0eis_established\x18\x04 \x01(\bR\risEstablished\x12.\n" +
+	"\x13leader_access_count\x18\x05 \x01(\rR\x11leaderAccessCount\x12!\n" +
+	"\freader_count\x18\x06 \x01(\rR\vreaderCount\"\x91\x01\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.pumalo.profile.RouteR\x05route\x122\n" +
 	"\baccesses\x18\x02 \x03(\v2\x16.pumalo.profile.AccessR\baccesses\x12\x1f\n" +

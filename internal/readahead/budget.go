@@ -1,0 +1,96 @@
+package readahead
+
+import "time"
+
+// Every prediction is charged to its task, and refunded when the task uses it. What is charged and not refunded never
+// exceeds the task's allowance, so that is all that it can waste, whenever it stops.
+const (
+	// The allowance is one byte for each denseDivisor that the task has needed. The kernel rounds scattered reads up to
+	// pages and reads around them, and their slices carry proofs, so those earn less.
+	denseDivisor, scatteredDivisor = 3, 8
+
+	// Until that is more, it starts at initialAllowance, and follows the predictions that are used up to maxStartAllowance.
+	// A used root counts as rootHitBytes, because it saves two round trips.
+	initialAllowance  = 4 << 20
+	maxStartAllowance = 24 << 20
+	allowancePerHit   = 3
+	rootHitBytes      = 64 << 10
+	// maxBackedAllowance replaces maxStartAllowance while other tasks show that this one will read much more.
+	maxBackedAllowance = 80 << 20
+
+	// RootEstimateBytes is the charge for a root until it has arrived. It then is its content and rootOverheadBytes.
+	RootEstimateBytes = 8 << 10
+	rootOverheadBytes = 4 << 10
+
+	maxAheadBytes = 192 << 20
+	// A prediction that is unused after predictionLifetime stays charged, but is no longer ahead of the reader.
+	predictionLifetime = 10 * time.Second
+)
+
+// confidence is the eighths of the allowance that a prediction may fill. The rest is kept for likelier ones.
+type confidence int64
+
+const (
+	confidenceLow    confidence = 4
+	confidenceMedium confidence = 6
+	confidenceHigh   confidence = 7
+	confidenceStream confidence = 8
+)
+
+// budget is the account of one task.
+type budget struct {
+	maxAheadBytes int64
+	earnedBytes   int64
+	// backedBytes is what other tasks suggest that this one reads in all.
+	backedBytes int64
+	// hitBytes weighs the predictions that were used, and refundedBytes is what they had been charged.
+	hitBytes, refundedBytes int64
+	// unusedBytes is the sum of the charges, and expiredBytes the part that is older than predictionLifetime.
+	unusedBytes, expiredBytes int64
+}
+
+// charge is what has been predicted of one file or directory, and not used.
+type charge struct {
+	byteCount  int64
+	chargeTime time.Time
+	isExpired  bool
+}
+
+func (b *budget) getAllowance() int64 {
+	return max(b.earnedBytes, min(initialAllowance+allowancePerHit*b.hitBytes, max(maxStartAllowance, min(b.backedBytes/denseDivisor, maxBackedAllowance))))
+}
+
+func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes }
+
+// getRoom returns the bytes that may be predicted now.
+func (b *budget) getRoom(level confidence) int64 {
+	getShare := func(byteCount int64) int64 { return byteCount / int64(confidenceStream) * int64(level) }
+	return max(min(getShare(b.getAllowance())-b.unusedBytes, getShare(b.maxAheadBytes)-b.getAheadBytes()), 0)
+}
+
+// adjustCharge adds byteCount, which may be negative, to c.
+func (b *budget) adjustCharge(c *charge, byteCount int64) {
+	if c.byteCount == 0 {
+		c.isExpired = false
+	}
+	if byteCount > 0 {
+		c.chargeTime = time.Now()
+	}
+	if c.byteCount, b.unusedBytes = c.byteCount+byteCount, b.unusedBytes+byteCount; c.isExpired {
+		b.expiredBytes += byteCount
+	}
+}
+
+// refundCharge records the use of byteCount bytes of c, which count as hitBytes.
+func (b *budget) refundCharge(c *charge, byteCount, hitBytes int64) {
+	if byteCount > 0 {
+		b.adjustCharge(c, -byteCount)
+		b.refundedBytes, b.hitBytes = b.refundedBytes+byteCount, b.hitBytes+hitBytes
+	}
+}
+
+func (b *budget) expireCharge(c *charge) {
+	if !c.isExpired {
+		c.isExpired, b.expiredBytes = true, b.expiredBytes+c.byteCount
+	}
+}

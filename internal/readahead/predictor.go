@@ -1,0 +1,152 @@
+// Package readahead predicts what the programs on one mount use next: the rest of a file that they read in order, the files
+// that a load profile lists, and the other files of the subtree that they work in. It loads pointers and roots, and proposes
+// byte ranges with their distance from the reader, under one budget for each task. That only fills caches: every answer is
+// still confirmed as usual. journal/readahead.md has the measurements.
+package readahead
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// maxTaskCount bounds the tasks that are followed at once. Further ones get no predictions.
+const maxTaskCount = 1024
+
+// Source is the tree that a Predictor loads.
+type Source interface {
+	// Preload and IsPreloaded are those of tree.Tree.
+	Preload(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]tree.Node, error)
+	IsPreloaded(index id.CommitIndex, identity id.Identity) bool
+	// ListEntries and PrefetchLaterRange are those of version.Store.
+	ListEntries(ctx context.Context, directory version.Content, after string, limit int) ([]version.Entry, error)
+	PrefetchLaterRange(ctx context.Context, file version.Content, offset, length, bytesAhead int64) error
+}
+
+// NewSource returns the Source that reads t.
+func NewSource(t *tree.Tree) Source {
+	return struct {
+		*tree.Tree
+		*version.Store
+	}{t, t.Versions}
+}
+
+// TaskKey names the calls that are predicted together: those of one process group in one tree.
+type TaskKey struct {
+	GroupID uint32
+	Index   id.CommitIndex // zero for the current tree
+}
+
+// Position is one entry of a directory.
+type Position struct {
+	Directory id.Identity
+	Name      string
+}
+
+// Caller is the origin of one request of the kernel.
+type Caller struct {
+	TaskKey
+	ThreadID uint32
+}
+
+// Locator returns the entry of the request's inode, and then that of each directory above it.
+type Locator func() []Position
+
+// Predictor is safe for concurrent use. None of its methods waits for another peer.
+type Predictor struct {
+	lifetime context.Context
+	source   Source
+	// maxAheadBytes bounds what a task has been proposed recently and has not read.
+	maxAheadBytes int64
+	backoffs      *otter.Cache[id.Identity, backoff] // by directory
+
+	mu    sync.RWMutex
+	tasks map[TaskKey]*task
+}
+
+// New returns a Predictor whose proposals fit into a cache of cacheBytes. Zero stands for a large one.
+func New(lifetime context.Context, source Source, cacheBytes int64) *Predictor {
+	return &Predictor{
+		lifetime: lifetime, source: source, maxAheadBytes: min(max(cmp.Or(cacheBytes/8, maxAheadBytes), initialAllowance), maxAheadBytes), tasks: map[TaskKey]*task{},
+		backoffs: otter.Must(&otter.Options[id.Identity, backoff]{MaximumSize: maxBackoffCount, Executor: func(maintain func()) { maintain() }}),
+	}
+}
+
+// RecordLookup records that a program has found entry in directory. The entry of an unused name has no identity. isCached
+// reports that the lookup needs no request. locate is that of the directory.
+func (p *Predictor) RecordLookup(caller Caller, directory tree.Node, entry version.Entry, isCached bool, locate Locator) {
+	p.updateTask(caller.TaskKey, func(t *task) { t.recordLookup(caller.ThreadID, t.enterDirectory(directory, locate), entry, isCached) })
+}
+
+// RecordListing records that a program starts to list directory.
+func (p *Predictor) RecordListing(caller Caller, directory tree.Node, locate Locator) {
+	p.updateTask(caller.TaskKey, func(t *task) { t.recordListing(t.enterDirectory(directory, locate)) })
+}
+
+// RecordRead records that the kernel reads a range of file, before that range is fetched.
+func (p *Predictor) RecordRead(caller Caller, file tree.Node, requested Range, locate Locator) {
+	if requested.Length = min(requested.Length, file.Root.Content.Size-requested.Offset); requested.Length <= 0 {
+		return
+	}
+	var proposals []proposal
+	p.updateTask(caller.TaskKey, func(t *task) { proposals = t.recordRead(caller.ThreadID, t.openFile(file, locate), requested) })
+	p.sendProposals(proposals)
+}
+
+// RecordWrite records that a program has opened file, in directory, for writing. Its lookup then predicts nothing.
+func (p *Predictor) RecordWrite(caller Caller, directory, file id.Identity) {
+	p.extendBackoff(directory)
+	p.updateTask(caller.TaskKey, func(t *task) { t.recordWrite(file) })
+}
+
+// updateTask calls update with the task's lock, unless there are too many tasks.
+func (p *Predictor) updateTask(key TaskKey, update func(*task)) {
+	if t := p.findTask(key); t != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.idleTickCount = 0
+		update(t)
+	}
+}
+
+func (p *Predictor) findTask(key TaskKey) *task {
+	p.mu.RLock()
+	t := p.tasks[key]
+	p.mu.RUnlock()
+	if t != nil {
+		return t
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if t = p.tasks[key]; t == nil && len(p.tasks) < maxTaskCount {
+		t = newTask(p, key)
+		p.tasks[key] = t
+		go func() {
+			t.runUntilIdle()
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			delete(p.tasks, key)
+		}()
+	}
+	return t
+}
+
+// proposal is a range that a task will probably read after bytesAhead other bytes.
+type proposal struct {
+	content version.Content
+	Range
+	bytesAhead int64
+}
+
+// sendProposals ignores failures, which the read that needs a block reports.
+func (p *Predictor) sendProposals(proposals []proposal) {
+	for _, next := range proposals {
+		_ = p.source.PrefetchLaterRange(p.lifetime, next.content, next.Offset, next.Length, next.bytesAhead)
+	}
+}

@@ -1,0 +1,371 @@
+package readahead
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/goroutine"
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/tree"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+const (
+	tickInterval = time.Second
+	// A task ends after maxIdleTickCount ticks without a call.
+	maxIdleTickCount = 5
+	// maxNodeCount bounds the files and directories of one task, which then forgets all of them.
+	maxNodeCount   = 1 << 15
+	maxThreadCount = 1024
+	maxSuffixCount = 256
+
+	// A task is dense once it has read minDenseBytes in whole files, unless it reads parts of minScatteredFileCount large files of a class.
+	minDenseBytes         = 32 << 20
+	minScatteredFileCount = 4
+)
+
+// task is what one process group has used, and what has been predicted for it. mu guards it and all that it refers to.
+type task struct {
+	*Predictor
+	key TaskKey
+	// planSignal requests a pass of the planner.
+	planSignal goroutine.Signal
+
+	mu sync.Mutex
+	budget
+	idleTickCount int
+	files         map[id.Identity]*file
+	directories   map[id.Identity]*directory
+	threads       map[uint32]*thread
+	classes       map[classKey]*class
+	// suffixUses has, for each suffix, the value of usedFileCount at its last use.
+	suffixUses                   map[string]int
+	usedFileCount, readFileCount int
+	hasWritten                   bool
+	// wholeBytes is the size of the files that it has read whole.
+	wholeBytes          int64
+	wholeLargeFileCount int
+	// recentHosts have recently changed directories whose files it uses.
+	recentHosts map[string]bool
+
+	walkState
+	listState
+}
+
+type thread struct {
+	// foundFile is the last that it has looked up. That counts as a use once it reads the file or looks up another.
+	foundFile *file
+	stream    *stream
+}
+
+// item is the state of a file's or directory's root.
+type item struct {
+	identity id.Identity
+	name     string
+	parent   *directory // nil for the top, or if it is unknown
+	// node may be outdated, and does not exist before it is loaded.
+	node tree.Node
+	// isRequested is set once a load has been started.
+	isRequested, isLoading bool
+	// isFound is set once the task has looked it up or read it.
+	isFound    bool
+	rootCharge charge
+}
+
+type file struct {
+	item
+	suffix string
+	// class is nil before the file is loaded.
+	class                       *class
+	isUsed, isWritten, isListed bool
+	readBytes                   int64
+	// streams has the most recently used first. head is the one that began at offset 0.
+	streams []*stream
+	head    *stream
+	// unread has the bytes that are charged to dataCharge.
+	unread     rangeSet
+	dataCharge charge
+	// proposedLength is the part of its start that the planner has proposed.
+	proposedLength int64
+}
+
+func (f *file) getSize() int64 { return f.node.Root.Content.Size }
+
+func (f *file) hasDataBlocks() bool {
+	return f.node.Exists() && f.node.Root.Kind == version.KindFile && f.getSize() > version.MaxInlineSize
+}
+
+type directory struct {
+	item
+	listing
+	// enterTime is when the task first used it or something below it, or zero.
+	enterTime time.Time
+	// lastName is the entry that the task has used last.
+	lastName string
+	// useCount counts the used files and entered directories at or below it, and usedFileCount only the files.
+	useCount, usedFileCount int
+	// largestChildUseCount is the highest useCount of the enteredChildCount subdirectories that the task has entered.
+	largestChildUseCount, enteredChildCount int
+	// isListedByTask is set once the task has listed it, and wasPredicted if it was loaded before the task entered it.
+	isListedByTask, wasPredicted bool
+}
+
+func newTask(p *Predictor, key TaskKey) *task {
+	t := &task{Predictor: p, key: key, planSignal: goroutine.NewSignal(), budget: budget{maxAheadBytes: p.maxAheadBytes}}
+	t.forgetNodes()
+	return t
+}
+
+// forgetNodes keeps only the account, in which what is still unused counts as wasted.
+func (t *task) forgetNodes() {
+	for _, f := range t.files {
+		t.expireCharge(&f.rootCharge)
+		t.expireCharge(&f.dataCharge)
+	}
+	for _, d := range t.directories {
+		t.expireCharge(&d.rootCharge)
+	}
+	t.files, t.directories, t.threads = map[id.Identity]*file{}, map[id.Identity]*directory{}, map[uint32]*thread{}
+	t.classes, t.suffixUses, t.recentHosts, t.walkState = map[classKey]*class{}, map[string]int{}, map[string]bool{}, walkState{}
+}
+
+func (t *task) isFull() bool { return len(t.files)+len(t.directories) >= maxNodeCount }
+
+func (t *task) findThread(threadID uint32) *thread {
+	if t.threads[threadID] == nil {
+		if len(t.threads) >= maxThreadCount {
+			clear(t.threads)
+		}
+		t.threads[threadID] = new(thread)
+	}
+	return t.threads[threadID]
+}
+
+// findFile returns the record of a file, and adds it if it is new. A nil parent leaves the known one.
+func (t *task) findFile(identity id.Identity, parent *directory, name string) *file {
+	f := t.files[identity]
+	if f == nil {
+		f = &file{item: item{identity: identity}, suffix: getSuffix(name)}
+		t.files[identity] = f
+	}
+	if parent != nil {
+		f.parent, f.name = parent, name
+	}
+	return f
+}
+
+// findDirectory keeps the first parent of a directory, so that moves cannot make a cycle.
+func (t *task) findDirectory(identity id.Identity, parent *directory, name string) *directory {
+	d := t.directories[identity]
+	if d == nil {
+		d = &directory{item: item{identity: identity, parent: parent, name: name}}
+		t.directories[identity] = d
+	}
+	return d
+}
+
+// findParent returns the directory of the first of positions and the name in it, or nil if there is none.
+func (t *task) findParent(positions []Position) (parent *directory, name string) {
+	if len(positions) == 0 {
+		return nil, ""
+	}
+	if parent = t.directories[positions[0].Directory]; parent == nil {
+		grandparent, parentName := t.findParent(positions[1:])
+		parent = t.findDirectory(positions[0].Directory, grandparent, parentName)
+	}
+	return parent, positions[0].Name
+}
+
+// enterDirectory records that the task works in the directory whose current version is node.
+func (t *task) enterDirectory(node tree.Node, locate Locator) *directory {
+	if t.isFull() {
+		t.forgetNodes()
+	}
+	d := t.directories[node.Identity]
+	if d == nil {
+		parent, name := t.findParent(locate())
+		d = t.findDirectory(node.Identity, parent, name)
+	}
+	d.setNode(node)
+	t.markEntered(d)
+	return d
+}
+
+func (t *task) markEntered(d *directory) {
+	if d == nil || !d.enterTime.IsZero() {
+		return
+	}
+	t.markEntered(d.parent)
+	d.enterTime, d.wasPredicted = time.Now(), d.isRequested
+	if t.markFound(&d.item); d.parent != nil {
+		d.parent.enteredChildCount++
+	}
+	d.countUse(0)
+}
+
+// countUse adds one use, of fileCount files, to d and the directories above it.
+func (d *directory) countUse(fileCount int) {
+	for ; d != nil; d = d.parent {
+		if d.useCount, d.usedFileCount = d.useCount+1, d.usedFileCount+fileCount; d.parent != nil {
+			d.parent.largestChildUseCount = max(d.parent.largestChildUseCount, d.useCount)
+		}
+	}
+}
+
+// markFound refunds a predicted root.
+func (t *task) markFound(found *item) {
+	if !found.isFound {
+		found.isFound = true
+		t.refundCharge(&found.rootCharge, found.rootCharge.byteCount, rootHitBytes)
+		t.earnedBytes += getRootBytes(found.node) / denseDivisor
+		t.resumeIfRefunded()
+	}
+}
+
+// getRootBytes returns the cost of a root that has been loaded, and the least one of any other.
+func getRootBytes(node tree.Node) int64 {
+	switch {
+	case node.IsDirectory():
+		return rootOverheadBytes + min(node.Root.Content.Size*entryBytes, version.MaxInlineSize)
+	case node.Exists() && node.Root.Content.Size <= version.MaxInlineSize:
+		return rootOverheadBytes + node.Root.Content.Size
+	}
+	return rootOverheadBytes
+}
+
+func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, isCached bool) {
+	switch {
+	case entry.Identity.IsZero():
+	case entry.Kind == version.KindDirectory:
+		child := t.findDirectory(entry.Identity, d, entry.Name)
+		if child.enterTime.IsZero() {
+			t.markEntered(child)
+			t.moveWalk(&child.item, !isCached)
+		}
+	default:
+		f, thread := t.findFile(entry.Identity, d, entry.Name), t.findThread(threadID)
+		if previous := thread.foundFile; previous != f && previous != nil {
+			t.useFile(previous)
+		}
+		if thread.foundFile = f; f.isWritten {
+			return
+		}
+		t.hasOutdatedFiles = t.hasOutdatedFiles || f.isUsed && !isCached
+		if isNew := !f.isFound; isNew || !isCached {
+			t.markFound(&f.item)
+			t.moveWalk(&f.item, !isCached)
+		}
+	}
+}
+
+func (t *task) recordListing(d *directory) {
+	if !d.isListedByTask {
+		d.isListedByTask, d.lastName = true, ""
+		if d.node.Root.LinkCount > 2 { // It has subdirectories.
+			t.position = d
+			t.planSignal.Notify()
+		}
+	}
+}
+
+func (t *task) recordWrite(identity id.Identity) {
+	if t.hasWritten = true; t.isFull() {
+		t.forgetNodes()
+	}
+	t.findFile(identity, nil, "").isWritten = true
+}
+
+// useFile counts a file as evidence for the files near it, unless the task has written it.
+func (t *task) useFile(f *file) {
+	if f.isUsed || f.isWritten {
+		return
+	}
+	if len(t.suffixUses) >= maxSuffixCount {
+		clear(t.suffixUses)
+	}
+	if !t.isRecentSuffix(f.suffix) {
+		t.requestPlan()
+	}
+	f.isUsed, t.usedFileCount = true, t.usedFileCount+1
+	t.suffixUses[f.suffix] = t.usedFileCount
+	f.parent.countUse(1)
+	t.recordHost(f.parent)
+	t.recordListedUse(f)
+}
+
+// openFile returns the record of a file that the kernel reads.
+func (t *task) openFile(node tree.Node, locate Locator) *file {
+	if t.isFull() {
+		t.forgetNodes()
+	}
+	f := t.files[node.Identity]
+	if f == nil || f.parent == nil && !f.isFound {
+		parent, name := t.findParent(locate())
+		f = t.findFile(node.Identity, parent, name)
+	}
+	if f.node.Exists() && f.node.Pointer.Version != node.Pointer.Version { // What was predicted of the other version is wasted.
+		t.expireCharge(&f.dataCharge)
+		f.readBytes, f.streams, f.head, f.unread, f.dataCharge = 0, nil, nil, nil, charge{}
+	}
+	if !f.isFound {
+		t.markEntered(f.parent)
+		t.markFound(&f.item)
+		t.moveWalk(&f.item, false)
+	}
+	if f.readBytes == 0 && !f.node.Exists() {
+		t.earnedBytes += (getRootBytes(node) - rootOverheadBytes) / denseDivisor
+	}
+	if f.node = node; f.class == nil {
+		f.class = t.findClass(f)
+	}
+	return f
+}
+
+func (t *task) recordFirstRead(f *file) {
+	t.useFile(f)
+	f.class.unopenedBytes, f.class.openedBytes = f.class.unopenedBytes-f.proposedLength, f.class.openedBytes+f.proposedLength
+	if f.proposedLength = 0; !f.isWritten {
+		t.readFileCount++
+		t.moveWalk(&f.item, t.readFileCount == 1 || f.hasDataBlocks() && len(f.unread) == 0)
+	}
+}
+
+// runUntilIdle runs the planner on request, and ages the predictions.
+func (t *task) runUntilIdle() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for isActive := true; isActive; {
+		select {
+		case <-t.planSignal:
+			goroutine.Sleep(t.lifetime, t.runPlanner())
+		case <-ticker.C:
+			isActive = t.agePredictions()
+		case <-t.lifetime.Done():
+			return
+		}
+	}
+}
+
+// agePredictions reports whether the task is still active.
+func (t *task) agePredictions() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.backOffRevoked()
+	now, aheadBytes := time.Now(), t.getAheadBytes()
+	expire := func(c *charge) {
+		if c.byteCount > 0 && now.Sub(c.chargeTime) > predictionLifetime {
+			t.expireCharge(c)
+		}
+	}
+	if aheadBytes > 0 {
+		for _, f := range t.files {
+			expire(&f.rootCharge)
+			expire(&f.dataCharge)
+		}
+		for _, d := range t.directories {
+			expire(&d.rootCharge)
+		}
+	}
+	t.idleTickCount++
+	return t.idleTickCount <= maxIdleTickCount
+}

@@ -1,0 +1,293 @@
+package readahead
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// The walk predicts that a task uses the files near those that it has used. Each pass visits them in name order, from the
+// task's position outward: the rest of its directory, and then each directory above whose other entries the task uses too.
+// Files with a suffix that the task has used recently come first, because programs read one kind of file after another.
+const (
+	// maxVisitCount bounds the entries that one sweep examines.
+	maxVisitCount = 8192
+	// A pass rests for minRestTime, and restTimePerVisit for each entry, so that planning takes a small part of a core.
+	minRestTime      = 200 * time.Microsecond
+	restTimePerVisit = time.Microsecond
+
+	// A suffix is recent until recentUseCount files with others have been used.
+	recentUseCount = 64
+	// Outside its own directory, a task gets files of other suffixes once it has used minUsesForAnySuffix.
+	minUsesForAnySuffix = 16
+	// sharedDivisor keeps a few files outside a shot from extending the walk to the shots beside it.
+	sharedDivisor = 4
+	// unloadedDirectoryWeight is the number of files that a directory is assumed to have until it is listed.
+	unloadedDirectoryWeight = 8
+	// A pass that was out of room is repeated once a resumeDivisor-th of the allowance has been refunded.
+	resumeDivisor = 32
+	// A task that skips parts of its files gets minClassWindow of a class's unopened files, and more as it reads those.
+	minClassWindow = 4 << 20
+	// refreshInterval is the least time between two passes that load again what has changed.
+	refreshInterval = time.Second
+)
+
+type walkState struct {
+	// position is the directory in which the task has last used a new entry.
+	position *directory
+	// hasMissed is set once the task has waited for something, before which it needs no walk.
+	hasMissed, hasNewMiss bool
+	// resumeBytes, if not zero, is the value of refundedBytes at which the last pass is worth repeating.
+	resumeBytes int64
+	// hasOutdatedFiles is set if a file that the task has used before is no longer cached.
+	hasOutdatedFiles bool
+	refreshTime      time.Time
+}
+
+// moveWalk records that the task has reached an entry. isMiss reports that it waits for that.
+func (t *task) moveWalk(reached *item, isMiss bool) {
+	if reached.parent == nil {
+		return
+	}
+	isNewDirectory := t.position != reached.parent
+	t.position, t.hasMissed, t.hasNewMiss = reached.parent, t.hasMissed || isMiss, t.hasNewMiss || isMiss
+	for ; reached.parent != nil; reached = &reached.parent.item {
+		reached.parent.lastName = reached.name
+	}
+	if isMiss || isNewDirectory && t.resumeBytes == 0 {
+		t.requestPlan()
+	}
+}
+
+func (t *task) requestPlan() {
+	if t.hasMissed {
+		t.planSignal.Notify()
+	}
+}
+
+func (t *task) resumeIfRefunded() {
+	if t.resumeBytes > 0 && t.refundedBytes+t.earnedBytes >= t.resumeBytes {
+		t.resumeBytes = 0
+		t.planSignal.Notify()
+	}
+}
+
+// updatePattern plans again if new evidence has changed what is predicted for the files of c.
+func (t *task) updatePattern(c *class) {
+	previous := c.cached
+	c.isChanged = true
+	if current := c.getPattern(); current.isKnown != previous.isKnown || current.prefixLength != previous.prefixLength || current.readBytes > 2*previous.readBytes {
+		t.requestPlan()
+	}
+}
+
+func (t *task) isRecentSuffix(suffix string) bool {
+	lastUse, isUsed := t.suffixUses[suffix]
+	return isUsed && t.usedFileCount-lastUse < recentUseCount
+}
+
+// plan is one pass of the planner.
+type plan struct {
+	*task
+	loads     []*item
+	listings  []*directory
+	proposals []proposal
+
+	// isOutOfRoom ends the pass. isIncomplete is set if it has left out anything for lack of room.
+	isOutOfRoom, isIncomplete bool
+	isRefresh, isScattered    bool
+	// awaitsRoom is set until enough has been refunded for a large batch of roots.
+	awaitsRoom bool
+	// isSecondSweep selects the files whose suffixes are not recent.
+	isSecondSweep bool
+	visitCount    int
+	// usedCount and unusedCount count the files with recent suffixes that the first sweep has visited.
+	usedCount, unusedCount int
+	level                  confidence
+	// enterTime is that of the directory whose subtree is being visited.
+	enterTime time.Time
+}
+
+// runPlanner makes one pass, and returns the time for which the planner should rest.
+func (t *task) runPlanner() time.Duration {
+	t.mu.Lock()
+	p := &plan{task: t, awaitsRoom: t.resumeBytes > 0 && !t.hasNewMiss, isScattered: t.hasScatteredClass()}
+	t.hasNewMiss = false
+	t.updateBacking()
+	p.planListedFiles()
+	isWriter := t.hasWritten && t.usedFileCount == 0
+	if t.hasOutdatedFiles && time.Since(t.refreshTime) >= refreshInterval {
+		p.isRefresh, t.hasOutdatedFiles, t.refreshTime = true, false, time.Now()
+	}
+	if t.position != nil && !isWriter && (p.isRefresh || !t.isFollowingProfile()) {
+		p.planWalk()
+	}
+	if !p.isIncomplete {
+		t.resumeBytes = 0
+	} else if !p.awaitsRoom {
+		t.resumeBytes = t.refundedBytes + t.earnedBytes + min(t.getAllowance(), t.budget.maxAheadBytes)/resumeDivisor
+	}
+	p.startLoads()
+	t.mu.Unlock()
+	t.sendProposals(p.proposals)
+	return minRestTime + time.Duration(p.visitCount)*restTimePerVisit
+}
+
+func (p *plan) planWalk() {
+	p.isOutOfRoom = false
+	top := p.sweepOutward(nil)
+	if visitCount := p.visitCount; !p.isOutOfRoom && p.usedFileCount > 0 {
+		p.isSecondSweep, p.visitCount = true, 0
+		p.sweepOutward(top)
+		p.visitCount += visitCount
+	}
+}
+
+// sweepOutward visits the task's directory, and then those above it up to top. If top is nil, it returns the last that qualifies.
+func (p *plan) sweepOutward(top *directory) *directory {
+	last, sharedCount := p.position, 0
+	p.level, p.enterTime = confidenceHigh, last.enterTime
+	if p.isSecondSweep {
+		p.level = confidenceMedium
+	}
+	isShared := last.isListedByTask || last.largestChildUseCount > 0 && last.isSharedWith(last.largestChildUseCount)
+	if p.visitDirectory(last, nil, isShared); isShared {
+		sharedCount++
+	}
+	for child := last; child != top && child.parent != nil && !p.isOutOfRoom; child = child.parent {
+		d := child.parent
+		if !d.isListedByTask && !d.isSharedWith(child.useCount) {
+			if p.requestRoot(&d.item) && d.node.Root.Content.Size == 1 || d.hasManyUsedSiblings() {
+				continue
+			}
+			break
+		}
+		// The walk leaves a subtree only once the task has used half of it, or has followed an earlier pass out of it.
+		if top == nil && sharedCount > 0 && p.unusedCount > p.usedCount && !child.wasPredicted && !d.isListedByTask {
+			break
+		}
+		if p.level, p.enterTime = confidenceMedium, d.enterTime; (sharedCount > 0 || p.isSecondSweep) && !child.wasPredicted && !p.isDense() {
+			p.level = confidenceLow
+		}
+		p.visitDirectory(d, child, true)
+		last, sharedCount = d, sharedCount+1
+	}
+	return last
+}
+
+// hasManyUsedSiblings reports that d is one of many of which the task uses a part, such as one version of each asset.
+func (d *directory) hasManyUsedSiblings() bool {
+	return d.parent != nil && d.parent.enteredChildCount > sharedDivisor
+}
+
+// isSharedWith reports whether a good part of the task's uses below d are outside a subdirectory with insideCount.
+func (d *directory) isSharedWith(insideCount int) bool {
+	outsideCount := d.useCount - 1 - insideCount
+	return outsideCount > 0 && sharedDivisor*outsideCount >= insideCount
+}
+
+// visitDirectory visits the files of d, and then its subdirectories except skipped, each from the task's position on.
+func (p *plan) visitDirectory(d, skipped *directory, isRecursive bool) {
+	if !p.requestRoot(&d.item) || !d.node.IsDirectory() {
+		p.unusedCount += unloadedDirectoryWeight
+		return
+	}
+	if p.isBeingWritten(d, p.enterTime) {
+		return
+	}
+	if !p.requestListing(d) {
+		p.unusedCount += unloadedDirectoryWeight
+		return
+	}
+	start, _ := slices.BinarySearchFunc(d.entries, d.lastName, func(entry version.Entry, name string) int { return strings.Compare(entry.Name, name) })
+	if p.usedFileCount > 0 {
+		p.visitEntries(d, start, func(entry version.Entry) {
+			if entry.Kind != version.KindDirectory {
+				p.visitFile(d, entry)
+			}
+		})
+	}
+	if isRecursive && d.node.Root.LinkCount != 2 {
+		p.visitEntries(d, start, func(entry version.Entry) {
+			if entry.Kind == version.KindDirectory && (skipped == nil || entry.Identity != skipped.identity) {
+				if child := p.findDirectory(entry.Identity, d, entry.Name); child.parent == d {
+					p.visitDirectory(child, nil, true)
+				}
+			}
+		})
+	}
+}
+
+// visitEntries calls visit for the entries from start on, and then for the earlier ones of a directory that is listed whole.
+func (p *plan) visitEntries(d *directory, start int, visit func(version.Entry)) {
+	count := len(d.entries)
+	if !d.isWhole {
+		count -= start
+	}
+	for index := 0; index < count && !p.isOutOfRoom; index++ {
+		if p.visitCount++; p.visitCount > maxVisitCount || p.isFull() {
+			p.isOutOfRoom, p.isIncomplete = true, true
+		} else {
+			visit(d.entries[(start+index)%len(d.entries)])
+		}
+	}
+}
+
+func (p *plan) visitFile(d *directory, entry version.Entry) {
+	f, suffix := p.files[entry.Identity], getSuffix(entry.Name)
+	if p.isRecentSuffix(suffix) == p.isSecondSweep || p.isSecondSweep && d != p.position && p.usedFileCount < minUsesForAnySuffix {
+		return
+	}
+	if f != nil && f.isFound {
+		p.usedCount++
+	} else {
+		p.unusedCount++
+	}
+	if f == nil || f.parent == nil {
+		f = p.findFile(entry.Identity, d, entry.Name)
+	}
+	switch {
+	case f.isWritten:
+	case f.isFound && !f.node.Exists() && !f.isRequested: // The task is loading it, or needs only its attributes.
+		p.refreshRoot(f)
+	case p.requestRoot(&f.item):
+		p.refreshRoot(f)
+		p.proposeData(f, p.level)
+	}
+}
+
+// proposeData proposes what the task will read of a loaded file if it opens it. It reports false if room is lacking.
+func (p *plan) proposeData(f *file, level confidence) bool {
+	if f.readBytes > 0 || !f.hasDataBlocks() {
+		return true
+	}
+	if f.class == nil {
+		f.class = p.findClass(f)
+	}
+	length, tiledLength := p.predictLength(f)
+	if tiledLength > 0 && p.getRoom(confidenceLow) >= tiledLength {
+		length = tiledLength
+	}
+	if length > minSequentialBytes && p.isScattered {
+		length = min(length, f.proposedLength+roundDownToBlock(minClassWindow+2*f.class.openedBytes-f.class.unopenedBytes))
+	}
+	return p.proposeStart(f, length, level)
+}
+
+// proposeStart proposes the first length bytes of a file that the task has not opened. It reports false if room is lacking.
+func (p *plan) proposeStart(f *file, length int64, level confidence) bool {
+	if f.readBytes > 0 || f.proposedLength >= length {
+		return true
+	}
+	end := min(ExtendToBlock(Range{0, length}).Length, f.getSize())
+	if room := p.getRoom(level); end-f.proposedLength > room {
+		end, p.isOutOfRoom, p.isIncomplete = roundDownToBlock(f.proposedLength+room), true, true
+	}
+	if end > f.proposedLength {
+		p.proposals = p.proposeRange(p.proposals, f, newRange(f.proposedLength, end), p.getAheadBytes(), Range{})
+		f.proposedLength, f.class.unopenedBytes = end, f.class.unopenedBytes+end-f.proposedLength
+	}
+	return f.proposedLength >= length
+}

@@ -1,0 +1,75 @@
+package readahead
+
+import (
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+)
+
+// A predicted root is leased, and each change of a leased file waits for its revocation. So the walk stays out of the
+// directories that are being written, until a task has shown that it uses their files.
+const (
+	// A directory is avoided for minBackoff after a write or a revocation, and twice as long after each further one.
+	minBackoff, maxBackoff = time.Minute, 16 * time.Minute
+	maxBackoffCount        = 8192
+	// minUsesDespiteBackoff is the number of files that a task must use in or below such a directory.
+	minUsesDespiteBackoff = 4
+
+	// recentChangeAge is for how long a change suggests that more will follow.
+	recentChangeAge = time.Minute
+	// A task that uses the recent changes of maxRecentHostCount workstations expects those of any other too.
+	maxRecentHostCount = 3
+)
+
+type backoff struct {
+	startTime time.Time
+	duration  time.Duration
+}
+
+func (p *Predictor) extendBackoff(directory id.Identity) {
+	previous, _ := p.backoffs.GetIfPresent(directory)
+	next := backoff{time.Now(), minBackoff}
+	switch age := time.Since(previous.startTime); {
+	case age < previous.duration/2:
+		return
+	case age < 2*previous.duration:
+		next.duration = min(2*previous.duration, maxBackoff)
+	}
+	p.backoffs.Set(directory, next)
+}
+
+// backOffRevoked finds the predicted files that have lost their leases before their use.
+func (t *task) backOffRevoked() {
+	if t.key.Index != 0 || t.getAheadBytes() == 0 {
+		return
+	}
+	for _, f := range t.files {
+		if f.rootCharge.byteCount > 0 && !f.rootCharge.isExpired && f.node.Exists() && f.parent != nil && !t.source.IsPreloaded(0, f.identity) {
+			t.extendBackoff(f.parent.identity)
+			t.expireCharge(&f.rootCharge)
+		}
+	}
+}
+
+// recordHost notes who has changed a directory whose files the task uses.
+func (t *task) recordHost(d *directory) {
+	if d != nil && d.node.Exists() && len(t.recentHosts) < maxRecentHostCount && time.Since(d.node.Root.ChangeTime) < recentChangeAge {
+		t.recentHosts[d.node.Root.Host] = true
+	}
+}
+
+// isBeingWritten reports whether the walk should skip d, which is at or below a directory that the task entered at enterTime.
+func (t *task) isBeingWritten(d *directory, enterTime time.Time) bool {
+	if d.usedFileCount >= minUsesDespiteBackoff {
+		return false
+	}
+	if last, hasBackoff := t.backoffs.GetIfPresent(d.identity); hasBackoff && time.Since(last.startTime) < last.duration {
+		return true
+	}
+	root := d.node.Root
+	if d.usedFileCount > 0 || d.isListedByTask || time.Since(root.ChangeTime) > recentChangeAge {
+		return false
+	}
+	// An output directory changes while the task runs, or was changed by others than those who made its input.
+	return root.ChangeTime.After(enterTime) || t.readFileCount > 0 && len(t.recentHosts) < maxRecentHostCount && !t.recentHosts[root.Host]
+}
