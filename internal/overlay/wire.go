@@ -13,7 +13,7 @@ import (
 const maxBatchSize = 1024
 
 var (
-	probeMethod     = &rpc.Method{ID: 200, Name: "overlay.Probe", Callers: rpc.RolePeer, Inline: true}
+	probeMethod     = &rpc.Method{ID: 200, Name: "overlay.Probe", Callers: rpc.RolePeer, Inline: true, AlwaysDials: true}
 	findRootMethod  = &rpc.Method{ID: 201, Name: "overlay.FindRoot", Callers: rpc.RolePeer}
 	publishMethod   = &rpc.Method{ID: 202, Name: "overlay.Publish", Callers: rpc.RolePeer, MaxRequestSize: 1 << 20}
 	locateMethod    = &rpc.Method{ID: 203, Name: "overlay.Locate", Callers: rpc.RolePeer}

@@ -104,6 +104,19 @@ func TestRestartedServerIsReachable(t *testing.T) {
 	waitUntilEchoSucceeds(t, client, server.Address())
 }
 
+func TestProbeReachesAServerRightAfterAFailedDial(t *testing.T) {
+	client, server := startEndpoint(t, rpc.Config{}), startEndpoint(t, rpc.Config{ListenAddress: "127.3.7.1:0"}) // No other test takes its port.
+	probeMethod := *rpctest.SmallMethod
+	probeMethod.AlwaysDials = true
+	sendProbe := func() error {
+		return client.Call(t.Context(), server.Address(), &probeMethod, &rpctest.Message{}, &rpctest.Message{})
+	}
+	require.NoError(t, server.Close())
+	require.ErrorIs(t, sendProbe(), rpc.ErrTransport)
+	startEndpoint(t, rpc.Config{ListenAddress: server.Address()})
+	require.NoError(t, sendProbe())
+}
+
 func TestIdleConnectionsAreClosed(t *testing.T) {
 	t.Parallel()
 	client, server := startEndpoint(t, rpc.Config{IdleTimeout: time.Millisecond}), startEndpoint(t, rpc.Config{})

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
 )
@@ -112,7 +113,7 @@ func DialLocal(ctx context.Context, socketPath string) (*LocalClient, error) {
 	c := &LocalClient{socketPath: socketPath}
 	c.pool = connectionPool{dial: c.dial, metrics: newMetrics(nil), maxConnections: defaultMaxConnections, isLocal: true}
 	c.pool.initialize()
-	connection, err := c.pool.getConnection(connectionKey{address: socketPath}, "local", nil)
+	connection, err := c.pool.getConnection(connectionKey{address: socketPath}, "local", nil, time.Time{})
 	if err == nil {
 		err = connection.waitForDial(ctx)
 	}

@@ -56,8 +56,9 @@ func (p *connectionPool) initialize() {
 }
 
 // getConnection returns the connection for key, and dials if there is none or if the current one is closed, which
-// the caller says by passing it as closed. methodName labels the dial in the metrics.
-func (p *connectionPool) getConnection(key connectionKey, methodName string, closed *clientConnection) (*clientConnection, error) {
+// the caller says by passing it as closed. methodName labels the dial in the metrics. A dial that failed before
+// minFailureTime does not delay the next.
+func (p *connectionPool) getConnection(key connectionKey, methodName string, closed *clientConnection, minFailureTime time.Time) (*clientConnection, error) {
 	p.mutex.RLock()
 	connection := p.connections[key]
 	p.mutex.RUnlock()
@@ -76,9 +77,9 @@ func (p *connectionPool) getConnection(key connectionKey, methodName string, clo
 	connection = &clientConnection{pool: p, key: key, dialEnded: make(chan struct{}), pending: map[uint32]pendingCall{}, isWatching: true}
 	if closed != nil {
 		closed.mutex.Lock()
-		cause, age, hasDialFailed := closed.err, time.Since(closed.closeTime), closed.stream == nil
+		cause, closeTime, hasDialFailed := closed.err, closed.closeTime, closed.stream == nil
 		closed.mutex.Unlock()
-		if hasDialFailed && age < redialDelay {
+		if hasDialFailed && time.Since(closeTime) < redialDelay && !closeTime.Before(minFailureTime) {
 			return nil, cause
 		}
 		if isTimeout(cause) && !p.isLocal {
@@ -129,8 +130,12 @@ func (p *connectionPool) removeConnection(connection *clientConnection) {
 func (p *connectionPool) beginRequest(address string, method *Method, call pendingCall) (
 	connection *clientConnection, callID uint32, isBusy bool, err error) {
 	key := connectionKey{address: address, isBulk: method.Bulk && !p.isLocal}
+	var minFailureTime time.Time
+	if method.AlwaysDials {
+		minFailureTime = time.Now()
+	}
 	for isOpen := false; !isOpen; callID, isBusy, isOpen = connection.beginRequest(call) {
-		if connection, err = p.getConnection(key, method.Name, connection); err != nil {
+		if connection, err = p.getConnection(key, method.Name, connection, minFailureTime); err != nil {
 			return nil, 0, false, NewCallError(method, address, false, err)
 		}
 	}

@@ -40,6 +40,10 @@ type Method struct {
 
 	// Inline runs the handler on the connection's reader, in arrival order. The handler must not block.
 	Inline bool
+
+	// AlwaysDials marks a method whose failure counts as evidence that a node is down. Other methods fail at once for a
+	// moment after a failed dial, although the node may have started since.
+	AlwaysDials bool
 }
 
 // Message is a protobuf message with vtprotobuf's generated methods.
