@@ -39,19 +39,17 @@ var checkoutLimiter = &limiter{
 // A test that is already admitted, or whose ancestor is, does not wait again, because that could deadlock.
 func Admit(t testing.TB, nodeCount int) {
 	t.Helper()
-	release, err := checkoutLimiter.admit(t.Name(), nodeCount, flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	release, err := checkoutLimiter.admit(t.Name(), nodeCount, GetParallelCount())
 	require.NoError(t, err)
 	t.Cleanup(release)
 }
 
+// GetParallelCount returns the value of go test -parallel.
+func GetParallelCount() int { return flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) }
+
 // getLockPath returns a path that depends on the user and on the directory of go.mod.
 func getLockPath() string {
-	directory, _ := os.Getwd()
-	for ; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
-		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil {
-			break
-		}
-	}
+	directory, _ := FindModuleDirectory() // A test binary may run anywhere.
 	return filepath.Join(os.TempDir(), fmt.Sprintf("pumalo-tests-%d-%.8x.lock", os.Geteuid(), sha256.Sum256([]byte(directory))))
 }
 

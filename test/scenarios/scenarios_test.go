@@ -3,17 +3,21 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pumalo/pumalo/internal/mount"
 	"github.com/pumalo/pumalo/internal/testcluster"
@@ -24,16 +28,17 @@ const (
 	// interpreter is Debian's, which has the package python3-lmdb and which every user may execute.
 	interpreter = "/usr/bin/python3"
 	caseTimeout = 10 * time.Minute
-	// clientCount allows for the processes that a case starts beside its nodes.
-	clientCount = 4
 )
 
-var runsControls = flag.Bool("controls", false, "run the control_ functions instead of the test_ functions")
+var (
+	runsControls    = flag.Bool("controls", false, "run the control_ functions instead of the test_ functions")
+	runsKnownIssues = flag.Bool("known-issues", false, "run the scenarios of known issues, which cannot fail, instead of the others")
+	recordsCosts    = flag.Bool("record-costs", false, "update "+costsPath+" from the scenarios that pass")
+)
 
 type scenario struct {
-	Module    string `json:"module"`
-	Function  string `json:"function"`
-	NodeCount int    `json:"node_count"`
+	Module   string `json:"module"`
+	Function string `json:"function"`
 }
 
 func (s scenario) getName() string { return s.Module + "/" + strings.TrimPrefix(s.Function, "test_") }
@@ -47,15 +52,16 @@ func listScenarios(t *testing.T) (scenarios []scenario) {
 }
 
 // runScenario uses a mount and a PID namespace, so that no mount or process outlasts ctx. The shell reaps stopped nodes.
-func runScenario(ctx context.Context, s scenario, program testcluster.Program, directory string) error {
+func runScenario(ctx context.Context, s scenario, program testcluster.Program, directory string) (cost, error) {
 	command := exec.CommandContext(ctx, "unshare", "--mount", "--pid", "--mount-proc", "--kill-child",
 		"bash", "-c", `"$@"; exit`, "bash", interpreter, "-B", "cases/main.py", s.Module, s.Function)
 	command.Env = append(os.Environ(), "PUMALO="+string(program), "TMPDIR="+directory)
 	command.WaitDelay = time.Minute
+	startTime := time.Now()
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w\n%s", err, output)
+		return cost{}, fmt.Errorf("%w\n%s", err, output)
 	}
-	return nil
+	return cost{time.Since(startTime).Seconds(), (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()}, nil
 }
 
 // makeShortDirectory is testcluster.MakeDirectory with a path that leaves room for the name of a Unix socket.
@@ -76,24 +82,52 @@ func TestScenarios(t *testing.T) {
 	if err := exec.Command(interpreter, "-c", "import lmdb").Run(); err != nil {
 		testenv.SkipMissing(t, "the test needs the package python3-lmdb: %v", err)
 	}
-	for _, s := range listScenarios(t) {
-		if strings.HasPrefix(s.Function, "control_") != *runsControls {
-			continue
-		}
-		t.Run(s.getName(), func(t *testing.T) {
-			t.Parallel()
-			testenv.Admit(t, s.NodeCount+clientCount)
-			program, directory := testcluster.InstallProgram(t), makeShortDirectory(t)
-			run := func(ctx context.Context) error { return runScenario(ctx, s, program, directory) }
-			if knownIssue, isKnown := knownIssues[s.getName()]; isKnown {
-				testenv.ExpectFailure(t, knownIssue, caseTimeout, run)
-				return
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
-			defer cancel()
-			require.NoError(t, run(ctx))
+	scenarios := slices.DeleteFunc(listScenarios(t), func(s scenario) bool {
+		return strings.HasPrefix(s.Function, "control_") != *runsControls || (knownIssues[s.getName()] != "") != *runsKnownIssues
+	})
+	costs := loadCosts(t)
+	slices.SortStableFunc(scenarios, func(a, b scenario) int {
+		return cmp.Compare(costs.get(b.getName()).seconds, costs.get(a.getName()).seconds)
+	})
+	// t.Parallel would start the subtests in no particular order.
+	var group errgroup.Group
+	group.SetLimit(testenv.GetParallelCount())
+	for _, s := range scenarios {
+		admitted := make(chan struct{})
+		reportAdmission := sync.OnceFunc(func() { close(admitted) })
+		group.Go(func() error {
+			defer reportAdmission() // -run may not select the subtest.
+			t.Run(s.getName(), func(t *testing.T) {
+				testenv.Admit(t, costs.get(s.getName()).getWeight())
+				reportAdmission()
+				checkScenario(t, s, costs)
+			})
+			return nil
 		})
+		<-admitted
 	}
+	_ = group.Wait()
+	if *recordsCosts {
+		costs.save(t)
+	}
+}
+
+func checkScenario(t *testing.T, s scenario, costs *costTable) {
+	program, directory := testcluster.InstallProgram(t), makeShortDirectory(t)
+	run := func(ctx context.Context) error {
+		measured, err := runScenario(ctx, s, program, directory)
+		if err == nil {
+			costs.set(s.getName(), measured)
+		}
+		return err
+	}
+	if knownIssue, isKnown := knownIssues[s.getName()]; isKnown {
+		testenv.ExpectFailure(t, knownIssue, caseTimeout, run)
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), caseTimeout)
+	defer cancel()
+	require.NoError(t, run(ctx))
 }
 
 func TestKnownIssuesNameScenariosAndAreListed(t *testing.T) {

@@ -282,9 +282,10 @@ def check_archive_survives_three_holders(cluster, paths):
         return
     time.sleep(6)
     status = get_status(cluster)
-    holders = next(holders for holders in (list_data_block_holders(cluster, path) for path in paths) if not {"peer1", "peer6"} & set(holders))
+    holders = next(holders for holders in (list_data_block_holders(cluster, path) for path in paths) if "peer6" not in holders)
+    reader = min({"peer1", "peer3", "peer4", "peer5"} - set(holders))  # peer2 has written the files.
     cluster.signal_nodes(signal.SIGKILL, *holders)
-    failure_count = count_unreadable_files(cluster, paths, "peer1")
+    failure_count = count_unreadable_files(cluster, paths, reader)
     expect(failure_count == 0 or status["problems"], f"{failure_count} of {len(paths)} files are unreadable without {holders}; before, status listed no problem, "
            f"0 unarchived bytes and {status['archive']}")
 

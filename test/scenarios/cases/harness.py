@@ -146,7 +146,8 @@ def start_cluster(peer_count, member_count):
     try:
         cluster.manage("up", "--peers", peer_count, "--ring", member_count, "--mounts", 3)
         yield cluster
-    except RuntimeError:  # A set-up step has failed.
+    except (RuntimeError, subprocess.SubprocessError) as error:  # A set-up step has failed.
+        print(getattr(error, "stderr", ""))
         for log_path in sorted(cluster.directory.glob("*/node.log")):
             print(f"{log_path.parent.name}:", *log_path.read_text().splitlines()[-10:], sep="\n  ")
         raise
