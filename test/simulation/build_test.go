@@ -2,20 +2,18 @@ package simulation
 
 import (
 	"cmp"
-	"encoding/json"
+	"errors"
 	"flag"
-	"fmt"
-	"go/version"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumalo/pumalo/internal/testenv"
+	"github.com/pumalo/pumalo/internal/testenv/buildoverlay"
 )
 
 var simulatorPath = flag.String("simulator", "", "keep the simulator's binary at this absolute path")
@@ -42,67 +40,39 @@ var reducedLimits = []patch{
 }
 
 // applyPatches adds the patched text of files under directory to sources, which is keyed by absolute path.
-func applyPatches(t *testing.T, sources map[string]string, directory string, patches []patch) {
+func applyPatches(t *testing.T, sources buildoverlay.Sources, directory string, patches []patch) {
 	t.Helper()
-	for _, change := range patches {
-		path := filepath.Join(directory, change.path)
-		if sources[path] == "" {
-			sources[path] = readFile(t, path)
-		}
-		require.Equal(t, 1, strings.Count(sources[path], change.original), "a patch expects %q once in %s; adapt the patch", change.original, path)
-		sources[path] = strings.Replace(sources[path], change.original, strings.ReplaceAll(change.replacement, "$0", change.original), 1)
-	}
-}
-
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	data, err := os.ReadFile(path)
+	directory, err := filepath.Abs(directory)
 	require.NoError(t, err)
-	return string(data)
+	for _, change := range patches {
+		require.NoError(t, sources.ReplaceText(filepath.Join(directory, change.path), change.original, change.replacement))
+	}
 }
 
 // buildSimulator compiles the simulator with the deterministic runtime and productPatches, and returns its path.
 // The patches go through the -overlay flag of go build, so no source file changes.
 func buildSimulator(t *testing.T, productPatches []patch) string {
 	t.Helper()
-	output, err := exec.Command("go", "env", "-json").Output()
+	sources, err := buildoverlay.PatchStandardLibrary()
+	if errors.Is(err, buildoverlay.ErrUnsupportedToolchain) {
+		testenv.SkipMissing(t, "%v", err)
+	}
 	require.NoError(t, err)
-	var environment struct{ GOROOT, GOVERSION, GOMOD, GOMODCACHE string }
-	require.NoError(t, json.Unmarshal(output, &environment))
-	if version.Lang(environment.GOVERSION) != patchedGoVersion {
-		testenv.SkipMissing(t, "the runtime patches are written for %s, and the toolchain is %s", patchedGoVersion, environment.GOVERSION)
-	}
-	if strings.HasPrefix(environment.GOROOT, environment.GOMODCACHE) {
-		testenv.SkipMissing(t, "go build -overlay cannot patch a toolchain in the module cache (%s); install Go directly", environment.GOROOT)
-	}
 
 	// go test reuses a cached result unless a directory that this process has listed changes.
 	for _, directory := range []string{"../../internal", "simulator"} {
 		require.NoError(t, filepath.WalkDir(directory, func(_ string, _ os.DirEntry, err error) error { return err }))
 	}
 
-	standardLibrary := filepath.Join(environment.GOROOT, "src")
-	sources := map[string]string{}
-	for _, name := range runtimeFileNames {
-		sources[filepath.Join(standardLibrary, "runtime", name)] = readFile(t, filepath.Join("testdata", name))
-	}
-	applyPatches(t, sources, standardLibrary, runtimePatches)
-	applyPatches(t, sources, filepath.Dir(environment.GOMOD), slices.Concat(reducedLimits, productPatches))
-
+	applyPatches(t, sources, "../..", slices.Concat(reducedLimits, productPatches))
 	directory := t.TempDir()
-	replacements := map[string]string{}
-	for path, text := range sources {
-		replacements[path] = filepath.Join(directory, fmt.Sprint(len(replacements), ".go"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(text), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	overlayPath, err := sources.WriteOverlay(directory)
 	require.NoError(t, err)
-	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), cmp.Or(*simulatorPath, filepath.Join(directory, "simulator"))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	binaryPath := cmp.Or(*simulatorPath, filepath.Join(directory, "simulator"))
 
 	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-tags", "simulation", "-o", binaryPath, "./simulator")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output, err = build.CombinedOutput()
+	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binaryPath
 }

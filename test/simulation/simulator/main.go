@@ -6,8 +6,6 @@
 package main
 
 import (
-	cryptorand "crypto/rand"
-	"encoding/binary"
 	"flag"
 	"log"
 	"maps"
@@ -34,9 +32,6 @@ func main() {
 	if scheduler.runSimulation == nil {
 		log.Fatal("the simulator needs the patched runtime: run it with go test ./test/simulation")
 	}
-	var key [32]byte
-	binary.BigEndian.PutUint64(key[:], *seed)
-	cryptorand.Reader = rand.NewChaCha8(key)
 	scheduler.runSimulation(*seed, func() {
 		trace = newTracer(*seed, traceLevel(level))
 		enablePreemption(drawElement([]float64{0, 0.01, 0.1}))

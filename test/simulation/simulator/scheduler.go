@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// scheduler has the functions that the patched runtime adds; see ../testdata/runtime_scheduler.go.
+// scheduler has the functions that the patched runtime adds; see internal/testenv/buildoverlay.
 var scheduler struct {
 	runSimulation  func(seed uint64, main func())
 	enterProcess   func(process int) (previous int)

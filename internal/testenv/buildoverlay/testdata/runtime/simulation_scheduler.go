@@ -1,6 +1,6 @@
-// This file is added to package runtime when the simulator is built; runtime_patches_test.go has the calls into it.
+// This file is added to package runtime; ../../patches.go has the calls into it.
 //
-// Only one goroutine of the simulation is running or on a run queue at a time. When it blocks or exits, a seeded
+// Only one goroutine of a bubble is running or on a run queue at a time. When it blocks or exits, a seeded
 // generator selects the next. Preemption and garbage collection merely delay that goroutine, so neither changes the
 // order of events. GOMAXPROCS is 1, and the state is changed only on the system stack, so it needs no lock.
 
@@ -12,6 +12,11 @@ import (
 )
 
 var simulation struct {
+	// isEnabled states that the process has started with GOMAXPROCS=1. No other may start a bubble.
+	isEnabled bool
+	// isSynctest states that synctest.Run decides when the clock advances. isIdle is then set while no goroutine is selected.
+	isSynctest, isIdle bool
+
 	random     uint64
 	ready      [1 << 18]guintptr
 	readyCount uint64
@@ -24,7 +29,9 @@ var simulation struct {
 
 // RunSimulation runs main on a fake clock, and returns when main does. Goroutines that remain never run again.
 func RunSimulation(seed uint64, main func()) {
-	GOMAXPROCS(1)
+	if !simulation.isEnabled {
+		throw("the simulation needs GOMAXPROCS=1 in its environment")
+	}
 	root := getg()
 	// The bubble provides the fake clock. It stays active, so that only runNextSimulated wakes its root.
 	bubble := &synctestBubble{id: bubbleGen.Add(1), root: root, active: 1, now: 946684800e9}
@@ -55,6 +62,11 @@ func RunSimulation(seed uint64, main func()) {
 			throw("simulation deadlock: no goroutine is runnable and no timer is pending")
 		}
 	}
+}
+
+// beginSynctest starts the selection for a bubble of synctest.Run, whose root is running.
+func beginSynctest(root *g) {
+	simulation.isSynctest, simulation.random = true, advanceGenerator(&root.randomState)
 }
 
 // EnterSimulatedProcess moves the calling goroutine to process, and returns its previous one. Goroutines and timer
@@ -99,26 +111,19 @@ func ExitSimulatedProcess(code int) {
 	}
 }
 
-// drawSimulated is SplitMix64.
-//
-//go:nosplit
-func drawSimulated() uint64 {
-	simulation.random += 0x9e3779b97f4a7c15
-	value := simulation.random
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
-
 // deferSimulated adds a runnable goroutine to the candidates of runNextSimulated.
 func deferSimulated(gp *g) {
 	simulation.ready[simulation.readyCount].set(gp)
 	simulation.readyCount++
+	if simulation.isIdle {
+		simulation.isIdle = false
+		runNextSimulated(gp.bubble)
+	}
 }
 
-// runNextSimulated puts one random candidate on the run queue, or the root, which advances the clock.
+// runNextSimulated puts one random candidate on the run queue, or the root of RunSimulation, which advances the clock.
 func runNextSimulated(bubble *synctestBubble) {
-	for simulation.readyCount > 0 && !bubble.done {
+	for simulation.readyCount > 0 && (simulation.isSynctest || !bubble.done) {
 		index := drawSimulated() % simulation.readyCount
 		gp := simulation.ready[index].ptr()
 		simulation.readyCount--
@@ -131,7 +136,9 @@ func runNextSimulated(bubble *synctestBubble) {
 		runqput(getg().m.p.ptr(), gp, true)
 		return
 	}
-	ready(bubble.root, 0, true)
+	if simulation.isIdle = simulation.isSynctest; !simulation.isIdle {
+		ready(bubble.root, 0, true)
+	}
 }
 
 // parkSimulated is called after gp has blocked. A wait inside the runtime, such as for the garbage collector, depends

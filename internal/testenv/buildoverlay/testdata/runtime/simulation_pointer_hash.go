@@ -1,4 +1,4 @@
-// This file is added to package runtime when the simulator is built. Heap addresses depend on when the garbage
+// This file is added to package runtime. Heap addresses depend on when the garbage
 // collector runs, and so would the order of a map with pointer keys, such as the children of a context.
 
 package runtime
@@ -13,6 +13,9 @@ var lastSerialNumber uint64
 
 // replaceHeapAddress returns key, or if that is a heap address, a number that it got when it was first hashed.
 func replaceHeapAddress(key uintptr) uintptr {
+	if !simulation.isEnabled {
+		return key
+	}
 	span := spanOfHeap(key)
 	if span == nil {
 		return key
