@@ -371,6 +371,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A task lost its ignored signals, and a killed task its output](task-loses-signals-and-output.md) |
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |
 | 3 | [1,000 peers on one machine completed no shot load](thousand-peers-collapse.md) |
+| 3 | [A peer that had just started took live neighbors for absent, and refused a drain](starting-peer-suspects-live-neighbors.md) |
 | 3 | [`publish` and `import` uploaded everything if their peer had not yet read the quota](transfer-misses-a-new-quota.md) |
 | 3 | [`publish` and `import` uploaded everything before a quota refused it](transfer-uploads-past-quota.md) |
 | 3 | [`import` and `export` counted the bytes of unchanged files as written](unchanged-bytes-count-as-written.md) |

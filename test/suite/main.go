@@ -109,7 +109,9 @@ func listPackages() (inMemoryPackages, clusterPackages []string, err error) {
 			inMemoryPackages = append(inMemoryPackages, path)
 		}
 	}
-	getRank := func(path string) uint { return uint(slices.Index(longestPackages, strings.TrimPrefix(path, modulePath))) } // -1 ranks last.
+	getRank := func(path string) uint {
+		return uint(slices.Index(longestPackages, strings.TrimPrefix(path, modulePath))) // -1 ranks last.
+	}
 	for _, packages := range [][]string{inMemoryPackages, clusterPackages} {
 		slices.SortStableFunc(packages, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
 	}
