@@ -132,3 +132,8 @@ Go prototypes on six idle cores with AVX-512, under Linux 7.3. Each figure is th
 - A failed lookup costs 12 µs, and one of a shot's files 80. Longer entry timeouts save one request in six. A tenfold gain needs entries that stay valid and no OPEN, as in task views.
 - Readers saw no error in 2,400 kills of a server whose descriptor another process held, with `FUSE_NOTIFY_RESEND` and resident reply buffers, nor in 400 with requests replayed from shared memory.
   Reply pages that fault, and cloned descriptors, gave failed or short reads.
+
+## The swarm, the budgets and the directory's predictions on 245 machines
+
+Questions that one machine cannot answer: do the ported swarm and the budgets for remedies fill the links of a crowd, does the peak still collapse, and which phase
+of a directory's batch takes the time on real machines? 245 peers are the fewest that showed the searches and the slow frames.
