@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumalo/pumalo/internal/archive/archivepb"
 	"github.com/pumalo/pumalo/internal/archive/fragment"
-	"github.com/pumalo/pumalo/internal/goroutine"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
 	"github.com/pumalo/pumalo/internal/version"
 )
@@ -106,7 +105,7 @@ func (r *round) sendBatch(ctx context.Context, sent *batch) {
 		for _, d := range sent.deliveries[holder] {
 			request.Additions = append(request.Additions, &d.addition)
 		}
-		if goroutine.WaitForTokens(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
+		if r.waitForBytes(ctx, r.limiter, sent.cost/len(sent.holders)) && r.callHolder(ctx, holder, addMethod, request, responses[holder]) {
 			r.metrics.sentBytes.Add(float64(request.SizeVT()))
 		}
 	})

@@ -32,6 +32,7 @@ import (
 	"github.com/pumalo/pumalo/internal/replication"
 	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/purgefence"
+	"github.com/pumalo/pumalo/internal/replication/throttle"
 	"github.com/pumalo/pumalo/internal/rpc"
 )
 
@@ -48,6 +49,7 @@ type Replicas interface {
 	RecreateUnreachableBuckets(ctx context.Context) (recreatedCount int, err error)
 	IsAlwaysOn() bool
 	GetFence() *purgefence.Fence
+	GetThrottle() *throttle.Throttle
 }
 
 // Config configures a Service. Zero sizes and durations select the defaults.
