@@ -60,6 +60,10 @@ The model and the simulation then found two gaps:
   at its next probe, up to 0.5 s later. One of about 130 runs lost a block in that time, and the model gave 1,050 years in all, so
   the round now follows the write itself, at most four times a second.
 
+A probe that was merely late also started those rounds, at the full repair rate, on links that were full already. A partner from which other data arrived in the last
+250 ms of the timeout no longer counts as silent. If it has just failed, the next probe shows that within 750 ms, and the model allows 1 s.
+Skipping the probes of partners that were heard recently was rejected on paper: at the peak a peer hears from a given partner about once in 3 s.
+
 ## Idle peers
 
 The first version polled the block store three times a second, and probed its partners each minute to learn their release.

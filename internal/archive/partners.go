@@ -48,7 +48,7 @@ func listPartners(buckets []replication.BucketMembers) (partners []overlay.Conta
 }
 
 // probeResult is a partner's answer to a survey without buckets.
-type probeResult struct{ isSilent, isRefused, hasNewBlocks bool }
+type probeResult struct{ isUnanswered, isSilent, isRefused, hasNewBlocks bool }
 
 func (p *peer) probePartners(ctx context.Context, partners []overlay.Contact, method *rpc.Method, timeout time.Duration) map[overlay.ID]probeResult {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -58,10 +58,16 @@ func (p *peer) probePartners(ctx context.Context, partners []overlay.Contact, me
 	goroutine.RunInParallel(partners, func(partner overlay.Contact) {
 		var response archivepb.SurveyResponse
 		err := p.Transport.Call(ctx, partner.Address, method, &archivepb.SurveyRequest{Target: partner.ID[:]}, &response)
-		isSilent := errors.Is(err, rpc.ErrTransport) || err != nil && ctx.Err() != nil
+		isLate := err != nil && ctx.Err() != nil
+		isUnanswered := isLate || errors.Is(err, rpc.ErrTransport)
+		// A partner whose other data is still arriving has a full link. If it has just failed, the next probe shows that
+		// no later than it shows a failure that follows an answer.
+		isBusy := isLate && time.Since(p.Transport.GetLastReceiveTime(partner.Address)) < timeout/2
 		mutex.Lock()
 		defer mutex.Unlock()
-		results[partner.ID] = probeResult{isSilent: isSilent, isRefused: err != nil && !isSilent, hasNewBlocks: response.HasNewBlocks}
+		results[partner.ID] = probeResult{
+			isUnanswered: isUnanswered, isSilent: isUnanswered && !isBusy, isRefused: err != nil && !isUnanswered, hasNewBlocks: response.HasNewBlocks || isBusy,
+		}
 	})
 	return results
 }
@@ -89,7 +95,7 @@ func (t *partnerTable) selectOwnBuckets(ctx context.Context, buckets []replicati
 	for partner, result := range results {
 		if result.isRefused { // an upgrade may follow
 			t.capabilities[partner] = capability{false, time.Now().Add(t.Delay)}
-		} else if !result.isSilent {
+		} else if !result.isUnanswered {
 			t.capabilities[partner] = capability{true, time.Now().Add(surveyLifetime)}
 		}
 	}
