@@ -163,6 +163,10 @@ func moveCachedEntryLocked(source, target dentry, isExchange bool) {
 func (t *inodeTable) listUncheckedEntries(directory *inode, version id.Version) (unchecked map[string]*cachedEntry) {
 	t.Lock()
 	defer t.Unlock()
+	return t.listUncheckedEntriesLocked(directory, version)
+}
+
+func (t *inodeTable) listUncheckedEntriesLocked(directory *inode, version id.Version) (unchecked map[string]*cachedEntry) {
 	cache, tick := &directory.State.entryCache, t.clock.getTick()
 	if cache.checkedVersion != version {
 		cache.checkedVersion = version
@@ -197,8 +201,12 @@ func (t *inodeTable) isUsable(entry dentry, cached *cachedEntry) bool {
 }
 
 // readDirectoryAfterOutdatedEntries returns the request's directory once the kernel has no entry there that it lacks.
-// The node may be without its entries. It reads the directory again while it waits, because an entry may be newer than the version that it has read.
+// The node may be without its entries, or be one of readPermissions. It reads the directory again while it waits, because an
+// entry may be newer than the version that it has read.
 func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err error) {
+	if directory, err = r.readPermissions(); directory.Exists() || err != nil {
+		return directory, err
+	}
 	directory, _ = r.fs.Namespace.ReadContendedDirectory(r, r.Inode.Identity, "")
 	if directory.Exists() && len(r.fs.inodes.listUncheckedEntries(r.Inode, directory.Pointer.Version)) == 0 {
 		return directory, nil
@@ -221,19 +229,24 @@ func (r *request) readDirectoryAfterOutdatedEntries() (directory tree.Node, err 
 }
 
 func (r *request) hasOutdatedEntry(directory tree.Node) (bool, error) {
-	t := &r.fs.inodes
-	for name, cached := range t.listUncheckedEntries(r.Inode, directory.Pointer.Version) {
-		switch isCurrent, err := r.hasEntry(directory, name, cached.identity); {
-		case err != nil:
-			return false, err
-		case isCurrent:
-			t.Lock()
-			cached.parentVersion = directory.Pointer.Version
-			t.Unlock()
-		case t.isUsable(r.Inode.NewEntry(name), cached):
-			return true, nil
+	for name, cached := range r.fs.inodes.listUncheckedEntries(r.Inode, directory.Pointer.Version) {
+		if isOutdated, err := r.isOutdatedEntry(directory, name, cached); err != nil || isOutdated {
+			return isOutdated, err
 		}
 	}
+	return false, nil
+}
+
+// isOutdatedEntry reports whether the kernel may still use cached although directory lacks it.
+func (r *request) isOutdatedEntry(directory tree.Node, name string, cached *cachedEntry) (bool, error) {
+	t := &r.fs.inodes
+	isCurrent, err := r.hasEntry(directory, name, cached.identity)
+	if err != nil || !isCurrent {
+		return err == nil && t.isUsable(r.Inode.NewEntry(name), cached), err
+	}
+	t.Lock()
+	defer t.Unlock()
+	cached.parentVersion = directory.Pointer.Version
 	return false, nil
 }
 

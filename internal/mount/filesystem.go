@@ -32,6 +32,9 @@ type fileSystem struct {
 	renameMoves *otter.Cache[uint32, *inode]      // by thread ID, the directory that a rename has tried to move
 	openFiles   *openfile.Table
 
+	threadMounts     *otter.Cache[uint32, *threadMounts] // by thread ID
+	symlinkFollowers *symlinkFollowers
+
 	files       nodes.HandleTable[openfile.Handle]
 	pastFiles   nodes.HandleTable[pastHandle]
 	directories nodes.HandleTable[directoryHandle]
@@ -54,6 +57,8 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 		failedMoves:        otter.Must(&otter.Options[uint32, failedMove]{MaximumSize: treefs.MaxCachedThreads}),
 		renameMoves:        otter.Must(&otter.Options[uint32, *inode]{MaximumSize: treefs.MaxCachedThreads}),
 		lastLookups:        otter.Must(&otter.Options[uint32, *foundEntry]{MaximumSize: treefs.MaxCachedThreads}),
+		threadMounts:       otter.Must(&otter.Options[uint32, *threadMounts]{MaximumSize: treefs.MaxCachedThreads}),
+		symlinkFollowers:   new(symlinkFollowers),
 		partialAppendBytes: semaphore.NewWeighted(maxPartialAppendBytes),
 		canSuspend:         hasSleepStates(cmp.Or(liveConfig.SleepStatesPath, "/sys/power/state")),
 	}

@@ -23,7 +23,8 @@ import (
 const unknownOwnerID = ^uint32(0)
 
 // Lookup implements fuse.RawFileSystem.
-func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) (status fuse.Status) {
+	defer func() { fs.symlinkFollowers.recordLookup(header.Pid, status, out.Mode) }()
 	return fs.serve(interrupt, header, "lookup", func(r *request) error {
 		r.RecordActivity(activity.Lookup, 0)
 		switch {

@@ -58,10 +58,17 @@ func CheckName(directory id.Identity, name string) error {
 	return nil
 }
 
-// Resolve is ResolveAt on the current tree.
+// Resolve is ResolveAt on the current tree. Of the result's Parent only the permissions and the entry of Name are current.
 func (n *Namespace) Resolve(ctx context.Context, credentials *Credentials, path string, followSymlink bool) (location Location, err error) {
 	read := func(snapshot *tree.Snapshot) (err error) {
-		location, err = n.ResolveAt(ctx, snapshot, credentials, path, followSymlink)
+		if len(credentials.PathConditions) > 0 {
+			location, err = n.ResolveAt(ctx, snapshot, credentials, path, followSymlink)
+			return err
+		}
+		walk := &pathWalk{Namespace: n, snapshot: snapshot, credentials: credentials}
+		if location, err = walk.resolvePath(ctx, path, followSymlink); err == nil {
+			walk.limitToSteps(location.Node)
+		}
 		return err
 	}
 	if err = n.Tree.Read(ctx, read); err == nil && !location.Node.Exists() && n.RecallForLookup(ctx, location.Parent) {
@@ -109,6 +116,25 @@ type pathWalk struct {
 	// isPast sets Location.Past, and lists the searched directories.
 	isPast   bool
 	searched []*PastEntry
+	// steps has the directory and name of each step of a walk that is not in the past.
+	steps []Location
+}
+
+// limitToSteps lets the leases on parts of the directories that the walk has searched confirm it. result needs its pointer.
+func (w *pathWalk) limitToSteps(result tree.Node) {
+	for _, step := range w.steps {
+		if step.Parent.Identity != result.Identity {
+			w.LimitToLookup(w.snapshot, step.Parent, step.Name)
+		}
+	}
+}
+
+// LimitToLookup is Snapshot.LimitToNames, unless this peer is one of several writers of directory. A writer looks up the names
+// that it is about to change, so the batcher would have to wait for the revocation of each of its leases.
+func (n *Namespace) LimitToLookup(snapshot *tree.Snapshot, directory tree.Node, name string) {
+	if !n.IsContended(directory.Identity) {
+		snapshot.LimitToNames(directory, name)
+	}
 }
 
 func (w *pathWalk) resolvePath(ctx context.Context, path string, followSymlink bool) (Location, error) {
@@ -183,6 +209,7 @@ func (w *pathWalk) walkPath(ctx context.Context, path string, followSymlink bool
 func (w *pathWalk) enterName(ctx context.Context, directory Location, name string) (Location, error) {
 	location, err := walkName(ctx, w.snapshot, w.credentials, directory.Node, name)
 	if !w.isPast {
+		w.steps = append(w.steps, Location{Parent: directory.Node, Name: name})
 		return location, err
 	}
 	if directory.Node.IsDirectory() {

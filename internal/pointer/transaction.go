@@ -38,6 +38,9 @@ type Transaction struct {
 	// waits until no workstation's kernel has that name cached.
 	UnlinkedDirectories []id.Identity
 
+	// EntryChanges, at most one for each of Swaps and in their order, keep the leases on other parts of their directories.
+	EntryChanges []EntryChange
+
 	// UnsyncedBlocks, if not nil, are still being stored. The transaction is proposed only once they are synced.
 	UnsyncedBlocks *UnsyncedBlocks
 }

@@ -16,6 +16,14 @@ type pathIndexes struct{ descriptor, path int }
 
 const noDescriptor = -1
 
+// getStartName returns the name, in the thread's directory of /proc, of the link at which a relative path starts.
+func (p pathIndexes) getStartName(arguments []uint64) string {
+	if p.descriptor != noDescriptor && int32(arguments[p.descriptor]) != unix.AT_FDCWD {
+		return fmt.Sprint("fd/", int32(arguments[p.descriptor]))
+	}
+	return "cwd"
+}
+
 var firstPath, firstPathAt, twoPathsAt = []pathIndexes{{noDescriptor, 0}}, []pathIndexes{{0, 1}}, []pathIndexes{{0, 1}, {2, 3}}
 
 // pathArguments has calls that take paths. The kernel repeats each that can change a file once after ESTALE.
@@ -86,10 +94,7 @@ func ReadPathCall(threadID uint32, systemCall string) (call PathCall) {
 		if !isTerminated || len(text) == 0 {
 			return PathCall{}
 		}
-		start := "cwd"
-		if indexes.descriptor != noDescriptor && int32(arguments[indexes.descriptor]) != unix.AT_FDCWD {
-			start = fmt.Sprint("fd/", int32(arguments[indexes.descriptor]))
-		}
+		start := indexes.getStartName(arguments[:])
 		call.Paths = append(call.Paths, Path{string(text), followsSymlink(number, arguments, pathIndex), start != "cwd", Descriptor{path: getPath(threadID, start)}})
 	}
 	call.IsStat, call.IsCreation = slices.Contains(statCalls, number), slices.Contains(creatingCalls, number)

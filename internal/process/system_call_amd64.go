@@ -12,6 +12,7 @@ func init() {
 	pathArguments[unix.SYS_LINK] = []pathIndexes{{noDescriptor, 0}, {noDescriptor, 1}}
 	pathArguments[unix.SYS_RENAME] = pathArguments[unix.SYS_LINK]
 	statCalls = append(statCalls, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS)
+	attributeCalls = append(attributeCalls, unix.SYS_STAT, unix.SYS_LSTAT)
 	creatingCalls = append(creatingCalls, unix.SYS_MKDIR, unix.SYS_MKNOD, unix.SYS_SYMLINK, unix.SYS_LINK)
 	contentCalls = append(contentCalls, unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_UNLINK)
 	renameCalls = append(renameCalls, unix.SYS_RENAME)

@@ -58,6 +58,8 @@ type draft struct {
 	root    *version.Root // nil: deleted
 	entries map[string]version.Entry
 	result  Node // set by the commit
+	// keepsOtherParts, which the commit sets, reports a directory whose permissions and other entries are those of base.
+	keepsOtherParts bool
 }
 
 // Load returns the node of identity, with this change's drafts applied. The Pointer of a drafted node is that of
@@ -252,6 +254,7 @@ func (c *Change) storeDraft(ctx context.Context, drafted *draft) error {
 		return nil
 	}
 	var err error
+	drafted.keepsOtherParts = drafted.changesOnlyEntries()
 	if len(drafted.entries) > 0 {
 		edits := make([]version.Entry, 0, len(drafted.entries))
 		for _, entry := range drafted.entries {
@@ -321,6 +324,9 @@ func (c *Change) appendSwapsAndConditions() {
 		swap := pointer.Swap{Identity: drafted.base.Identity, Expected: drafted.base.Pointer.Version, New: drafted.result.Pointer.Version}
 		if swap.Expected != swap.New {
 			c.Transaction.Swaps = append(c.Transaction.Swaps, swap)
+			if drafted.keepsOtherParts {
+				c.Transaction.EntryChanges = append(c.Transaction.EntryChanges, drafted.newEntryChange())
+			}
 		}
 	}
 	for position, identity := range c.snapshot.identities {

@@ -33,7 +33,7 @@ func (c *Change) mergeConflict(ctx context.Context, conflict *pointer.ConflictEr
 			return false
 		}
 	}
-	c.Transaction.Swaps, c.Transaction.Conditions = nil, nil
+	c.Transaction.Swaps, c.Transaction.EntryChanges, c.Transaction.Conditions = nil, nil, nil
 	c.appendSwapsAndConditions()
 	return true
 }

@@ -40,6 +40,8 @@ type Snapshot struct {
 	identities []id.Identity
 	pointers   []pointer.Pointer
 	positions  map[id.Identity]int // nil while the read set is small
+	// partialReads are the directories of the read set that LimitToNames has named.
+	partialReads []pointer.PartialRead
 
 	// ringErr is a failure to reach the ring, which no further run can cure.
 	ringErr error
@@ -53,7 +55,7 @@ var idleSnapshots = sync.Pool{New: func() any { return new(Snapshot) }}
 
 // returnToPool ends the use of an optimistic snapshot.
 func (s *Snapshot) returnToPool() {
-	*s = Snapshot{}
+	*s = Snapshot{partialReads: s.partialReads[:0]}
 	idleSnapshots.Put(s)
 }
 
@@ -146,15 +148,21 @@ func (s *Snapshot) findPointer(identity id.Identity) (pointer.Pointer, bool) {
 	if s.mode == modeFixed {
 		return s.tree.fixedPointers.GetIfPresent(fixedKey{s.index, identity})
 	}
-	position, isKnown := s.positions[identity]
-	if s.positions == nil {
-		position = slices.Index(s.identities, identity)
-		isKnown = position >= 0
-	}
-	if !isKnown {
+	position := s.findPosition(identity)
+	if position < 0 {
 		return pointer.Pointer{}, false
 	}
 	return s.pointers[position], true
+}
+
+// findPosition returns the index of identity in the read set, or -1.
+func (s *Snapshot) findPosition(identity id.Identity) int {
+	if s.positions == nil {
+		return slices.Index(s.identities, identity)
+	} else if position, isKnown := s.positions[identity]; isKnown {
+		return position
+	}
+	return -1
 }
 
 func (s *Snapshot) addRead(identity id.Identity, used pointer.Pointer) {
@@ -254,7 +262,7 @@ func (s *Snapshot) confirm(ctx context.Context) (bool, error) {
 	if len(s.identities) == 0 {
 		return true, nil
 	}
-	current, index, err := s.tree.ReadCurrent(ctx, s.identities)
+	current, index, err := s.readUsedPointers(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -38,6 +38,9 @@ type Config struct {
 	// ReadCurrent returns pointers that were each current at some instant during the call. If they are all as of
 	// one commit index it returns that index, else zero. It does not retain identities. Nil means Ring.Read.
 	ReadCurrent func(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error)
+	// ReadParts is ReadCurrent, except that the result for each of partialReads can be its Known pointer, with index zero, if
+	// its parts are those of the current version. It does not retain partialReads. Nil means ReadCurrent.
+	ReadParts func(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error)
 	// NeedsLease reports whether a ReadCurrent of identity now would save a later one its request. Nil means never.
 	NeedsLease func(identity id.Identity) bool
 	// NewTicket returns a ticket under which holders may confirm a transaction's blocks to the ring leader, or zero. Nil means zero.

@@ -63,6 +63,25 @@ var corruptionBugs = []plantedBug{
 	}},
 }
 
+var partialLeaseBugs = []plantedBug{
+	{"keeping a revoked class of names", []patch{
+		{"internal/ring/lease/cache_parts.go", "leased.classes.remove(part)", "_ = part"},
+	}},
+	{"leasing a class of names that is being changed", []patch{
+		{"internal/ring/lease/table_parts.go", "granted.remove(class)", "_ = class"},
+	}},
+	{"keeping the parts of a directory whose permissions change", []patch{
+		{"internal/tree/parts.go", "root.Content, root.LinkCount = version.Content{}, 0", "$0; root.GID = 0"},
+	}},
+	{"using a class of names during the peer's own change of it", []patch{
+		{"internal/ring/lease/cache_parts.go", "return slices.Contains(change.Classes, class)", "return class > pointer.NameClassCount"},
+	}},
+	{"keeping the parts of a directory across a failover", []patch{
+		{"internal/ring/lease/cache.go", "c.endedHoldExpiry, c.parts = c.sessionHoldExpiry, map[partPrefix]*partEntry{}",
+			"c.endedHoldExpiry = c.sessionHoldExpiry; if c.parts == nil { c.parts = map[partPrefix]*partEntry{} }"},
+	}},
+}
+
 var shutdownBugs = []plantedBug{
 	{"accepting a seal that was spent", []patch{
 		{"internal/ring/seal/keeper.go", "return hasAnswered && !k.registrars[r.Name].hasMismatched", "return hasAnswered"},
@@ -114,6 +133,7 @@ var archiveBugs = map[string][]plantedBug{
 func TestPlantedBugs(t *testing.T) {
 	runPlantedBugs(t, plantedBugs, "")
 	runPlantedBugs(t, corruptionBugs, "corrupt-peers")
+	runPlantedBugs(t, partialLeaseBugs, "busy-directory")
 	runPlantedBugs(t, shutdownBugs, "shutdown")
 	runPlantedBugs(t, crowdBugs, "crowd")
 	for scenarioName, bugs := range archiveBugs {

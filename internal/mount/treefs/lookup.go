@@ -33,6 +33,10 @@ func (r *Request[State]) FindChild(name string, origin LookupOrigin) (child, par
 		if child.IsLost() && r.Inode.Kind != nodes.CurrentDirectory { // The kernel would keep its attributes if the block returned.
 			return tree.NewLostError()
 		}
+		if err == nil {
+			r.fs.Namespace.LimitToLookup(snapshot, directory, name)
+			snapshot.LimitToNames(child) // The attributes of a directory in the reply have no timeout.
+		}
 		return err
 	})
 	if origin == RecordedLookup && err == nil {

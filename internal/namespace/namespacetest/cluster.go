@@ -51,7 +51,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for _, peer := range cluster.Peers {
 		client := cluster.Ring.NewClient(peer.Endpoint)
 		started := namespace.New(namespace.Config{
-			Tree: tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service),
+			Tree: tree.New(tree.Config{Ring: client, ReadCurrent: client.ReadLeased, ReadParts: client.ReadParts, NeedsLease: client.NeedsLease, NewTicket: client.NewTicket, Blocks: peer.Service, Versions: newVersionStore(peer.Service),
 				RecordsFileParents: newLevelCheck(options.FormatLevel, 2), RecordsLinks: newLevelCheck(options.FormatLevel, 3)}),
 			Transport: peer.Endpoint, Overlay: peer.Overlay, GetRetention: getRetention, Logger: slog.New(slog.DiscardHandler),
 		})

@@ -127,8 +127,8 @@ func (t *Tail) GetUndecided(endIndex uint64) *Undecided {
 				continue // no member can apply it
 			}
 			t.undecided.HasTransactions = t.undecided.HasTransactions || len(batch.Transactions) > 0
-			for _, key := range lease.ListChangedKeys(batch) {
-				t.undecided.Keys[key] = true
+			for changed := range lease.ListChangedKeys(batch) {
+				t.undecided.Keys[changed.Key] = true
 			}
 		}
 	}

@@ -45,7 +45,10 @@ type Cache struct {
 	entries       map[id.Identity]*entry
 	// commitCounts has the identities that this peer is swapping, whose entries are unusable meanwhile.
 	commitCounts map[id.Identity]int
-	reads        []*Read
+	// ownEntryChanges are those of the swaps that list their classes. The other parts stay usable.
+	ownEntryChanges map[id.Identity][]*pointer.EntryChange
+	parts           map[partPrefix]*partEntry
+	reads           []*Read
 	// revokedHoldExpiry is when the last hold on a revoked name ends.
 	revokedHoldExpiry time.Duration
 	// sessionHoldExpiry is when the last hold ends, and endedHoldExpiry the last of an earlier session.
@@ -74,14 +77,18 @@ type Read struct {
 
 // NewCache returns a cache that receives revocations on transport.
 func NewCache(clock Clock, transport rpc.Transport, read func([]id.Identity)) *Cache {
-	c := &Cache{clock: clock, address: transport.Address(), read: read, commitCounts: map[id.Identity]int{}, requestedNames: map[id.Identity]bool{}}
+	c := &Cache{
+		clock: clock, address: transport.Address(), read: read,
+		commitCounts: map[id.Identity]int{}, ownEntryChanges: map[id.Identity][]*pointer.EntryChange{}, requestedNames: map[id.Identity]bool{},
+	}
 	c.abandonLeasesLocked()
 	rpc.Handle(transport, ringpb.MethodRevoke, c.handleRevocations)
 	return c
 }
 
-// Get returns the current pointers of identities, or nil unless all are leased.
-func (c *Cache) Get(identities []id.Identity) []pointer.Pointer {
+// Get returns the current pointers of identities, or nil unless all are leased. For each of partialReads a lease on its
+// parts suffices, and the result is then its Known pointer.
+func (c *Cache) Get(identities []id.Identity, partialReads []pointer.PartialRead) []pointer.Pointer {
 	if c == nil {
 		return nil
 	}
@@ -93,15 +100,19 @@ func (c *Cache) Get(identities []id.Identity) []pointer.Pointer {
 		return nil
 	}
 	for index, identity := range identities {
-		leased := c.entries[identity]
-		if leased == nil || c.commitCounts[identity] > 0 {
+		if leased := c.entries[identity]; leased != nil && c.commitCounts[identity] == 0 {
+			pointers[index], leased.lastUse = leased.pointer, now
+			continue
+		}
+		position := slices.IndexFunc(partialReads, func(read pointer.PartialRead) bool { return read.Position == index })
+		if position < 0 || !c.isKnownCurrentLocked(identity, &partialReads[position], now) {
 			return nil
 		}
-		pointers[index], leased.lastUse = leased.pointer, now
+		pointers[index] = partialReads[position].Known
 	}
 	if c.expiry-now < renewalMargin && !c.isRenewing {
 		c.isRenewing = true
-		go c.renew()
+		go c.renew(c.takeUsedDirectoriesLocked())
 	}
 	return pointers
 }
@@ -116,21 +127,23 @@ func (c *Cache) NeedsLease(identity id.Identity) bool {
 	return c.entries[identity] == nil
 }
 
-func (c *Cache) renew() {
-	c.read(nil)
+func (c *Cache) renew(identities []id.Identity) {
+	c.read(identities)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isRenewing = false
 }
 
-// BeginRead adds a request for leases to query, before it is sent. The caller then calls EndRead.
-func (c *Cache) BeginRead(query *ringpb.Query) *Read {
+// BeginRead adds a request for leases, also on parts, to query, before it is sent. The caller then calls EndRead.
+func (c *Cache) BeginRead(query *ringpb.Query, parts []*ringpb.PartRequest) *Read {
 	if c == nil {
 		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	query.Lease = &ringpb.LeaseRequest{Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.getAcknowledgedCountLocked()}
+	query.Lease = &ringpb.LeaseRequest{
+		Token: c.token, Address: c.address, Term: c.term, SessionNumber: c.sessionNumber, AppliedCount: c.getAcknowledgedCountLocked(), Parts: parts,
+	}
 	read := &Read{request: query.Lease, sendTime: c.clock()}
 	c.reads = append(c.reads, read)
 	return read
@@ -169,6 +182,11 @@ func (c *Cache) EndRead(read *Read, answer *ringpb.Answer, packedIdentities []by
 			c.entries[identity] = &entry{pointer: granted, lastUse: read.sendTime}
 		}
 	}
+	for _, parts := range grant.Parts {
+		if index := int(parts.IdentityIndex); index < len(pointers) {
+			c.addPartsLocked(read, id.Identity(packedIdentities[index*ringpb.IdentitySize:]), parts, pointers[index])
+		}
+	}
 }
 
 func (c *Cache) handleRevocations(_ context.Context, _ *rpc.Caller, revocations *ringpb.Revocations) (*ringpb.Empty, error) {
@@ -204,6 +222,7 @@ func (c *Cache) applyRevocationsLocked(revocations *ringpb.Revocations) (isCurre
 				leased.invalidateWatchers(c.clock)
 			}
 			delete(c.entries, identity)
+			c.revokePartsLocked(identity)
 			c.cancelGrantsLocked(identity)
 		}
 	}
@@ -231,7 +250,7 @@ func (c *Cache) startSessionLocked(term uint64, sessionNumber uint32) {
 	if len(c.entries) > 0 {
 		go c.requestAgain(c.entries)
 	}
-	c.endedHoldExpiry = c.sessionHoldExpiry
+	c.endedHoldExpiry, c.parts = c.sessionHoldExpiry, map[partPrefix]*partEntry{}
 	c.term, c.sessionNumber, c.appliedCount, c.expiry, c.entries = term, sessionNumber, 0, 0, map[id.Identity]*entry{}
 }
 

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -32,6 +33,10 @@ func (c *Cache) BeginCommit(ctx context.Context, transaction *pointer.Transactio
 		c.commitCounts[swap.Identity]++
 		c.entries[swap.Identity].invalidateWatchers(c.clock)
 	}
+	for index := range transaction.EntryChanges {
+		change := &transaction.EntryChanges[index]
+		c.ownEntryChanges[change.Directory] = append(c.ownEntryChanges[change.Directory], change)
+	}
 	var holdExpiry time.Duration
 	for _, directory := range transaction.UnlinkedDirectories {
 		c.commitCounts[getNameKey(directory)]++
@@ -57,7 +62,17 @@ func (c *Cache) EndCommit(transaction *pointer.Transaction, commit pointer.Commi
 	for _, directory := range transaction.UnlinkedDirectories {
 		c.resumeLeaseLocked(getNameKey(directory))
 	}
+	for index := range transaction.EntryChanges {
+		change := &transaction.EntryChanges[index]
+		others := slices.DeleteFunc(c.ownEntryChanges[change.Directory], func(other *pointer.EntryChange) bool { return other == change })
+		if c.ownEntryChanges[change.Directory] = others; len(others) == 0 {
+			delete(c.ownEntryChanges, change.Directory)
+		}
+	}
 	for _, swap := range transaction.Swaps {
+		if leased := c.findPartsLocked(swap.Identity); err == nil && leased != nil {
+			leased.firstIndex = max(leased.firstIndex, commit.Index)
+		}
 		c.resumeLeaseLocked(swap.Identity)
 		c.cancelGrantsLocked(swap.Identity)
 		if leased := c.entries[swap.Identity]; err == nil && leased != nil && commit.Index > leased.pointer.Index {

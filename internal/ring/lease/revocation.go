@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ func NewTableMetrics(registerer prometheus.Registerer) *TableMetrics {
 // changeState is that of an identity from the revocation of its leases until every change to it is applied or refused.
 type changeState struct {
 	batchCount int
+	// entryChanges are those of the batchCount changes that list their classes.
+	entryChanges []*ringpb.EntryChange
 	// revocations are those that the first batch issued. Later batches wait for them too.
 	revocations []revocation
 }
@@ -47,17 +50,29 @@ type revocation struct {
 	expiry time.Time
 }
 
-// ListChangedKeys yields the identities and names whose leases batch revokes, each with the index of its transaction.
-func ListChangedKeys(batch *ringpb.Batch) iter.Seq2[int, id.Identity] {
-	return func(yield func(int, id.Identity) bool) {
+// ChangedKey is an identity or a name whose leases a transaction revokes.
+type ChangedKey struct {
+	Key              id.Identity
+	transactionIndex int
+	entryChange      *ringpb.EntryChange // nil if every part changes
+}
+
+// ListChangedKeys yields the keys of all transactions of batch.
+func ListChangedKeys(batch *ringpb.Batch) iter.Seq[ChangedKey] {
+	return func(yield func(ChangedKey) bool) {
 		for index, transaction := range batch.Transactions {
+			entryChanges := transaction.EntryChanges
 			for swap := range slices.Chunk(transaction.Swaps, ringpb.SwapSize) {
-				if !yield(index, id.Identity(swap)) {
+				changed := ChangedKey{Key: id.Identity(swap), transactionIndex: index}
+				if len(entryChanges) > 0 && bytes.Equal(entryChanges[0].Directory, swap[:ringpb.IdentitySize]) {
+					changed.entryChange, entryChanges = entryChanges[0], entryChanges[1:]
+				}
+				if !yield(changed) {
 					return
 				}
 			}
 			for directory := range slices.Chunk(transaction.UnlinkedDirectories, ringpb.IdentitySize) {
-				if !yield(index, getNameKey(id.Identity(directory))) {
+				if !yield(ChangedKey{Key: getNameKey(id.Identity(directory)), transactionIndex: index}) {
 					return
 				}
 			}
@@ -131,12 +146,13 @@ func (t *Table) listBlockingSessions(blockedKeys []blockedKey, transactionCount 
 func (t *Table) EndChange(batch *ringpb.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, identity := range ListChangedKeys(batch) {
-		if state := t.changing[identity]; state.batchCount > 1 {
+	for changed := range ListChangedKeys(batch) {
+		if state := t.changing[changed.Key]; state.batchCount > 1 {
 			state.batchCount--
-			t.changing[identity] = state
+			state.entryChanges = slices.DeleteFunc(state.entryChanges, func(other *ringpb.EntryChange) bool { return other == changed.entryChange })
+			t.changing[changed.Key] = state
 		} else {
-			delete(t.changing, identity)
+			delete(t.changing, changed.Key)
 		}
 	}
 }
@@ -146,28 +162,38 @@ func (t *Table) revoke(batch *ringpb.Batch) (blockedKeys []blockedKey, hasSwaps 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	for index, identity := range ListChangedKeys(batch) {
+	for changed := range ListChangedKeys(batch) {
+		identity, index := changed.Key, changed.transactionIndex
 		state := t.changing[identity]
 		state.revocations = skipCompleteLocked(state.revocations)
 		previousCount := len(state.revocations)
+		revokeKey := func(holder *session, key id.Identity) {
+			holder.unacknowledged = append(holder.unacknowledged, key[:]...)
+			holder.lateness.recordRevocation(key, len(batch.Transactions[index].UnlinkedDirectories) > 0, now)
+			if holder.expiry.After(now) {
+				state.revocations = append(state.revocations, revocation{holder, holder.countRevocations(), holder.expiry})
+				t.startSendingLocked(holder)
+			}
+		}
 		t.removeHoldersLocked(identity, func(holder *session) bool {
 			if holder.token == batch.LeaseToken {
 				return false
 			}
 			holder.pointerCount--
-			holder.unacknowledged = append(holder.unacknowledged, identity[:]...)
-			holder.lateness.recordRevocation(identity, len(batch.Transactions[index].UnlinkedDirectories) > 0, now)
-			if holder.expiry.After(now) {
-				state.revocations = append(state.revocations, revocation{holder, holder.countRevocations(), holder.expiry})
-				t.startSendingLocked(holder)
-			}
+			revokeKey(holder, identity)
 			return true
 		})
-		if addedCount := len(state.revocations) - previousCount; addedCount > 0 {
+		if len(state.revocations) > previousCount {
 			t.revocationRounds[identity]++
+		}
+		t.revokePartsLocked(identity, changed.entryChange, batch.LeaseToken, revokeKey)
+		if addedCount := len(state.revocations) - previousCount; addedCount > 0 {
 			t.config.Metrics.revocations.Add(float64(addedCount))
 		}
-		state.batchCount++
+		if state.batchCount++; changed.entryChange != nil {
+			state.entryChanges = append(state.entryChanges, changed.entryChange)
+			t.recordEntryChangeLocked(identity, changed.entryChange, batch.LeaseToken, now)
+		}
 		t.changing[identity] = state
 		if hasSwaps = true; len(state.revocations) > 0 {
 			blockedKeys = append(blockedKeys, blockedKey{index, state.revocations})

@@ -55,6 +55,10 @@ type Table struct {
 	isFull                       bool
 	changing                     map[id.Identity]changeState
 	revocationRounds             map[id.Identity]int
+
+	partHolders     map[id.Identity][]*partHolder
+	partHolderCount int
+	changeRates     map[id.Identity]changeRate
 }
 
 type session struct {
@@ -78,6 +82,7 @@ func NewTable(ctx context.Context, config TableConfig) *Table {
 		config: config, reclaimed: make(chan struct{}), roster: roster{entries: map[uint64]*rosterEntry{}},
 		sessions: map[uint32]*session{}, sessionsByToken: map[uint64]*session{},
 		changing: map[id.Identity]changeState{}, revocationRounds: map[id.Identity]int{},
+		partHolders: map[id.Identity][]*partHolder{}, changeRates: map[id.Identity]changeRate{},
 	}
 	t.lifetime, t.endLifetime = context.WithCancel(ctx)
 	for index := range t.holders {
@@ -117,6 +122,13 @@ func (t *Table) Grant(term uint64, request *ringpb.LeaseRequest, identities []id
 			grant.RefusedIndexes = append(grant.RefusedIndexes, uint32(index))
 		}
 	}
+	for _, parts := range request.Parts {
+		if _, isRefused := slices.BinarySearch(grant.RefusedIndexes, parts.IdentityIndex); isRefused {
+			if granted := t.grantPartsLocked(identities[parts.IdentityIndex], parts, holder); granted != nil {
+				grant.Parts = append(grant.Parts, granted)
+			}
+		}
+	}
 	return grant
 }
 
@@ -130,7 +142,7 @@ func (t *Table) addHolderLocked(identity id.Identity, holder *session) bool {
 	switch {
 	case isHeld:
 		return true
-	case t.revocationRounds[identity] >= maxRevocationRounds || holder.lateness.isRefused(identity):
+	case t.revocationRounds[identity] >= maxRevocationRounds || holder.lateness.isRefused(identity) || t.isBusyLocked(identity, holder.token):
 		return false
 	case numbers == nil && len(shard) >= maxIdentitiesPerShard:
 		t.isFull = true
@@ -159,6 +171,7 @@ func (t *Table) removeHoldersLocked(identity id.Identity, shouldRemove func(*ses
 // Maintain frees the memory of ended sessions. It is called about once a second.
 func (t *Table) Maintain() {
 	t.removeSessions()
+	t.maintainParts()
 	for range shardsPerSweep {
 		t.sweepShard()
 	}

@@ -109,7 +109,7 @@ func New(config Config) *Client {
 	c.reads.followerOffset = rand.IntN(1 << 16)
 	if config.LeaseClock != nil {
 		c.leases = lease.NewCache(config.LeaseClock, config.Transport, func(identities []id.Identity) {
-			_, _ = c.readCoalesced(c.lifetime, identities) // After a failure the lease expires.
+			_, _ = c.readCoalesced(c.lifetime, identities, nil) // After a failure the lease expires.
 		})
 	}
 	return c

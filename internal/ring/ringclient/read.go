@@ -35,6 +35,7 @@ type readQueue struct {
 
 type sharedRead struct {
 	identities []byte // packed
+	parts      []*ringpb.PartRequest
 	done       chan struct{}
 	result     readResult
 	err        error
@@ -59,11 +60,19 @@ func (r readResult) getPart(start, end int) readResult {
 // ReadLeased is Read, except that the index can be zero. It sends no request if every identity is leased, and an
 // undecided transaction blocks it only if that changes one of identities.
 func (c *Client) ReadLeased(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
-	if pointers := c.leases.Get(identities); pointers != nil {
+	return c.ReadParts(ctx, identities, nil)
+}
+
+// ReadParts is ReadLeased, except that the result for each of partialReads can be its Known pointer, with index zero.
+func (c *Client) ReadParts(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead) ([]pointer.Pointer, id.CommitIndex, error) {
+	if pointers := c.leases.Get(identities, partialReads); pointers != nil {
 		c.leasedReads.Inc()
 		return pointers, 0, nil
 	}
-	return c.readDecided(ctx, identities, len(identities) > ringpb.MaxQueryIdentities)
+	if len(identities) > ringpb.MaxQueryIdentities {
+		return c.Read(ctx, identities)
+	}
+	return c.readDecided(ctx, identities, partialReads, false)
 }
 
 // NeedsLease is lease.Cache.NeedsLease.
@@ -84,15 +93,15 @@ func (c *Client) WatchPointer(identity id.Identity, version id.Version, watcherI
 
 // Read implements pointer.Ring.
 func (c *Client) Read(ctx context.Context, identities []id.Identity) ([]pointer.Pointer, id.CommitIndex, error) {
-	return c.readDecided(ctx, identities, true)
+	return c.readDecided(ctx, identities, nil, true)
 }
 
-func (c *Client) readDecided(ctx context.Context, identities []id.Identity, needsIndex bool) ([]pointer.Pointer, id.CommitIndex, error) {
+func (c *Client) readDecided(ctx context.Context, identities []id.Identity, partialReads []pointer.PartialRead, needsIndex bool) ([]pointer.Pointer, id.CommitIndex, error) {
 	count := min(len(identities), ringpb.MaxQueryIdentities)
-	result, err := c.readCoalesced(ctx, identities[:count])
+	result, err := c.readCoalesced(ctx, identities[:count], c.leases.NewPartRequests(identities, partialReads))
 	for err == nil && (len(result.undecidedIndexes) > 0 || result.hasUndecided && needsIndex) {
 		if err = c.waitForDecision(ctx); err == nil {
-			result, err = c.readCoalesced(ctx, identities[:count])
+			result, err = c.readCoalesced(ctx, identities[:count], c.leases.NewPartRequests(identities, partialReads))
 		}
 	}
 	var remainder []pointer.Pointer
@@ -105,8 +114,8 @@ func (c *Client) readDecided(ctx context.Context, identities []id.Identity, need
 	return append(result.pointers, remainder...), result.index, nil
 }
 
-func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) (readResult, error) {
-	shared, offset, err := c.reads.join(identities)
+func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity, parts []*ringpb.PartRequest) (readResult, error) {
+	shared, offset, err := c.reads.join(identities, parts)
 	if err != nil {
 		return readResult{}, err
 	}
@@ -116,7 +125,7 @@ func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) (r
 				go c.sendQueuedReads(next)
 			}
 		}()
-		return c.sendRead(ctx, ringpb.AppendIdentities(nil, identities))
+		return c.sendRead(ctx, ringpb.AppendIdentities(nil, identities), parts)
 	}
 	select {
 	case <-shared.done:
@@ -129,9 +138,10 @@ func (c *Client) readCoalesced(ctx context.Context, identities []id.Identity) (r
 	return shared.result.getPart(offset, offset+len(identities)), nil
 }
 
-// join adds identities to a queued request, at offset. If it returns none, the caller sends its own request and then
+// join adds identities and parts, which it then owns, to a queued request, at offset.
+// If it returns none, the caller sends its own request and then
 // calls takeNext.
-func (q *readQueue) join(identities []id.Identity) (shared *sharedRead, offset int, err error) {
+func (q *readQueue) join(identities []id.Identity, parts []*ringpb.PartRequest) (shared *sharedRead, offset int, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.activeCount < maxActiveReads {
@@ -147,6 +157,10 @@ func (q *readQueue) join(identities []id.Identity) (shared *sharedRead, offset i
 	shared = q.queue[len(q.queue)-1]
 	offset = len(shared.identities) / ringpb.IdentitySize
 	shared.identities = ringpb.AppendIdentities(shared.identities, identities)
+	for _, request := range parts {
+		request.IdentityIndex += uint32(offset)
+	}
+	shared.parts = append(shared.parts, parts...)
 	return shared, offset, nil
 }
 
@@ -165,14 +179,14 @@ func (q *readQueue) takeNext() *sharedRead {
 
 func (c *Client) sendQueuedReads(shared *sharedRead) {
 	for ; shared != nil; shared = c.reads.takeNext() {
-		shared.result, shared.err = c.sendRead(context.Background(), shared.identities)
+		shared.result, shared.err = c.sendRead(context.Background(), shared.identities, shared.parts)
 		close(shared.done)
 	}
 }
 
-func (c *Client) sendRead(ctx context.Context, identities []byte) (readResult, error) {
+func (c *Client) sendRead(ctx context.Context, identities []byte, parts []*ringpb.PartRequest) (readResult, error) {
 	query := &ringpb.Query{Identities: identities}
-	leaseRead := c.leases.BeginRead(query)
+	leaseRead := c.leases.BeginRead(query, parts)
 	var pointers []pointer.Pointer
 	answer, err := c.queryCurrent(ctx, query)
 	if err == nil {

@@ -17,6 +17,7 @@ const (
 	ConditionSize = IdentitySize + VersionSize
 	SwapSize      = ConditionSize + VersionSize
 	PointerSize   = VersionSize + 8 + 8
+	NameClassSize = 2
 )
 
 // AppendPointer appends the packed form of value.
@@ -31,6 +32,14 @@ func AppendIdentities(packed []byte, identities []id.Identity) []byte {
 	packed = slices.Grow(packed, len(identities)*IdentitySize)
 	for i := range identities {
 		packed = append(packed, identities[i][:]...)
+	}
+	return packed
+}
+
+// PackNameClasses returns the packed form of classes.
+func PackNameClasses(classes []pointer.NameClass) (packed []byte) {
+	for _, class := range classes {
+		packed = binary.BigEndian.AppendUint16(packed, uint16(class))
 	}
 	return packed
 }

@@ -1091,6 +1091,7 @@ type Transaction struct {
 	NewRetentionNanoseconds int64                  `protobuf:"varint,8,opt,name=new_retention_nanoseconds,json=newRetentionNanoseconds,proto3" json:"new_retention_nanoseconds,omitempty"`
 	SourceIdentities        []byte                 `protobuf:"bytes,14,opt,name=source_identities,json=sourceIdentities,proto3" json:"source_identities,omitempty"`          // packed
 	UnlinkedDirectories     []byte                 `protobuf:"bytes,15,opt,name=unlinked_directories,json=unlinkedDirectories,proto3" json:"unlinked_directories,omitempty"` // packed identities
+	EntryChanges            []*EntryChange         `protobuf:"bytes,16,rep,name=entry_changes,json=entryChanges,proto3" json:"entry_changes,omitempty"`                      // in the order of their swaps; only the leader reads them
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1195,6 +1196,67 @@ func (x *Transaction) GetUnlinkedDirectories() []byte {
 	return nil
 }
 
+func (x *Transaction) GetEntryChanges() []*EntryChange {
+	if x != nil {
+		return x.EntryChanges
+	}
+	return nil
+}
+
+// EntryChange states that the swap of a directory keeps its permissions, and the entries outside classes. Any other swap
+// changes every part.
+type EntryChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Classes       []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"` // packed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryChange) Reset() {
+	*x = EntryChange{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryChange) ProtoMessage() {}
+
+func (x *EntryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryChange.ProtoReflect.Descriptor instead.
+func (*EntryChange) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EntryChange) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *EntryChange) GetClasses() []byte {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
 // Window is the set of sequence numbers that a client has not released: those in open, and all from next on.
 type Window struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1206,7 +1268,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1280,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[15]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1293,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{15}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -1266,7 +1328,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1340,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[16]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1353,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{16}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batch) GetSession() []byte {
@@ -1369,7 +1431,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1443,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[17]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1456,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{17}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Priority) GetTicket() uint64 {
@@ -1434,7 +1496,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1508,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[18]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1521,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{18}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetTransactionIndex() uint32 {
@@ -1531,7 +1593,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1605,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[19]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1618,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{19}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BatchResult) GetSequence() uint64 {
@@ -1600,7 +1662,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1674,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[20]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1687,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{20}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitResponse) GetHeader() *Header {
@@ -1676,7 +1738,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[21]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{21}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Query) GetMinimumIndex() uint64 {
@@ -1796,7 +1858,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1870,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[22]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1883,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{22}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1894,7 +1956,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1968,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[23]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1981,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{23}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetHeader() *Header {
@@ -2014,13 +2076,14 @@ type LeaseRequest struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // with session_number, the session to which applied_count refers
 	SessionNumber uint32                 `protobuf:"varint,4,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	AppliedCount  uint64                 `protobuf:"varint,5,opt,name=applied_count,json=appliedCount,proto3" json:"applied_count,omitempty"`
+	Parts         []*PartRequest         `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2095,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[24]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2108,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{24}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseRequest) GetToken() uint64 {
@@ -2083,6 +2146,127 @@ func (x *LeaseRequest) GetAppliedCount() uint64 {
 	return 0
 }
 
+func (x *LeaseRequest) GetParts() []*PartRequest {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// PartRequest asks for a lease on the permissions of a directory and on classes of its names, if its pointer is refused.
+type PartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityIndex uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"` // in the read
+	Classes       []byte                 `protobuf:"bytes,2,opt,name=classes,proto3" json:"classes,omitempty"`                                   // packed
+	HasAllClasses bool                   `protobuf:"varint,3,opt,name=has_all_classes,json=hasAllClasses,proto3" json:"has_all_classes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartRequest) Reset() {
+	*x = PartRequest{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartRequest) ProtoMessage() {}
+
+func (x *PartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
+func (*PartRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *PartRequest) GetIdentityIndex() uint32 {
+	if x != nil {
+		return x.IdentityIndex
+	}
+	return 0
+}
+
+func (x *PartRequest) GetClasses() []byte {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+func (x *PartRequest) GetHasAllClasses() bool {
+	if x != nil {
+		return x.HasAllClasses
+	}
+	return false
+}
+
+// PartGrant leases the permissions of a directory, and classes of its names.
+type PartGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityIndex uint32                 `protobuf:"varint,1,opt,name=identity_index,json=identityIndex,proto3" json:"identity_index,omitempty"`
+	ClassBits     []byte                 `protobuf:"bytes,2,opt,name=class_bits,json=classBits,proto3" json:"class_bits,omitempty"` // one for each class, the lowest bit of a byte first; empty: none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartGrant) Reset() {
+	*x = PartGrant{}
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartGrant) ProtoMessage() {}
+
+func (x *PartGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartGrant.ProtoReflect.Descriptor instead.
+func (*PartGrant) Descriptor() ([]byte, []int) {
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *PartGrant) GetIdentityIndex() uint32 {
+	if x != nil {
+		return x.IdentityIndex
+	}
+	return 0
+}
+
+func (x *PartGrant) GetClassBits() []byte {
+	if x != nil {
+		return x.ClassBits
+	}
+	return nil
+}
+
 // LeaseGrant leases every identity of a read except the refused ones.
 type LeaseGrant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2090,13 +2274,14 @@ type LeaseGrant struct {
 	RefusedIndexes  []uint32               `protobuf:"varint,2,rep,packed,name=refused_indexes,json=refusedIndexes,proto3" json:"refused_indexes,omitempty"` // ascending
 	IsRenewed       bool                   `protobuf:"varint,3,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`                       // otherwise the leases are usable only after a later renewal
 	StandbyLogIndex uint64                 `protobuf:"varint,4,opt,name=standby_log_index,json=standbyLogIndex,proto3" json:"standby_log_index,omitempty"`   // from a standby: with the term in revocations, the entry as of which the pointers are
+	Parts           []*PartGrant           `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2293,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[25]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2306,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{25}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseGrant) GetRevocations() *Revocations {
@@ -2152,6 +2337,13 @@ func (x *LeaseGrant) GetStandbyLogIndex() uint64 {
 	return 0
 }
 
+func (x *LeaseGrant) GetParts() []*PartGrant {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Revocations are all those of a session that its holder has not acknowledged.
 type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2166,7 +2358,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2370,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[26]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2383,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{26}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Revocations) GetToken() uint64 {
@@ -2249,7 +2441,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2453,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[27]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2466,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{27}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberStatus) GetHeader() *Header {
@@ -2372,7 +2564,7 @@ type WitnessStatus struct {
 
 func (x *WitnessStatus) Reset() {
 	*x = WitnessStatus{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2576,7 @@ func (x *WitnessStatus) String() string {
 func (*WitnessStatus) ProtoMessage() {}
 
 func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[28]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2589,7 @@ func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
 func (*WitnessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{28}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WitnessStatus) GetName() string {
@@ -2441,7 +2633,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2645,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[29]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2658,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{29}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RaftEnvelope) GetClusterId() uint64 {
@@ -2556,7 +2748,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2760,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[30]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2773,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{30}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PollRequest) GetClusterId() uint64 {
@@ -2620,7 +2812,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2824,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[31]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2837,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{31}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PollResponse) GetMemberId() uint64 {
@@ -2756,7 +2948,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2960,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[32]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2973,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{32}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2809,7 +3001,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3013,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[33]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3026,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{33}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2869,7 +3061,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3073,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[34]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3086,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{34}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChunkRequest) GetCheckpointId() uint64 {
@@ -2927,7 +3119,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3131,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[35]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3144,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{35}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2973,7 +3165,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3177,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[36]
+	mi := &file_internal_ring_ringpb_ring_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3190,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{36}
+	return file_internal_ring_ringpb_ring_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogRequest) GetCheckpointId() uint64 {
@@ -3116,7 +3308,7 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\rR\aoutcome\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\xb6\x03\n" +
+	"\x10commit_unix_nano\x18\x05 \x01(\x03R\x0ecommitUnixNano\"\xf5\x03\n" +
 	"\vTransaction\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\fR\x05swaps\x12\x1e\n" +
 	"\n" +
@@ -3131,7 +3323,11 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"\x0eadvances_epoch\x18\a \x01(\bR\radvancesEpoch\x12:\n" +
 	"\x19new_retention_nanoseconds\x18\b \x01(\x03R\x17newRetentionNanoseconds\x12+\n" +
 	"\x11source_identities\x18\x0e \x01(\fR\x10sourceIdentities\x121\n" +
-	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\"0\n" +
+	"\x14unlinked_directories\x18\x0f \x01(\fR\x13unlinkedDirectories\x12=\n" +
+	"\rentry_changes\x18\x10 \x03(\v2\x18.pumalo.ring.EntryChangeR\fentryChanges\"E\n" +
+	"\vEntryChange\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
+	"\aclasses\x18\x02 \x01(\fR\aclasses\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\"\x9d\x03\n" +
@@ -3210,20 +3406,30 @@ const file_internal_ring_ringpb_ring_proto_rawDesc = "" +
 	"identities\x12)\n" +
 	"\x10restored_history\x18\r \x01(\fR\x0frestoredHistory\x12!\n" +
 	"\fpinned_count\x18\x0e \x01(\rR\vpinnedCount\x12-\n" +
-	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\x9e\x01\n" +
+	"\x05lease\x18\x0f \x01(\v2\x17.pumalo.ring.LeaseGrantR\x05lease\"\xce\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
 	"\x0esession_number\x18\x04 \x01(\rR\rsessionNumber\x12#\n" +
-	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\"\xbc\x01\n" +
+	"\rapplied_count\x18\x05 \x01(\x04R\fappliedCount\x12.\n" +
+	"\x05parts\x18\x06 \x03(\v2\x18.pumalo.ring.PartRequestR\x05parts\"v\n" +
+	"\vPartRequest\x12%\n" +
+	"\x0eidentity_index\x18\x01 \x01(\rR\ridentityIndex\x12\x18\n" +
+	"\aclasses\x18\x02 \x01(\fR\aclasses\x12&\n" +
+	"\x0fhas_all_classes\x18\x03 \x01(\bR\rhasAllClasses\"Q\n" +
+	"\tPartGrant\x12%\n" +
+	"\x0eidentity_index\x18\x01 \x01(\rR\ridentityIndex\x12\x1d\n" +
+	"\n" +
+	"class_bits\x18\x02 \x01(\fR\tclassBits\"\xea\x01\n" +
 	"\n" +
 	"LeaseGrant\x12:\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x18.pumalo.ring.RevocationsR\vrevocations\x12'\n" +
 	"\x0frefused_indexes\x18\x02 \x03(\rR\x0erefusedIndexes\x12\x1d\n" +
 	"\n" +
 	"is_renewed\x18\x03 \x01(\bR\tisRenewed\x12*\n" +
-	"\x11standby_log_index\x18\x04 \x01(\x04R\x0fstandbyLogIndex\"\xa7\x01\n" +
+	"\x11standby_log_index\x18\x04 \x01(\x04R\x0fstandbyLogIndex\x12,\n" +
+	"\x05parts\x18\x05 \x03(\v2\x16.pumalo.ring.PartGrantR\x05parts\"\xa7\x01\n" +
 	"\vRevocations\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
@@ -3328,7 +3534,7 @@ func file_internal_ring_ringpb_ring_proto_rawDescGZIP() []byte {
 	return file_internal_ring_ringpb_ring_proto_rawDescData
 }
 
-var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_ring_ringpb_ring_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*Empty)(nil),          // 0: pumalo.ring.Empty
 	(*Header)(nil),         // 1: pumalo.ring.Header
@@ -3345,28 +3551,31 @@ var file_internal_ring_ringpb_ring_proto_goTypes = []any{
 	(*RecordWrite)(nil),    // 12: pumalo.ring.RecordWrite
 	(*Operation)(nil),      // 13: pumalo.ring.Operation
 	(*Transaction)(nil),    // 14: pumalo.ring.Transaction
-	(*Window)(nil),         // 15: pumalo.ring.Window
-	(*Batch)(nil),          // 16: pumalo.ring.Batch
-	(*Priority)(nil),       // 17: pumalo.ring.Priority
-	(*Refusal)(nil),        // 18: pumalo.ring.Refusal
-	(*BatchResult)(nil),    // 19: pumalo.ring.BatchResult
-	(*CommitResponse)(nil), // 20: pumalo.ring.CommitResponse
-	(*Query)(nil),          // 21: pumalo.ring.Query
-	(*Record)(nil),         // 22: pumalo.ring.Record
-	(*Answer)(nil),         // 23: pumalo.ring.Answer
-	(*LeaseRequest)(nil),   // 24: pumalo.ring.LeaseRequest
-	(*LeaseGrant)(nil),     // 25: pumalo.ring.LeaseGrant
-	(*Revocations)(nil),    // 26: pumalo.ring.Revocations
-	(*MemberStatus)(nil),   // 27: pumalo.ring.MemberStatus
-	(*WitnessStatus)(nil),  // 28: pumalo.ring.WitnessStatus
-	(*RaftEnvelope)(nil),   // 29: pumalo.ring.RaftEnvelope
-	(*PollRequest)(nil),    // 30: pumalo.ring.PollRequest
-	(*PollResponse)(nil),   // 31: pumalo.ring.PollResponse
-	(*CheckpointFile)(nil), // 32: pumalo.ring.CheckpointFile
-	(*Checkpoint)(nil),     // 33: pumalo.ring.Checkpoint
-	(*ChunkRequest)(nil),   // 34: pumalo.ring.ChunkRequest
-	(*Chunk)(nil),          // 35: pumalo.ring.Chunk
-	(*LogRequest)(nil),     // 36: pumalo.ring.LogRequest
+	(*EntryChange)(nil),    // 15: pumalo.ring.EntryChange
+	(*Window)(nil),         // 16: pumalo.ring.Window
+	(*Batch)(nil),          // 17: pumalo.ring.Batch
+	(*Priority)(nil),       // 18: pumalo.ring.Priority
+	(*Refusal)(nil),        // 19: pumalo.ring.Refusal
+	(*BatchResult)(nil),    // 20: pumalo.ring.BatchResult
+	(*CommitResponse)(nil), // 21: pumalo.ring.CommitResponse
+	(*Query)(nil),          // 22: pumalo.ring.Query
+	(*Record)(nil),         // 23: pumalo.ring.Record
+	(*Answer)(nil),         // 24: pumalo.ring.Answer
+	(*LeaseRequest)(nil),   // 25: pumalo.ring.LeaseRequest
+	(*PartRequest)(nil),    // 26: pumalo.ring.PartRequest
+	(*PartGrant)(nil),      // 27: pumalo.ring.PartGrant
+	(*LeaseGrant)(nil),     // 28: pumalo.ring.LeaseGrant
+	(*Revocations)(nil),    // 29: pumalo.ring.Revocations
+	(*MemberStatus)(nil),   // 30: pumalo.ring.MemberStatus
+	(*WitnessStatus)(nil),  // 31: pumalo.ring.WitnessStatus
+	(*RaftEnvelope)(nil),   // 32: pumalo.ring.RaftEnvelope
+	(*PollRequest)(nil),    // 33: pumalo.ring.PollRequest
+	(*PollResponse)(nil),   // 34: pumalo.ring.PollResponse
+	(*CheckpointFile)(nil), // 35: pumalo.ring.CheckpointFile
+	(*Checkpoint)(nil),     // 36: pumalo.ring.Checkpoint
+	(*ChunkRequest)(nil),   // 37: pumalo.ring.ChunkRequest
+	(*Chunk)(nil),          // 38: pumalo.ring.Chunk
+	(*LogRequest)(nil),     // 39: pumalo.ring.LogRequest
 }
 var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	2,  // 0: pumalo.ring.Membership.members:type_name -> pumalo.ring.Member
@@ -3377,29 +3586,32 @@ var file_internal_ring_ringpb_ring_proto_depIdxs = []int32{
 	3,  // 5: pumalo.ring.ProbeResponse.membership:type_name -> pumalo.ring.Membership
 	12, // 6: pumalo.ring.Transaction.record_writes:type_name -> pumalo.ring.RecordWrite
 	13, // 7: pumalo.ring.Transaction.operations:type_name -> pumalo.ring.Operation
-	15, // 8: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
-	15, // 9: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
-	14, // 10: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
-	17, // 11: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
-	13, // 12: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
-	18, // 13: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
-	1,  // 14: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
-	19, // 15: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
-	24, // 16: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
-	1,  // 17: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
-	22, // 18: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
-	25, // 19: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
-	26, // 20: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
-	1,  // 21: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
-	3,  // 22: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
-	28, // 23: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
-	3,  // 24: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
-	32, // 25: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 8: pumalo.ring.Transaction.entry_changes:type_name -> pumalo.ring.EntryChange
+	16, // 9: pumalo.ring.Batch.batch_window:type_name -> pumalo.ring.Window
+	16, // 10: pumalo.ring.Batch.operation_window:type_name -> pumalo.ring.Window
+	14, // 11: pumalo.ring.Batch.transactions:type_name -> pumalo.ring.Transaction
+	18, // 12: pumalo.ring.Batch.priority:type_name -> pumalo.ring.Priority
+	13, // 13: pumalo.ring.Refusal.settlements:type_name -> pumalo.ring.Operation
+	19, // 14: pumalo.ring.BatchResult.refusals:type_name -> pumalo.ring.Refusal
+	1,  // 15: pumalo.ring.CommitResponse.header:type_name -> pumalo.ring.Header
+	20, // 16: pumalo.ring.CommitResponse.result:type_name -> pumalo.ring.BatchResult
+	25, // 17: pumalo.ring.Query.lease:type_name -> pumalo.ring.LeaseRequest
+	1,  // 18: pumalo.ring.Answer.header:type_name -> pumalo.ring.Header
+	23, // 19: pumalo.ring.Answer.records:type_name -> pumalo.ring.Record
+	28, // 20: pumalo.ring.Answer.lease:type_name -> pumalo.ring.LeaseGrant
+	26, // 21: pumalo.ring.LeaseRequest.parts:type_name -> pumalo.ring.PartRequest
+	29, // 22: pumalo.ring.LeaseGrant.revocations:type_name -> pumalo.ring.Revocations
+	27, // 23: pumalo.ring.LeaseGrant.parts:type_name -> pumalo.ring.PartGrant
+	1,  // 24: pumalo.ring.MemberStatus.header:type_name -> pumalo.ring.Header
+	3,  // 25: pumalo.ring.MemberStatus.membership:type_name -> pumalo.ring.Membership
+	31, // 26: pumalo.ring.MemberStatus.witnesses:type_name -> pumalo.ring.WitnessStatus
+	3,  // 27: pumalo.ring.PollResponse.membership:type_name -> pumalo.ring.Membership
+	35, // 28: pumalo.ring.Checkpoint.files:type_name -> pumalo.ring.CheckpointFile
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_ring_ringpb_ring_proto_init() }
@@ -3413,7 +3625,7 @@ func file_internal_ring_ringpb_ring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ring_ringpb_ring_proto_rawDesc), len(file_internal_ring_ringpb_ring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,9 @@ func EncodeTransaction(transaction *pointer.Transaction) *Transaction {
 	for _, swap := range transaction.Swaps {
 		encoded.Swaps = append(append(append(encoded.Swaps, swap.Identity[:]...), swap.Expected[:]...), swap.New[:]...)
 	}
+	for _, change := range transaction.EntryChanges {
+		encoded.EntryChanges = append(encoded.EntryChanges, &EntryChange{Directory: change.Directory[:], Classes: PackNameClasses(change.Classes)})
+	}
 	for _, condition := range transaction.Conditions {
 		encoded.Conditions = append(append(encoded.Conditions, condition.Identity[:]...), condition.Expected[:]...)
 	}

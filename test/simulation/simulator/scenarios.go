@@ -16,6 +16,7 @@ var scenarios = map[string]func(*workload){
 	"corrupt-peers":       (*workload).checkTwoCorruptPeers,
 	"lost-majority":       (*workload).checkLostMajority,
 	"crowd":               (*workload).checkCrowd,
+	"busy-directory":      (*workload).checkBusyDirectory,
 	"power-loss":          (*workload).cutAllPower,
 	"shutdown":            (*workload).checkOrderlyShutdown,
 	"destroyed-copies":    (*workload).checkDestroyedCopies,

@@ -38,6 +38,7 @@ type workload struct {
 	versions                   []*knownVersion
 	views                      []*treeView
 	locks                      lockHistory
+	busy                       busyDirectory
 }
 
 // clientOperation reports violations itself, and returns an error only if the system did not answer.
@@ -69,7 +70,7 @@ var clientOperations = []clientOperation{
 func startWorkload() *workload {
 	w := &workload{cluster: &cluster{shape: drawShape()}, fixtures: map[string]id.Identity{}, entries: growingSet{}, appends: growingSet{}, unpacked: growingSet{}}
 	var mix []clientOperation
-	for _, operation := range clientOperations {
+	for _, operation := range slices.Concat(clientOperations, busyOperations) {
 		mix = append(mix, slices.Repeat([]clientOperation{operation}, operation.weight*drawElement([]int{1, 10, 10, 30}))...)
 	}
 	w.startClients = func(p *peer) {
@@ -81,7 +82,7 @@ func startWorkload() *workload {
 	p := drawElement(w.waitForPeers())
 	for name, kind := range map[string]version.Kind{
 		"files": version.KindDirectory, "entries": version.KindDirectory, "unpacked": version.KindDirectory, "moved": version.KindDirectory,
-		"log": version.KindFile, "token": version.KindFile,
+		"busy": version.KindDirectory, "log": version.KindFile, "token": version.KindFile,
 	} {
 		requireNoError(p.runWithTimeout(func(ctx context.Context, p *peer) error {
 			node, err := p.Create(ctx, credentials, namespace.Entry{Directory: id.RootIdentity, Name: name}, namespace.NewNode{Kind: kind, Mode: 0o777})
@@ -98,12 +99,17 @@ func (w *workload) runClient(p *peer, mix []clientOperation) {
 		// Waking at least once a second, a client follows a change of the rate.
 		meanDelay := w.meanInterval * time.Duration(clientsPerPeer*len(w.listMachines(rpc.RolePeer)))
 		delay := time.Duration(rand.ExpFloat64() * float64(meanDelay))
+		operation, isBusyClient := w.drawBusyOperation(p)
+		if isBusyClient {
+			delay = maxBurstPause
+		} else {
+			operation = drawElement(mix)
+		}
 		if meanDelay == 0 || delay > time.Second {
 			time.Sleep(time.Second)
 			continue
 		}
 		time.Sleep(delay)
-		operation := drawElement(mix)
 		ctx, cancel := context.WithTimeout(context.Background(), drawDuration(10*time.Millisecond, 10*time.Second))
 		trace.recordf(operationLevel, "%s calls %s", p.name, operation.name)
 		err := operation.run(w, ctx, p)
@@ -144,5 +150,8 @@ func getOutcome(err error) outcome {
 func (w *workload) checkHistory() {
 	for index, operations := range w.registers {
 		requireNoError(checkRegister(operations, w.logicalTime), fmt.Sprintf("P1 and P2: file %d", index))
+	}
+	for index, operations := range w.busy.registers {
+		requireNoError(checkRegister(operations, w.logicalTime), fmt.Sprintf("P1 and P2: busy/%d", index))
 	}
 }

@@ -1,0 +1,62 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/pointer"
+	"github.com/pumalo/pumalo/internal/version"
+)
+
+// maxListedNames is the number of changed names in a directory above which a transaction revokes all of its parts.
+const maxListedNames = pointer.NameClassCount
+
+// LimitToNames declares that this run of a Read depends on directory, which it has loaded, only through its permissions
+// and the entries of names, present or not, together with those of earlier calls. The run may then be confirmed although
+// directory is not the current version, so its other entries, times, link count, sequence numbers and author can be outdated.
+func (s *Snapshot) LimitToNames(directory Node, names ...string) {
+	if s.mode != modeOptimistic || !directory.IsDirectory() || directory.IsLost() {
+		return
+	}
+	position := s.findPosition(directory.Identity)
+	index := slices.IndexFunc(s.partialReads, func(read pointer.PartialRead) bool { return read.Position == position })
+	if index < 0 {
+		index, s.partialReads = len(s.partialReads), append(s.partialReads, pointer.PartialRead{Position: position, Known: s.pointers[position]})
+	}
+	for _, name := range names {
+		s.partialReads[index].Classes = append(s.partialReads[index].Classes, pointer.GetNameClass(name))
+	}
+}
+
+// readUsedPointers returns the current pointers of the read set, or for a partial read one that has the same parts.
+func (s *Snapshot) readUsedPointers(ctx context.Context) ([]pointer.Pointer, id.CommitIndex, error) {
+	if len(s.partialReads) == 0 || s.tree.ReadParts == nil {
+		return s.tree.ReadCurrent(ctx, s.identities)
+	}
+	return s.tree.ReadParts(ctx, s.identities, s.partialReads)
+}
+
+// changesOnlyEntries must precede the edits of the draft's Content.
+func (d *draft) changesOnlyEntries() bool {
+	return d.base.IsDirectory() && !d.base.IsLost() && len(d.entries) <= maxListedNames && d.root.Content.Equal(d.base.Root.Content) &&
+		bytes.Equal(encodePermissions(*d.root), encodePermissions(*d.base.Root))
+}
+
+// encodePermissions omits the fields that a change of entries sets. Any other field, also a future one, is a permission.
+func encodePermissions(root version.Root) []byte {
+	root.Sequence, root.ContentSequence, root.Parent, root.Replaced = 0, 0, id.Version{}, id.Version{}
+	root.ModifyTime, root.ChangeTime, root.Author, root.Host = time.Time{}, time.Time{}, "", ""
+	root.Content, root.LinkCount = version.Content{}, 0
+	return root.Encode()
+}
+
+func (d *draft) newEntryChange() pointer.EntryChange {
+	change := pointer.EntryChange{Directory: d.base.Identity, Classes: make([]pointer.NameClass, 0, len(d.entries))}
+	for name := range d.entries {
+		change.Classes = append(change.Classes, pointer.GetNameClass(name))
+	}
+	return change
+}
