@@ -97,7 +97,7 @@ func readNodes(directory string) (*Cluster, error) {
 
 func readNode(directory, name string) (*Node, error) {
 	configPath := getConfigPath(directory, name)
-	config, err := node.LoadConfig(configPath)
+	config, err := node.LoadAmbiguousConfig(configPath) // A node that refuses its file must not keep the others from being stopped.
 	if err != nil {
 		return nil, err
 	}

@@ -110,7 +110,7 @@ func (t *changeTable) hasDetachedOpen(entry dentry) bool {
 // waitForDetachedOpens precedes an OPEN for writing. The kernel takes the size in the answer to a CREATE even if it has
 // seen later writes, and would then append at the wrong offset.
 func (r *request) waitForDetachedOpens() error {
-	for r.fs.changes.hasDetachedOpen(r.fs.inodes.GetEntry(r.Inode)) {
+	for r.fs.changes.hasDetachedOpen(r.findUsedEntry(r.Inode)) {
 		if !goroutine.Sleep(r, expiryPollInterval) {
 			return errkind.NewContextError(r, "wait for the creation of the file")
 		}

@@ -77,12 +77,13 @@ func (fs *fileSystem) Link(interrupt <-chan struct{}, input *fuse.LinkIn, name s
 		if source.Kind != nodes.CurrentFile {
 			return syscall.EXDEV
 		}
-		entries := []changedEntry{{fs.inodes.GetEntry(source), source}, r.getUnusedEntry(name)}
+		sourceEntry := r.findUsedEntry(source)
+		entries := []changedEntry{{sourceEntry, source}, r.getUnusedEntry(name)}
 		if entries[0].Parent == nil {
 			entries = entries[1:]
 		}
 		linked, err := changeDirectory(r, func(r *request) (tree.Node, error) {
-			if err := fs.openFiles.PrepareLink(r, source.State.file, fs.inodes.getName(fs.inodes.GetEntry(source))); err != nil {
+			if err := fs.openFiles.PrepareLink(r, source.State.file, fs.inodes.getName(sourceEntry)); err != nil {
 				return tree.Node{}, err
 			}
 			return fs.openFiles.Link(r, r.getCaller(), r.getName(name), source.State.file)

@@ -26,7 +26,9 @@ func (r *request) replyWithFileEntry(entry dentry, node tree.Node, out *fuse.Ent
 	if err != nil {
 		return nil, err
 	}
-	return r.attachFile(entry, file, state, out), nil
+	attached := r.attachFile(entry, file, state, out)
+	r.fs.inodes.recordFileLookup(r.Caller.Pid, entry, attached, node)
+	return attached, nil
 }
 
 // attachFile gives the kernel the inode of file, and the caller's reference to that.
@@ -102,9 +104,4 @@ func (t *inodeTable) getName(entry dentry) openfile.Name {
 		return openfile.Name{}
 	}
 	return openfile.Name{Directory: entry.Parent.Identity, Name: entry.Name, Path: t.GetEntryPath(entry)}
-}
-
-// newNameGetter returns a function for the name by which file was found last.
-func (t *inodeTable) newNameGetter(file *inode) func() openfile.Name {
-	return func() openfile.Name { return t.getName(t.GetEntry(file)) }
 }

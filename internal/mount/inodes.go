@@ -25,6 +25,8 @@ type inodeState struct {
 	// The lock of inodeTable guards these.
 	entryCache entryCache
 	directoryState
+	// openedNames are those by which a current file has been opened, the most recent last.
+	openedNames []*fileName
 
 	appends    appendState
 	attributes fileAttributes
@@ -45,6 +47,7 @@ type inodeTable struct {
 	currentDirectories map[id.Identity]*inode
 	// pendingReplies is indexed by thread ID.
 	pendingReplies map[uint32]pendingReply
+	fileLookups    fileLookups
 }
 
 func (t *inodeTable) initialize(root *inode) {
@@ -105,6 +108,7 @@ func (t *inodeTable) move(source, target dentry, isExchange bool) {
 			from.UnlinkLocked(child)
 			to.UnlinkLocked(child)
 			to.LinkLocked(child)
+			moveOpenedNamesLocked(child, from, to)
 		}
 	}
 	moveCachedEntryLocked(source, target, isExchange)

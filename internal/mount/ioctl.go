@@ -18,6 +18,6 @@ func (fs *fileSystem) Ioctl(interrupt <-chan struct{}, input *fuse.IoctlIn, _ []
 		if r.Inode.Kind != nodes.CurrentFile {
 			return syscall.ENOTTY
 		}
-		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).StartJobOutput(r) })
+		return r.countSave(input.Fh, func() error { return fs.files.Get(input.Fh).StartJobOutput(r, r.getCaller()) })
 	})
 }

@@ -135,7 +135,7 @@ func (r *request) open(opened *inode, intent openfile.Intent, readCurrent func()
 			return err
 		}
 	}
-	handle, err := opened.State.file.Open(r, r.getCaller(), intent, r.fs.inodes.newNameGetter(opened), readCurrent)
+	handle, err := opened.State.file.Open(r, r.getCaller(), intent, r.newNameGetter(opened), readCurrent)
 	if errors.Is(err, openfile.ErrRepeatOpen) {
 		return syscall.ESTALE
 	}

@@ -78,7 +78,7 @@ func (r *request) truncate(input *fuse.SetAttrIn, size int64) (openfile.State, e
 		err := handle.Truncate(r, r.getCaller(), size)
 		return handle.GetState(), err
 	}
-	state, err := r.Inode.State.file.TruncateByName(r, r.getCaller(), size, r.fs.inodes.newNameGetter(r.Inode))
+	state, err := r.Inode.State.file.TruncateByName(r, r.getCaller(), size, r.newNameGetter(r.Inode))
 	if errors.Is(err, openfile.ErrRepeatOpen) {
 		return state, syscall.ESTALE
 	}

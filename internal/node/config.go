@@ -77,6 +77,22 @@ type PeerConfig struct {
 
 // LoadConfig reads and validates a configuration file. Relative paths in it start at the file's directory.
 func LoadConfig(path string) (*Config, error) {
+	config, err := LoadAmbiguousConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = checkAmbiguousValues(text)
+	}
+	if err != nil {
+		return nil, errkind.Invalid.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// LoadAmbiguousConfig is LoadConfig for a caller that only locates a node. It takes "~" literally, and 0 for the default.
+func LoadAmbiguousConfig(path string) (*Config, error) {
 	config, err := readConfig(path)
 	if err != nil {
 		return nil, err
@@ -104,9 +120,6 @@ func (c *Config) resolvePaths(configPath string) (*Config, error) {
 		paths = append(paths, &resolved.Peer.Socket, &resolved.Peer.Mount)
 	}
 	for _, field := range paths {
-		if err := CheckLiteralPath(*field); err != nil {
-			return nil, err
-		}
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(baseDirectory, *field)
 		}
@@ -153,9 +166,6 @@ func decodeConfig(text []byte) (*Config, error) {
 	if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
 		line, _ := malformed.Position()
 		return nil, fmt.Errorf("line %d: %w", line, err)
-	}
-	if err == nil {
-		err = checkExplicitZeros(text)
 	}
 	return &config, err
 }

@@ -80,7 +80,7 @@ func TestLoadConfigNamesEachMistake(t *testing.T) {
 		{`capacity = "1.5GiB"`, "disk_cache = 0", "peer.disk_cache is 0"},
 		{`capacity = "1.5GiB"`, `serve_rate = "0MiB/s"`, "peer.serve_rate is 0"},
 		{`capacity = "1.5GiB"`, `timeout = "0s"`, "peer.timeout is 0"},
-		{"[peer]", "[ring]\ninitial_retention = \"0h\"\n[peer]", "ring.initial_retention is 0"},
+		{"[peer]\nsocket = \"peer.sock\"\ncapacity = \"1.5GiB\"", "[ring]\ninitial_retention = \"0h\"", "ring.initial_retention is 0"},
 		{`"data"`, `"~/data"`, `"~/data" starts with "~"`},
 		{`"/keys"`, `"$HOME/keys"`, `"$HOME/keys" starts with "$"`},
 		{`capacity = "1.5GiB"`, `mount = "~ana/studio"`, `"./~ana/studio" for that literal name`},

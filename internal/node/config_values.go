@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -61,9 +62,9 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
 
-// checkExplicitZeros fails if the configuration text sets a size, rate or duration to 0, which a Config cannot tell from a
-// missing key. It decodes text over values that are not zero.
-func checkExplicitZeros(text []byte) error {
+// checkAmbiguousValues fails if a path in the configuration text fails CheckLiteralPath, or if a size, rate or duration is 0. A
+// Config cannot tell that from a missing key, so text is decoded over values that are not zero.
+func checkAmbiguousValues(text []byte) error {
 	config, quantities := Config{Ring: &RingConfig{}, Peer: &PeerConfig{}}, map[string]reflect.Value{}
 	for tableName, table := range map[string]any{"ring": config.Ring, "peer": config.Peer} {
 		for field, value := range reflect.ValueOf(table).Elem().Fields() {
@@ -75,7 +76,14 @@ func checkExplicitZeros(text []byte) error {
 			}
 		}
 	}
-	if err := toml.Unmarshal(text, &config); err != nil {
+	text, err := DecodeText(text)
+	if err == nil {
+		err = toml.Unmarshal(text, &config)
+	}
+	for _, path := range []string{config.DataDirectory, config.CredentialsDirectory, config.Ring.RuntimeDirectory, config.Peer.Socket, config.Peer.Mount} {
+		err = cmp.Or(err, CheckLiteralPath(path))
+	}
+	if err != nil {
 		return err
 	}
 	for key, value := range quantities {

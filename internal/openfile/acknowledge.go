@@ -36,14 +36,16 @@ func (h *Handle) Close(ctx context.Context, caller Caller, lockOwnerID uint64) e
 		f.resolveMappedOrigin()
 	}
 	if isExclusive, unlock := f.group.editMu.lockOrShare(); !isExclusive {
-		isBystander, failure := !isMapper && h.isBystander(caller.ProcessID, lockOwnerID), h.failure
+		isBystander, failure := !isMapper && h.isBystander(caller.ProcessID, lockOwnerID) && !h.isEndOfKilledTask(caller), h.failure
 		if unlock(); isBystander {
 			return cmp.Or(failure, logErr)
 		}
 		f.group.editMu.Lock()
 	}
 	defer f.group.editMu.Unlock()
-	h.hadDescriptor = true
+	if h.hadDescriptor = true; h.isEndOfKilledTask(caller) {
+		defer h.listReplacedOutput(ctx)
+	}
 	lock := f.findLock(lockOwner{id: lockOwnerID})
 	hasWritten := h.changes != nil && slices.Contains(h.changes.writerIDs, caller.ProcessID)
 	isOpener := caller.ProcessID == h.opener.id

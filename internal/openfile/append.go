@@ -258,7 +258,9 @@ func (h *Handle) append(ctx context.Context, writer *process, data []byte) error
 	pending := f.appends
 	pending.data, pending.author = append(pending.data, data...), author{writer, h.credentials}
 	pending.handles, pending.writerIDs = appendMissing(pending.handles, h), appendMissing(pending.writerIDs, writer.id)
-	h.hasAppended = true
+	if h.hasAppended = true; h.replacedOutput != nil {
+		h.replacedOutput.lastWriterID = writer.id
+	}
 	t.countAppendBytes(len(data))
 	f.recordModification(h.credentials)
 	return nil
@@ -456,28 +458,4 @@ func (f *File) restartLog(ctx context.Context, handle *Handle) error {
 	handle.changes.restartsLog = true
 	handle.changes.ignoresBase = handle.rule == namespace.RuleLog && !handle.getOpenerBase().isKnown()
 	return f.saveChanges(ctx, handle.changes)
-}
-
-// StartJobOutput makes the handle, which is a standard stream of a starting task, a log's if it has the name of job output.
-// It publishes what has been written through it.
-func (h *Handle) StartJobOutput(ctx context.Context) error {
-	f, t := h.file, h.file.table
-	if !h.intent.Writes || (h.intent.Reads && !h.intent.Truncates) || h.rule != namespace.RuleDefault ||
-		!t.Namespace.GetCachedSaveRules().IsJobOutput(h.getName().Name) {
-		return nil
-	}
-	f.group.editMu.Lock()
-	defer f.group.editMu.Unlock()
-	if h.isLog {
-		return nil
-	}
-	if h.changes != nil {
-		if err := f.saveChanges(ctx, h.changes); err != nil {
-			return err
-		}
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	h.isLog, h.ownVersion, h.logOffset = true, tree.Node{}, f.state.Size
-	return nil
 }

@@ -240,7 +240,9 @@ func (o *opening) recordOpen(name Name, node tree.Node) {
 		}
 		bases.set(name, o.beginReloadLocked(known, node), isScene)
 	case (!o.isUnchecked || (o.intent.Reads && !known.isKnown())) && o.rule != namespace.RuleDescriptorOnly && (isScene || known.isKnown()):
-		isUnconfirmed := known.isUnconfirmed || o.opener.followsRefusedMoveLocked(opened)
+		// A program such as cp replaces someone else's scene without having read any version.
+		isBlind := !known.isKnown() && (!o.intent.Reads || o.intent.Truncates) && node.Root.Content.Size > 0 && !t.isOwnVersion(o.credentials, node)
+		isUnconfirmed := known.isUnconfirmed || isBlind || o.opener.followsRefusedMoveLocked(opened)
 		bases.set(name, base{Base: opened, isUnconfirmed: isUnconfirmed, isAssumed: known.isAssumed, isUnread: known.isUnread && node.Root.Content.Size > 0}, isScene)
 	}
 }

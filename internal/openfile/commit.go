@@ -3,7 +3,6 @@ package openfile
 import (
 	"cmp"
 	"context"
-	"path"
 	"slices"
 
 	"github.com/pumalo/pumalo/internal/errkind"
@@ -70,7 +69,7 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 	t, next, name, rule := f.table, namespace.GetBase(saved), s.handle.getName(), s.handle.rule
 	t.advanceContentBases(s.author, rule, previous, next)
 	t.markUnsaved(previous, false)
-	f.group.lastSave = savedSize{next, saved.Root.Content.Size}
+	f.group.lastSave = savedContent{next, saved.Root.Content.Size, saved.Pointer.Index}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.group.notifyWatchesLocked(f)
@@ -86,7 +85,8 @@ func (f *File) recordSave(s save, previous namespace.Base, saved tree.Node) {
 			continue
 		}
 		for _, handle := range file.handles {
-			if handle.base == previous && isOwn(handle) {
+			// A log's truncation may have replaced a later version than its handle's.
+			if (handle.base == previous && isOwn(handle)) || (handle == s.handle && s.changes != nil && s.changes.ignoresBase) {
 				if handle.base = next; isConnection(handle) {
 					handle.sharedBase = next
 				}
@@ -209,33 +209,6 @@ func (f *File) checkChanges(ctx context.Context, changes *changeSet, current tre
 		return staleErr
 	}
 	return nil
-}
-
-// checkName fails with errkind.Stale if the set replaces any content, or saves a scene, under a name that someone else has given to
-// other content since its opener read it. current lives on as a backup or under another link. It got a version as it left
-// the name, so a commit that races with that is repeated.
-func (c *changeSet) checkName(ctx context.Context, current tree.Node) error {
-	h, t := c.handle, c.handle.file.table
-	onlyExtends := !c.isWhole() && !h.isReplacing() && len(c.getChangedRanges().intersect(rangeSet{{0, current.Root.Content.Size}})) == 0
-	if (onlyExtends && h.rule != namespace.RuleScene) || h.rule == namespace.RuleDescriptorOnly || h.isLog || current.Pointer.Index <= h.openIndex {
-		return nil
-	}
-	name := Name{Directory: h.directory, Name: path.Base(h.openPath), Path: h.openPath}
-	t.mu.Lock()
-	known := h.opener.bases.get(name)
-	t.mu.Unlock()
-	if known.Identity != current.Identity {
-		return nil // The opener has not read the name, or knows that the file has left it.
-	}
-	successor, err := t.loadName(ctx, name)
-	if err != nil && errkind.Of(err) != errkind.NotFound {
-		return err
-	}
-	if err != nil || !successor.node.Exists() || successor.node.Identity == current.Identity ||
-		successor.node.Root.Kind != version.KindFile || successor.node.Root.Content.Size == 0 {
-		return nil // The file was only moved, or rotated.
-	}
-	return t.checkBase(ctx, h.credentials, known, h.rule, successor.node)
 }
 
 // isRangeUnchanged does not count the zeros that a write beyond r has added to it.

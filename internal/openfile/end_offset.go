@@ -3,6 +3,7 @@ package openfile
 import (
 	"context"
 
+	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/namespace"
 	"github.com/pumalo/pumalo/internal/tree"
 )
@@ -12,10 +13,11 @@ import (
 // either keeps track of the size itself.
 // Everything in this file needs fileGroup.editMu.
 
-// savedSize is the size of the content that base names.
-type savedSize struct {
-	base namespace.Base
-	size int64
+// savedContent is the content that base names.
+type savedContent struct {
+	base  namespace.Base
+	size  int64
+	index id.CommitIndex
 }
 
 // getEndOffset returns the size of the file that a save through the handle continues. Its File has no pending appends.

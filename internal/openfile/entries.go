@@ -210,6 +210,9 @@ func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetNam
 	if c.getLastSavedName(sourceName.Directory) == sourceName.Name && !c.useName(sourceName).known.isKnown() {
 		t.adoptContentBase(c.process, targetName, targetIdentity, c.rules.Classify(targetName.Name))
 	}
+	if mode == namespace.RenameReplace && !targetIdentity.IsZero() && targetIdentity != sourceIdentity {
+		c.expectBlindReplacement(targetName, t.tree.GetLastSeen(targetIdentity))
+	}
 	source, target := c.useName(sourceName), c.useName(targetName)
 	hasFailed, err := t.hasFailedSave(ctx, sourceIdentity)
 	if err != nil {
@@ -225,6 +228,19 @@ func (t *Table) Rename(ctx context.Context, caller Caller, sourceName, targetNam
 		}
 	}
 	return errkind.Unavailable.Errorf("%q is empty because its save failed, so it does not replace %q", sourceName.Path, targetName.Path)
+}
+
+// expectBlindReplacement has a rename onto name list the version that it replaces, if that is someone else's scene and the
+// caller has read none. lookedUp is the one that the kernel has just found, and may not exist.
+func (c entryChange) expectBlindReplacement(name Name, lookedUp tree.Node) {
+	if c.rules.Classify(name.Name) != namespace.RuleScene || lookedUp.IsDirectory() || (lookedUp.Exists() && c.table.isOwnVersion(c.credentials, lookedUp)) {
+		return
+	}
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	if !c.bases.get(name).isKnown() {
+		c.bases.setUncertain(name)
+	}
 }
 
 func (t *Table) hasFailedSave(ctx context.Context, identity id.Identity) (bool, error) {

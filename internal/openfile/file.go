@@ -28,7 +28,7 @@ type fileGroup struct {
 	// commitCount is odd during a commit.
 	commitCount atomic.Uint64
 	// lastSave is the newest content that the Files have saved. It is guarded by editMu.
-	lastSave savedSize
+	lastSave savedContent
 
 	// These are guarded by Table.mu.
 	files []*File // the one that was looked up last is last
@@ -68,7 +68,7 @@ type File struct {
 	cache                     cacheState
 	kernelOwner               fileOwner
 	kernelSetIDBits           uint32
-	// isReserved marks a File that was made for one thread's truncating open or rename.
+	// isReserved marks a File that was made for one thread's open or rename.
 	isReserved bool
 
 	// openState is nil while the File has no handle.
@@ -99,6 +99,8 @@ type openState struct {
 	view    viewState
 	// statCount counts the attribute requests that no read has caused.
 	statCount int
+	// isIsolated keeps lookups from returning a File whose readers must not meet a database's connections.
+	isIsolated bool
 	// wasMapped reports that the kernel has written back a page of a mapping.
 	wasMapped    bool
 	mappedOrigin mappedWritesOrigin

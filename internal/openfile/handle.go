@@ -116,7 +116,8 @@ type Handle struct {
 	// copyEnd is the offset after a copy that has continued a log, until the next write. Otherwise it is zero.
 	copyEnd int64
 	// hasAppended reports a write that has gone to the File's appendBuffer.
-	hasAppended bool
+	hasAppended    bool
+	replacedOutput *replacedOutput
 	// failure is permanent: once a write or save has failed, no later call may publish a partial file.
 	failure error
 	// isFailureUnlisted reports that failure has discarded the handle's new file, and that no conflict says so yet.

@@ -124,7 +124,7 @@ func (t *Table) findFile(threadID uint32, node tree.Node, mayAdd bool) (found, o
 	t.mu.Lock()
 	group := t.getGroupLocked(node.Identity)
 	if retry := t.findRetryLocked(threadID); retry != nil && node.Root.Kind == version.KindFile {
-		if retry.hasLookedUp = true; retry.truncates {
+		if retry.hasLookedUp = true; retry.needsOwnFile {
 			found = retry.reserveFileLocked(t, group, node)
 		}
 	}
@@ -154,7 +154,7 @@ func (g *fileGroup) selectFileLocked(node tree.Node) (selected, outdated *File) 
 	var clean *File
 	for _, file := range slices.Backward(g.files) {
 		switch {
-		case file.isReserved:
+		case file.isReserved, file.openState != nil && file.isIsolated:
 		case file.openState == nil:
 			// The oldest inode has the watches and bind mounts.
 			if (selected == nil || file.ID < selected.ID) && file.canShowLocked(node) {

@@ -29,9 +29,9 @@ const (
 
 // openRetry is an open that has failed with ErrRepeatOpen.
 type openRetry struct {
-	expiry                 time.Time
-	truncates, hasLookedUp bool
-	// reserved is the File that the lookups of a truncating open return.
+	expiry                    time.Time
+	needsOwnFile, hasLookedUp bool
+	// reserved is the File that the lookups return with needsOwnFile.
 	reserved *File
 }
 
@@ -39,7 +39,11 @@ type openRetry struct {
 func (t *Table) RecordRepeatedOpen(threadID uint32, truncates bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.retries[threadID] = &openRetry{expiry: time.Now().Add(retryLifetime), truncates: truncates}
+	t.recordRetryLocked(threadID, truncates)
+}
+
+func (t *Table) recordRetryLocked(threadID uint32, needsOwnFile bool) {
+	t.retries[threadID] = &openRetry{expiry: time.Now().Add(retryLifetime), needsOwnFile: needsOwnFile}
 }
 
 func (t *Table) findRetryLocked(threadID uint32) *openRetry {
@@ -101,6 +105,9 @@ func (f *File) Open(ctx context.Context, caller Caller, intent Intent, getName f
 		return nil, err
 	} else if err := o.checkBase(ctx, name); err != nil {
 		return nil, t.preferLostLock(ctx, o.opener, err)
+	}
+	if o.separateDatabaseReaders(ctx) {
+		return nil, ErrRepeatOpen
 	}
 	if err = o.addHandle(ctx, name); errors.Is(err, errFileBusy) {
 		err = o.addHandleToBusyFile(ctx, caller, name)
@@ -214,6 +221,7 @@ func (o *opening) attachHandle(ctx context.Context) (cache cacheState, isOnlyHan
 				return cache, false, errFileBusy
 			}
 			cache, isOnlyHandle, isAttached = f.cache, len(f.handles) == 0, true
+			f.isIsolated = (f.isIsolated || o.retry != nil && o.retry.reserved == f) && o.isPlainReaderLocked()
 			f.handles, f.cache, f.isReserved = append(f.handles, o.Handle), cacheCurrent, false
 			o.opener.addHandleLocked(o.Handle)
 			o.isDiscarding = f.state.IsUnlinked

@@ -19,13 +19,20 @@ const (
 	sqlitePendingByte       = 1 << 30
 	sqliteReadVersionOffset = 19
 	sqliteWALVersion        = 2
+	sqliteHeaderPrefixSize  = sqliteReadVersionOffset + 1
 )
 
+func isSQLiteHeader(header []byte) bool {
+	return len(header) >= sqliteHeaderPrefixSize && bytes.HasPrefix(header, []byte(sqliteMagic))
+}
+
+func isWALHeader(header []byte) bool {
+	return isSQLiteHeader(header) && header[sqliteReadVersionOffset] == sqliteWALVersion
+}
+
 func (f *File) isWALDatabase(ctx context.Context) (bool, error) {
-	const length = sqliteReadVersionOffset + 1
-	parts, err := f.read(ctx, make([]byte, length), 0, length)
-	header := slices.Concat(parts...)
-	return len(header) == length && bytes.HasPrefix(header, []byte(sqliteMagic)) && header[sqliteReadVersionOffset] == sqliteWALVersion, err
+	parts, err := f.read(ctx, make([]byte, sqliteHeaderPrefixSize), 0, sqliteHeaderPrefixSize)
+	return isWALHeader(slices.Concat(parts...)), err
 }
 
 // A transaction in WAL mode is committed once it is written to the log, by default without a sync, and SQLite recovers

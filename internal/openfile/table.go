@@ -213,6 +213,9 @@ func (f *File) keepUnsavedWrites(ctx context.Context) error {
 	if f.appends != nil {
 		err = f.failAppends(ctx, err, tree.Node{})
 	}
+	for _, handle := range f.getHandles() {
+		handle.listReplacedOutput(ctx)
+	}
 	for len(f.changeSets) > 0 {
 		f.abandonChanges(ctx, f.changeSets[0], namespace.ConflictStopped)
 	}

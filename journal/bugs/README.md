@@ -9,7 +9,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 |---|---|
 | 1 | [A kill loses the only unsynced commit of an exclusive SQLite connection with `journal_mode=MEMORY` or `OFF`](sqlite-commit-without-a-journal-is-lost.md) |
 | 2 | [A bind mount of one file can show a size and time that are a second old](bind-mounted-file-is-outdated.md) |
-| 2 | [`cp` from two workstations at once onto one name with the log rule can leave it empty](concurrent-copies-empty-a-log.md) |
 | 2 | [A reader that opened a file before it began to grow can read zeros in place of an append, if it is preempted within that read](early-reader-can-copy-a-padded-page.md) |
 | 2 | [A local reader can miss or repeat lines of a log that two workstations append to, if it opened that first and the local writer set `O_APPEND` after its open](follower-misreads-cached-appends.md) |
 | 2 | [`fstat` can give a smaller size than the preceding `stat`, beside a local writer that set `O_APPEND` after its open](fstat-lags-behind-stat-beside-a-cached-appender.md) |
@@ -23,8 +22,6 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A version stays readable after its file is moved into a private directory, if over 2,000 saves by rename came between](past-of-an-often-replaced-file-stays-readable.md) |
 | 2 | [A save through a mapping that a quota refuses is listed without its bytes, from the eighth in a row or if the directory is above its limit](quota-drops-a-looping-mappers-bytes.md) |
 | 2 | [A workstation that missed a ring restore can use old members that run again, until it reaches most other peers on the new ring](restore-is-unknown-to-most-peers.md) |
-| 2 | [A save through an open descriptor lands in the old directory, unlisted, if a colleague has moved that aside and saved the same path in a new one](save-follows-a-directory-that-was-moved-aside.md) |
-| 2 | [Once in three long fault runs, a save in place replaced what another local user had just saved by rename, without a refusal](save-in-place-passes-beside-a-slow-rename.md) |
 | 2 | [While all always-on peers are slow, a save is acknowledged without a copy on any of them](slow-always-on-peers-are-skipped.md) |
 | 2 | [Some stale saves succeed and are only listed, because a correct program makes the same calls](uncertain-stale-save-is-not-refused.md) |
 | 2 | [An unlock does not save a file that a worker thread or a goroutine wrote, so the next holder's `open` fails until it is closed or synced](unlock-by-threads-saves-no-other-file.md) |
@@ -167,8 +164,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A `chmod` reached the files of a pinned mount 30 s late](chmod-reaches-pinned-mount-late.md) |
 | 2 | [After `chmod 700` of a directory had returned, a user on another workstation could still open a file in it](closed-directory-stays-searchable.md) |
 | 2 | [After a pause of the ring, `--at TIME` showed saves that began after TIME](commit-time-lags-after-pause.md) |
+| 2 | [`cp` from two workstations at once onto one name with the log rule could leave it empty](concurrent-copies-empty-a-log.md) |
 | 2 | [Two exports into one directory left a partial file, with exit code 0](concurrent-exports-leave-partial-file.md) |
 | 2 | [`cp -p` and `tar -xp` by an ordinary user lost set-user-ID and set-group-ID bits](copy-loses-set-id-bits.md) |
+| 2 | [`cp` or `mv` over a colleague's scene file was not listed](copy-over-a-scene-is-unlisted.md) |
 | 2 | [After a suspend, `stat` of a directory could be outdated for 170 ms](directory-attributes-outlast-a-suspend.md) |
 | 2 | [`stat` showed invented attributes for a directory that was being removed, and old ones for the root](directory-shows-invented-attributes.md) |
 | 2 | [A process that merely has a lock file open counts as a holder of a shell's `flock`, so its stale save is not refused](earlier-opener-inherits-a-lock.md) |
@@ -191,6 +190,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [An import finished a read-only directory too early, and a later publish undid a `chmod` of an unfinished one](incomplete-directory-mark.md) |
 | 2 | [A waiting `mkdir` or `chmod` returned `EINTR`, and its change committed](interrupted-change-commits.md) |
 | 2 | [A killed process's partial writes to a mapping were published if its parent collected it at once](killed-mapper-is-published.md) |
+| 2 | [A killed task's redirected `*.out` replaced a good result, unlisted](killed-task-replaces-a-result.md) |
 | 2 | [Without a ring majority, a peer showed a snapshot that it had seen deleted](lagging-minority-shows-deleted-snapshot.md) |
 | 2 | [After its peer restarted, `last-known` returned an older version than a program had read or saved](last-known-goes-back-after-a-restart.md) |
 | 2 | [`last-known` brought back a file that the same peer had removed from a contended directory](last-known-shows-removed-file.md) |
@@ -211,6 +211,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [No quota applied more than 4,096 directories deep](no-quota-below-4096-directories.md) |
 | 2 | [The WHEN `14:30 UTC +01:00` was read as 14:30 UTC](offset-after-utc-is-dropped.md) |
 | 2 | [An open succeeded just after its directory was moved into a checkout](open-passes-after-move-into-checkout.md) |
+| 2 | [A stale save succeeded, unlisted, while any local process looked up another hard link of the file](open-takes-the-name-of-another-link.md) |
 | 2 | [The child of a killed `flock` could save after its lock had expired](orphan-is-not-fenced.md) |
 | 2 | [Another user's truncation of an empty file discarded unsaved writes, whose `close` then succeeded](other-users-truncation-discards-writes.md) |
 | 2 | [After someone else's `chgrp` or rename, an overwrite was not listed to the content's author](overwrite-is-listed-to-the-wrong-author.md) |
@@ -251,8 +252,10 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 2 | [A ring restore readmitted machines that were revoked since the backup, and a repeated `join` forgot the revoked keys](revocations-are-forgotten.md) |
 | 2 | [After a ring restore, `ring revoke NAME` exited 0 and the machine kept its access](revoke-misses-key-after-restore.md) |
 | 2 | [A running program got `ESTALE` from `/proc/self/exe` after another workstation had saved it in place](running-program-cannot-reopen-itself.md) |
+| 2 | [A save through an open descriptor landed in the old directory, unlisted, if a colleague had moved that aside and saved the same path in a new one](save-follows-a-directory-that-was-moved-aside.md) |
 | 2 | [A save gave up after 4 s of an outage and lost its bytes, and blocked reads while it waited](save-gives-up-in-a-short-outage.md) |
 | 2 | [A save through `r+`, or the rest of a synced one, landed in a colleague's `sed -i.bak` backup, unrefused and unlisted](save-in-place-lands-in-a-backup.md) |
+| 2 | [Once in three long fault runs, a save in place replaced what another local user had just saved by rename, without a refusal](save-in-place-passes-beside-a-slow-rename.md) |
 | 2 | [`make` on another workstation kept a stale target, because a save had the time of its last write](save-is-older-than-its-commit.md) |
 | 2 | [A save in place succeeded, and went into the backup that a colleague's save had just made](save-lands-in-a-colleagues-backup.md) |
 | 2 | [After a lock, `SEEK_END` could give the size from before a colleague's append](seek-end-misses-a-followed-append.md) |
@@ -367,6 +370,7 @@ Rank 1 loses confirmed data or gains privilege. Rank 2 is a wrong answer, a sile
 | 3 | [A test of corrupt slices panicked in one run of 128, which made CI refuse a submission](slice-test-fails-at-random.md) |
 | 3 | [A move, append, lock or publish starved beside busy writers](slow-writer-starves.md) |
 | 3 | [Smaller faults of the commands: a blocked `get`, a snapshot limit, `mv` of a symlink, long paths and huge files](small-faults-of-commands.md) |
+| 3 | [SQLite got an I/O error beside an idle local reader of its database](sqlite-fails-beside-an-idle-reader.md) |
 | 3 | [Three storage tests checked looser bounds than they once did](storage-tests-with-relaxed-bounds.md) |
 | 3 | [A task lost its ignored signals, and a killed task its output](task-loses-signals-and-output.md) |
 | 3 | [Tests failed on a busy host with "1 peers on distinct machines are reachable"](tests-give-up-after-one-second.md) |

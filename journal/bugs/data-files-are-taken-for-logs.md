@@ -13,5 +13,5 @@ last one was an append, also where another descriptor had written beyond it at a
 The default rules are those of 1b1435e again. `pumalo run` marks its standard output and error with an `ioctl`, and only those descriptors become logs under the wider names. Setting `O_APPEND` on them was rejected, because
 a task may seek in its output. A positioned write or an extension through any descriptor now ends the sequential writes of all others on that workstation.
 
-Cost: a task's output under such a name is a log, so two tasks that write it at once are concatenated, and a killed one has replaced the old content. A killed program that is no task loses its output in `*.out` again, as on 1b1435e, unless it appends or the name has the log rule. On a name with that rule, a write at the file's end is still an append to whatever
+Cost: a task's output under such a name is a log, so two tasks that write it at once are concatenated, and a killed one has replaced the old content, which [is listed](killed-task-replaces-a-result.md). A killed program that is no task loses its output in `*.out` again, as on 1b1435e, unless it appends or the name has the log rule. On a name with that rule, a write at the file's end is still an append to whatever
 another workstation has saved meanwhile, as the rule says.

@@ -23,4 +23,4 @@ A second look found no safe way to fail such a reader instead. None of these was
 | Drop the pages after each read of the locker, so that the reader must ask | A race: the reader can use a page before it is dropped, and a mapping brings pages back |
 | Let the later of the two opens bypass the page cache | It would slow every database beside any reader, and its mappings fill the cache again |
 
-The earlier bug was a wrong answer and this one is an error, so the fix stays.
+The earlier bug was a wrong answer and this one is an error, so the fix stays. SQLite databases [now avoid it](sqlite-fails-beside-an-idle-reader.md), since their connections can be told from other readers at the open.

@@ -5,7 +5,7 @@
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownLimitsOfSaves/copy_of_an_old_version` and `TestKnownLimitsOfSaves/name_that_was_deleted_since_the_read` in test/posix
 
-**How it shows.** Both succeed, unlisted. The replaced or deleted version stays in history.
+**How it shows.** Both succeed, unlisted. The replaced or deleted version stays in history. Only a copy over [a scene file](copy-over-a-scene-is-unlisted.md) is listed.
 
 **Why no fix exists.** `cp` has read nothing on the mount, and its source does not say which version it came from. The request is that of every render that replaces a frame, so
 refusing or listing it would do so for each of those. `pumalo get` and `publish` carry the version, and `pumalo checkout` keeps others out.

@@ -224,7 +224,6 @@ def test_log_of_a_child_is_committed_after_the_copy_of_its_parent(cluster):
 
 
 def test_copies_from_two_workstations_leave_a_log_whole(cluster):
-    """It needs a race, and may pass."""
     cluster.run_script("head -c 100000 /dev/urandom >source")
     for index in range(60):
         save_file(cluster.a / f"{index}.log", "old")

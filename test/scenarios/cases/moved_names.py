@@ -101,3 +101,23 @@ def test_save_through_an_open_descriptor_is_stale_after_its_directory_is_replace
     editor.require("open(path).read(); file = open(path, 'w'); file.write('edited'); file.flush()")
     cluster.run_script("cd $B; mv shot shot.old; mkdir shot; printf colleague >shot/notes")
     expect_equal(editor.call("file.close()"), "ESTALE")
+
+
+def test_save_is_stale_after_an_ancestor_is_replaced_by_a_symlink(cluster):
+    cluster.run_script("mkdir -p show/shot; printf first >show/shot/notes")
+    editor = cluster.start_process(cluster.a / "show/shot/notes")
+    editor.require("open(path).read(); file = open(path, 'w'); file.write('edited')")
+    cluster.run_script("cd $B; mv show show.1; mkdir -p show.2/shot; printf colleague >show.2/shot/notes; ln -s show.2 show")
+    expect_equal((editor.call("file.close()"), len(cluster.run_json("conflicts"))), ("ESTALE", 1))
+
+
+def test_save_follows_a_moved_directory_whose_path_has_no_colleagues_file(cluster):
+    cluster.run_script("mkdir moved own entered; printf first | tee moved/notes own/notes >entered/notes")
+    editors = [cluster.start_process(cluster.a / name / "notes") for name in ("moved", "own", "entered")]
+    for editor in editors[:2]:
+        editor.require("open(path).read(); file = open(path, 'w'); file.write('edited')")
+    editors[2].require("os.chdir(os.path.dirname(path))")
+    cluster.run_script("""mv own own.old; mkdir own; printf mine >own/notes
+        cd $B; mv moved moved.old; mkdir moved; mv entered entered.old; mkdir entered; printf colleague >entered/notes; touch $A/marker""")
+    editors[2].require("open('notes').read(); file = open('notes', 'w'); file.write('edited')")
+    expect_equal([editor.call("file.close()") for editor in editors], ["ok"] * 3)
