@@ -9,6 +9,7 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/replication/replicationtest"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -42,14 +43,15 @@ func (f *fixture) readBlocks(reader *replicationtest.Peer, hashes []id.Hash) {
 	require.NoError(f.t, err)
 }
 
-// makeSource has reader read new blocks after source, which the holders then name.
+// makeSource has reader read a new block after source has requested it from every holder, which then names source.
 func (f *fixture) makeSource(source, reader *replicationtest.Peer) {
-	hashes := selectNotHeld(f.storeMarkedBlocks("OTHER"), source, reader)
-	for _, peer := range []*replicationtest.Peer{source, reader} {
-		for single := range slices.Chunk(hashes, 1) {
-			f.readBlocks(peer, single)
+	hashes := selectNotHeld(f.storeMarkedBlocks("OTHER"), source, reader)[:1]
+	for _, holder := range f.Peers {
+		if holder.Store.Contains(hashes[0]) {
+			source.RequestAsReader(f.t, holder, hashes[0], replicationpb.ModeServe)
 		}
 	}
+	f.readBlocks(reader, hashes)
 }
 
 func (f *fixture) countNeighborHits(reader *replicationtest.Peer) (count int) {

@@ -119,11 +119,7 @@ func TestHolderNamesNoReaderOfAnEarlierRelease(t *testing.T) {
 	runCluster(t, options{PeerCount: 8}, func(t *testing.T, c *cluster) {
 		hash := uploadBlocks(t, c.Peers[0], 1, largeBlockSize)[0]
 		askHolder := func(reader *testPeer, mode replicationpb.FetchMode) *replicationpb.FetchResponse {
-			request, response, nodeID := replicationpb.NewFetchRequest([]blockslice.Request{{Hash: hash}}, mode), &replicationpb.FetchResponse{}, reader.Overlay.Self().ID
-			request.Reader = &replicationpb.Contact{Id: nodeID[:], Name: reader.Name, Address: reader.Name}
-			require.NoError(t, reader.Endpoint.Call(t.Context(), listHolders(c, hash)[0].Name, replicationpb.FetchMethod, request, response))
-			require.True(t, response.Results[0].IsFound, "mode %d", mode)
-			return response
+			return reader.RequestAsReader(t, listHolders(c, hash)[0], hash, mode)
 		}
 		for index, mode := range []replicationpb.FetchMode{0, 0, 0, 3, 4} {
 			askHolder(c.Peers[index], mode)

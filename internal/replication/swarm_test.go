@@ -11,19 +11,19 @@ import (
 
 	"github.com/pumalo/pumalo/internal/blockslice"
 	"github.com/pumalo/pumalo/internal/id"
+	"github.com/pumalo/pumalo/internal/replication/replicationpb"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
 
 var swarmOptions = options{PeerCount: 24}
 
-// makeSource has reader read new blocks after source, which the holders then name.
+// makeSource has reader read a new block after source has requested it from every holder, which then names source.
 func makeSource(t *testing.T, c *cluster, source, reader *testPeer) {
-	hashes := uploadBlocksNotHeldBy(t, c, source, reader)
-	for _, peer := range []*testPeer{source, reader} {
-		for single := range slices.Chunk(hashes, 1) {
-			requireReadable(t, peer, single)
-		}
+	hashes := uploadBlocksNotHeldBy(t, c, source, reader)[:1]
+	for _, holder := range listHolders(c, hashes[0]) {
+		source.RequestAsReader(t, holder, hashes[0], replicationpb.ModeServe)
 	}
+	requireReadable(t, reader, hashes)
 }
 
 func uploadBlocksNotHeldBy(t *testing.T, c *cluster, readers ...*testPeer) []id.Hash {

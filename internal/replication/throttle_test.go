@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,7 +67,7 @@ func TestBulkReadThrottlesReaderAndHoldersUntilItEnds(t *testing.T) {
 		require.False(t, isThrottled(reader))
 		measureLoad(t, reader, hashes, 8)
 		require.True(t, isThrottled(reader))
-		require.True(t, isThrottled(c.Peers[0]))
+		require.True(t, slices.ContainsFunc(c.Peers[:3], isThrottled))
 		time.Sleep(time.Second)
 		require.False(t, isThrottled(reader))
 	})

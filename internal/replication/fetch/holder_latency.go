@@ -30,9 +30,7 @@ func isTileRequest(request *replicationpb.FetchRequest) bool {
 // callHolder is callFetch that records the latency of holder. Concurrent updates may lose a sample.
 func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *replicationpb.FetchRequest) (*replicationpb.FetchResponse, error) {
 	startTime := c.Peers.GetUptime()
-	holder.PendingReadCount.Add(1)
 	response, err := c.callFetch(ctx, holder, request)
-	holder.PendingReadCount.Add(-1)
 	latency, size := min(c.Peers.GetUptime()-startTime, time.Second), 0
 	for _, result := range response.GetResults() {
 		size += len(result.Data)
@@ -40,10 +38,11 @@ func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *re
 	switch mean, typical := time.Duration(holder.ReadLatency.Load()), time.Duration(c.typicalLatency.Load()); {
 	case err != nil && (mean == 0 || latency < mean):
 	case mean == 0:
-		holder.ReadLatency.Store(int64(max(min(latency, cmp.Or(typical, latency/dialFactor)), 1)))
+		c.typicalLatency.CompareAndSwap(0, int64(latency))
+		holder.ReadLatency.Store(int64(max(min(latency, cmp.Or(typical, latency)), 1))) // It may have included a dial.
 	case size <= maxLatencySampleBytes:
 		holder.ReadLatency.Store(int64(mean + (latency-mean)/4))
-		c.typicalLatency.Store(int64(cmp.Or(typical, latency) + (latency-cmp.Or(typical, latency))/16))
+		c.typicalLatency.Store(int64(typical + (latency-typical)/16))
 	}
 	if err == nil && isTileRequest(request) {
 		c.metrics.awaitedSlices.Inc()
@@ -55,10 +54,17 @@ func (c *Client) callHolder(ctx context.Context, holder *peers.Peer, request *re
 
 // getHolderCost orders the holders of hash that are otherwise equal. All readers order those in other zones alike, so that one
 // holder knows whether the block has entered their zone.
-func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash) int {
+func (c *Client) getHolderCost(holder *peers.Peer, hash id.Hash, openBatch *fetchBatch) int {
 	if holder.Zone != c.Peers.Self.Zone {
 		return int(binary.LittleEndian.Uint32(holder.ID[len(holder.ID)-4:])^binary.LittleEndian.Uint32(hash[len(hash)-4:])) % maxHolderCost
 	}
 	latency := time.Duration(cmp.Or(holder.ReadLatency.Load(), dialFactor*c.typicalLatency.Load(), int64(initialFetchHedgeDelay)))
-	return min(int(latency.Microseconds()+1)*int(1+holder.PendingReadCount.Load()), maxHolderCost-1)
+	queueLength := 1 + int(holder.PendingReadCount.Load())
+	if c.Peers.IsBacklogged(holder) {
+		queueLength += dialFactor
+	}
+	if openBatch != nil {
+		queueLength += len(openBatch.fetches) / 2
+	}
+	return min(int(latency.Microseconds()+1)*queueLength, maxHolderCost-1)
 }

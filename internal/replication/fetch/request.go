@@ -123,6 +123,8 @@ func (c *Client) CallFetch(ctx context.Context, source *peers.Peer, request *rep
 
 func (c *Client) callFetch(ctx context.Context, source *peers.Peer, request *replicationpb.FetchRequest,
 ) (response *replicationpb.FetchResponse, err error) {
+	source.PendingReadCount.Add(1)
+	defer source.PendingReadCount.Add(-1)
 	response = &replicationpb.FetchResponse{}
 	if source == c.Peers.Self {
 		response, err = c.server.handleFetch(ctx, nil, request)

@@ -182,19 +182,22 @@ func (c *Client) planBatches(fetches []*fetch) []*fetchBatch {
 	now := c.Peers.GetUptime()
 	for _, f := range fetches {
 		source := f.takeNextHolder(c.isLost, func(holder locator.Location) (rank int) {
+			openBatch := openBatches[fetchTarget{holder.Peer, f.mode}]
+			isExtraRequest := len(fetches) >= consolidationThreshold && openBatch == nil && holder.Zone == c.Peers.Self.Zone
 			for _, isWorse := range [...]bool{
 				c.Peers.IsDown(holder.Peer),
 				holder.ReadBackoff.IsActive(now),
 				holder.Peer == c.Peers.Self, // The block was not here a moment ago.
 				!holder.State.IsComplete(),
-				len(fetches) >= consolidationThreshold && openBatches[fetchTarget{holder.Peer, f.mode}] == nil,
 				holder.Zone != c.Peers.Self.Zone,
+				isExtraRequest && holder.ReadLatency.Load() == 0 && holder.PendingReadCount.Load() == 0, // It needs a connection.
+				isExtraRequest,
 			} {
 				if rank <<= 1; isWorse {
 					rank++
 				}
 			}
-			return rank*maxHolderCost + c.getHolderCost(holder.Peer, f.Hash)
+			return rank*maxHolderCost + c.getHolderCost(holder.Peer, f.Hash, openBatch)
 		})
 		target := fetchTarget{source, f.mode}
 		batch := openBatches[target]

@@ -169,10 +169,11 @@ func (p *modelPeer) fetchFromHolders(transfer *swarm.Transfer[*modelLoad], done 
 	var holders []*modelPeer
 	byHolder := map[*modelPeer][]*modelLoad{}
 	for _, l := range transfer.Items {
-		index := slices.IndexFunc(l.holders, func(holder *modelPeer) bool { return byHolder[holder] != nil && holder.zone == p.zone })
-		holder := l.holders[max(index, 0)]
-		if index < 0 {
-			holder = p.chooseHolder(l.block)
+		holder := p.chooseHolder(l.block)
+		if index := slices.IndexFunc(l.holders, func(other *modelPeer) bool { return byHolder[other] != nil && other.zone == p.zone }); index >= 0 {
+			holder = l.holders[index]
+		} else if index := slices.IndexFunc(l.holders, func(other *modelPeer) bool { return p.connectTimes[&other.machine] > 0 && other.zone == p.zone }); index >= 0 && l.size < 64<<10 && !transfer.IsAwaited {
+			holder = l.holders[index]
 		}
 		if byHolder[holder] == nil {
 			holders = append(holders, holder)

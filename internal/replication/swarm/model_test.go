@@ -61,6 +61,8 @@ type model struct {
 	byPeer  map[*peers.Peer]*modelPeer
 	byKey   map[swarm.Key]*block
 	tasks   []*task // those that are reported
+	// queueDelays are samples of the time that a small message would wait on a peer's uplink.
+	queueDelays []time.Duration
 }
 
 func runModel(t *testing.T, s modelSettings) *model {
@@ -91,9 +93,19 @@ func runModel(t *testing.T, s modelSettings) *model {
 			})
 		}
 	}
+	m.sampleQueues()
 	m.runWhile(func() bool { return runningCount > 0 && m.now < 10*time.Minute })
 	require.Zero(t, runningCount, "unfinished tasks")
 	return m
+}
+
+func (m *model) sampleQueues() {
+	for _, p := range m.peers {
+		if p.linkSpeed == 1 {
+			m.queueDelays = append(m.queueDelays, max(p.uplink.idleTime-m.now, 0))
+		}
+	}
+	m.runAt(m.now+20*time.Millisecond, m.sampleQueues)
 }
 
 func (m *model) addPeer(zone int, zoneUplink *resource) {
@@ -145,6 +157,8 @@ func (m *model) String() string {
 	} {
 		fmt.Fprintf(&line, column.format, m.getPercentile(50, column.measure), m.getPercentile(99, column.measure))
 	}
+	slices.Sort(m.queueDelays)
+	fmt.Fprintf(&line, "; uplink queue p90 %s, p99 %s", m.queueDelays[len(m.queueDelays)*9/10].Round(time.Millisecond), m.queueDelays[len(m.queueDelays)*99/100].Round(time.Millisecond))
 	if m.zoneCount > 1 {
 		fmt.Fprintf(&line, "; %.2f shots enter a zone", m.getCrossingShare())
 	}

@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"iter"
-	"math"
 	"math/bits"
 	"time"
 
@@ -22,6 +21,9 @@ const (
 	// A source that answers later than the mean is spared the blocks that can wait, for busyFactor times the difference.
 	busyFactor      = 2
 	maxBusyDuration = 500 * time.Millisecond
+	// The bytes that one source is asked for stay within these bounds, and shrink while they wait for over sourceQueueDelay.
+	minSourceBudget, maxSourceBudget = 512 << 10, 8 << 20
+	sourceQueueDelay                 = 15 * time.Millisecond
 
 	// A peer takes namedSourceCount sources from the holders. It takes more while fewer than minAvailableSourceCount can
 	// take a request, and from the readers whose source it is.
@@ -40,7 +42,7 @@ type neighbor struct {
 	// contactTime is when it was named or last sent a message, and offerTime when it became a source or last offered a block.
 	contactTime, offerTime time.Duration
 
-	pendingBytes, lateCount                        int
+	budget, pendingBytes, lateCount                int
 	latency, retryTime, busyEndTime, likelyEndTime time.Duration
 	outbox
 }
@@ -53,6 +55,15 @@ func (n *neighbor) recordAnswer(now time.Duration, size int, latency time.Durati
 	}
 	if hasFailed {
 		n.retryTime = now + failureDelay
+	}
+}
+
+// adjustBudget keeps the queue on the link of n short. Its own saves and the tiles that it serves wait in that queue.
+func (n *neighbor) adjustBudget(size int, queueingDelay time.Duration) {
+	if queueingDelay > sourceQueueDelay {
+		n.budget = max(n.budget-size/2, minSourceBudget)
+	} else if n.pendingBytes+size >= n.budget {
+		n.budget = min(n.budget+size/4, maxSourceBudget)
 	}
 }
 
@@ -105,10 +116,20 @@ func (t *neighborTable) recordNaming(now time.Duration, reader *peers.Peer) {
 	}
 }
 
-// getAvailable returns the neighbors that are neither slow nor asked for maxPendingBytes.
-func (t *neighborTable) getAvailable(now time.Duration, maxPendingBytes int) (available neighborSet) {
+// getResponsive returns the neighbors that have neither failed nor been late.
+func (t *neighborTable) getResponsive(now time.Duration) (responsive neighborSet) {
 	for _, n := range t.slots {
-		if n.lateCount == 0 && now >= n.retryTime && n.pendingBytes < maxPendingBytes && (now >= n.busyEndTime || maxPendingBytes == math.MaxInt) {
+		if n.lateCount == 0 && now >= n.retryTime {
+			responsive |= n.bit
+		}
+	}
+	return responsive
+}
+
+// getAvailable returns the responsive neighbors that can take a block that is not urgent.
+func (t *neighborTable) getAvailable(now time.Duration) (available neighborSet) {
+	for n := range t.iterate(t.getResponsive(now)) {
+		if n.pendingBytes < n.budget && now >= n.busyEndTime {
 			available |= n.bit
 		}
 	}
@@ -144,7 +165,7 @@ func (s *Scheduler[Item]) findNeighbor(now time.Duration, peer *peers.Peer) *nei
 	} else if index == len(t.slots) {
 		t.slots = append(t.slots, nil)
 	}
-	added := &neighbor{peer: peer, bit: 1 << index, contactTime: now, latency: s.window.meanLatency / 2}
+	added := &neighbor{peer: peer, bit: 1 << index, contactTime: now, budget: minSourceBudget, latency: s.window.meanLatency / 2}
 	t.slots[index], t.sources = added, t.sources&^added.bit
 	for _, w := range s.byRequest {
 		w.offeredBy, w.sentTo = w.offeredBy&^added.bit, w.sentTo&^added.bit

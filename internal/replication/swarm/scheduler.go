@@ -32,11 +32,6 @@ const (
 	maxTransferCount = 128
 	// minSwarmBatchCount blocks are worth a message to every source. Fewer go to their holders, except in a crowd.
 	minSwarmBatchCount = 8
-
-	// sourceBudgetDivisor limits one source to a part of the budget.
-	sourceBudgetDivisor = 4
-	// maxGuessBytes limits what a source is asked for without having offered it.
-	maxGuessBytes = 512 << 10
 )
 
 // Urgency is the first criterion of a want's priority.
@@ -208,7 +203,10 @@ func (s *Scheduler[Item]) Promote(now time.Duration, request blockslice.Request,
 		w.sentTo &= w.offeredBy // The others learn that it is urgent.
 		s.urgentWants.wants = append(s.urgentWants.wants, w)
 	}
-	delay := need.Delay + time.Duration(s.random.Float64()*float64(min(need.Delay+time.Millisecond, time.Second)))
+	delay := need.Delay
+	if w.size >= maxTransferBytes || s.crowd.getSpread(now) > 0 {
+		delay += time.Duration(s.random.Float64() * float64(min(need.Delay+time.Millisecond, time.Second)))
+	}
 	if w.urgency, w.order = max(w.urgency, need.Urgency), min(w.order, now+delay); w.urgency == Later {
 		s.laterWants.isSorted = false
 	} else {
@@ -232,13 +230,14 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 	s.releaseLateTransfers(now)
 	p := planner[Item]{
 		Scheduler: s, Plan: Plan[Item]{WakeTime: Never, LateCount: previousCount - len(s.transfers)}, now: now, spread: s.crowd.getSpread(now), sources: s.neighbors.getSources(now),
-		available: s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor), responsive: s.neighbors.getAvailable(now, math.MaxInt),
+		available: s.neighbors.getAvailable(now), responsive: s.neighbors.getResponsive(now),
 	}
 	p.likely = s.neighbors.getLikelySources(now) & p.responsive
 	p.seedRoom = s.crowd.getSeedLimit(now)
 	for _, t := range s.transfers {
 		if t.neighbor == nil {
 			p.seedRoom -= len(t.wants)
+			p.awaitsBatchRoom = p.awaitsBatchRoom || t.wants[0].size < maxTransferBytes && t.size > s.window.getBudget()/2
 		}
 	}
 	s.urgentWants.compact(true)
@@ -281,6 +280,8 @@ func (s *Scheduler[Item]) GetPlan(now time.Duration) Plan[Item] {
 type planner[Item any] struct {
 	*Scheduler[Item]
 	Plan[Item]
+	// awaitsBatchRoom holds small blocks back until enough fit into the budget to share requests to their holders.
+	awaitsBatchRoom                        bool
 	seedRoom                               int
 	now, spread                            time.Duration
 	sources, available, responsive, likely neighborSet
@@ -299,15 +300,16 @@ func (p *planner[Item]) planTransfer(w *want[Item]) {
 	switch {
 	case hasBudget && candidates != 0:
 		source := p.neighbors.chooseSource(candidates, w.size)
-		if p.addToTransfer(p.now, &p.Plan, w, source, false); source.pendingBytes >= p.window.getBudget()/sourceBudgetDivisor {
+		if p.addToTransfer(p.now, &p.Plan, w, source, false); source.pendingBytes >= source.budget {
 			p.available &^= source.bit
 		}
 	case hasBudget && p.shouldGuess(w):
-		if source := p.neighbors.chooseSource(p.likely, w.size); source.pendingBytes < maxGuessBytes {
+		if source := p.neighbors.chooseSource(p.likely, w.size); source.pendingBytes < source.budget {
 			w.wasGuessed = true
 			p.addToTransfer(p.now, &p.Plan, w, source, false)
 		}
 	case w.holderTransfer != nil || w.urgency != Awaited && p.seedRoom <= 0:
+	case w.urgency == Later && w.size < maxTransferBytes && p.spread == 0 && p.awaitsBatchRoom:
 	// The holders also relieve busy sources. The few blocks that a reader brings into a crowd do not wait for its budget.
 	case hasBudget || p.spread > 0 && w.offeredBy == 0 && !p.isSeeding():
 		probeDelay := p.window.getProbeDelay() + p.getUrgentInterval()
@@ -374,6 +376,7 @@ func (s *Scheduler[Item]) EndTransfer(now time.Duration, t *Transfer[Item], hasF
 	}
 	if n := t.neighbor; n != nil {
 		n.recordAnswer(now, t.size, latency, t.isLate, hasFailed && !t.isGuess)
+		n.adjustBudget(t.size, latency-s.window.minLatency)
 		if t.isGuess {
 			n.recordGuess(now, servedCount, len(t.wants))
 		}
@@ -442,7 +445,7 @@ func (s *Scheduler[Item]) getNextLateTime() time.Duration {
 func (s *Scheduler[Item]) RecordHolderAnswer(now time.Duration, hasDeclined bool, demand Demand) {
 	s.crowd.recordAnswer(now, hasDeclined, demand.RequestCount)
 	for _, reader := range demand.Readers {
-		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now, s.window.getBudget()/sourceBudgetDivisor)
+		available := s.neighbors.getSources(now) & s.neighbors.getAvailable(now)
 		if available.count() < minAvailableSourceCount {
 			s.addSource(now, reader, maxSourceCount)
 		} else {

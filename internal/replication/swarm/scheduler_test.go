@@ -84,7 +84,7 @@ func TestPredictionsYieldToDelayedTiles(t *testing.T) {
 		}
 		return len(d.scheduler.GetPlan(0).Transfers)
 	}
-	require.Equal(t, 8, countStartedBlocks(3*time.Millisecond))
+	require.Equal(t, 16, countStartedBlocks(3*time.Millisecond))
 	require.Equal(t, 1, countStartedBlocks(20*time.Millisecond))
 }
 

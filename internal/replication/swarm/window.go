@@ -8,9 +8,9 @@ import (
 
 const (
 	// The bytes in flight stay within these bounds, unless programs wait for more.
-	minBudget, initialBudget, maxBudget = 512 << 10, 2 << 20, 32 << 20
+	minBudget, initialBudget, maxBudget = 512 << 10, 4 << 20, 32 << 20
 	// queueDelay is the time that a transfer may spend in queues. A save or a small read on a busy link waits about as long.
-	queueDelay = 25 * time.Millisecond
+	queueDelay = 10 * time.Millisecond
 	// In a crowd most queues are at the sources. So the budget falls below sharedBudget only if the mean latency exceeds
 	// the least by maxSharedLatency.
 	sharedBudget, maxSharedLatency = 4 << 20, 100 * time.Millisecond
@@ -19,7 +19,7 @@ const (
 	minLatencyPeriod = 10 * time.Second
 	// maxLatencySample keeps an outage out of the mean.
 	maxLatencySample = time.Second
-	minLateDelay     = 50 * time.Millisecond
+	minLateDelay     = 100 * time.Millisecond
 	// silentLateDelay is added while no later transfer has ended, because this peer's own link may be the slow one.
 	silentLateDelay = 500 * time.Millisecond
 
@@ -66,7 +66,7 @@ func (w *window) addSample(startTime, latency time.Duration, size int) {
 }
 
 // getLateDelay returns the age at which a transfer is repeated elsewhere.
-func (w *window) getLateDelay() time.Duration { return max(4*w.meanLatency, minLateDelay+2*queueDelay) }
+func (w *window) getLateDelay() time.Duration { return max(4*w.meanLatency, minLateDelay) }
 
 // getProbeDelay returns the time in which a source answers an urgent want.
 func (w *window) getProbeDelay() time.Duration {
