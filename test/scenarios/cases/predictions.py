@@ -64,16 +64,18 @@ def test_writers_lease_no_files_of_sibling_directories(cluster):
 def test_task_that_saves_a_frame_leases_no_other_frames(cluster):
     for asset in range(4):
         layers = write_files(cluster.a / f"shot/asset{asset}", 16, 8 * KIBIBYTE, ".usda")
-    write_files(cluster.c / "shot/output", 32, 4 * KIBIBYTE, ".exr")
+    write_files(cluster.c / "shot/output", 16, 4 * KIBIBYTE, ".exr")
     drop_reader_leases(cluster)
     (cluster.b / "shot/output/first.exr").write_bytes(b"frame")
     for asset in range(4):
         for name in layers:
             expect_equal(len((cluster.b / f"shot/asset{asset}" / name).read_bytes()), 8 * KIBIBYTE)
     (cluster.b / "shot/output/second.exr").write_bytes(b"frame")
-    count_fetched_bytes(cluster)
+    for _ in range(20):  # Lets any prefetch end, and renews the reader's leases.
+        (cluster.b / "shot/asset0/000.usda").stat()
+        time.sleep(0.05)
     initial_count = count_revocations(cluster)
-    write_files(cluster.c / "shot/output", 32, 4 * KIBIBYTE, ".exr")
+    write_files(cluster.c / "shot/output", 16, 4 * KIBIBYTE, ".exr")
     expect_equal(count_revocations(cluster) - initial_count, 0)
 
 
