@@ -64,7 +64,7 @@ func newFileSystem(config treefs.Config, liveConfig LiveConfig) *fileSystem {
 	}
 	fs.Initialize(config, liveConfig.Metrics)
 	fs.Inodes, fs.GetPastInodeNumber = &fs.inodes.Table, getPastInodeNumber
-	fs.StartPredictions(profile.RecorderConfig{})
+	fs.StartPredictions(profile.RecorderConfig{}, liveConfig.Metrics)
 	root := &inode{Kind: nodes.CurrentDirectory, Identity: id.RootIdentity}
 	fs.inodes.initialize(root)
 	fs.changes.initialize()

@@ -75,7 +75,7 @@ func runOnNewCluster(t *testing.T, test func(*testing.T, *fixture)) {
 		for index, peer := range f.Peers {
 			service := profile.New(profile.Config{Transport: peer.Endpoint, Overlay: peer.Overlay, Tree: f.Namespaces[index].Tree})
 			t.Cleanup(func() { _ = service.Close() })
-			f.predictors = append(f.predictors, readahead.New(t.Context(), readahead.NewSource(f.Namespaces[index].Tree), 10<<30))
+			f.predictors = append(f.predictors, readahead.New(t.Context(), readahead.NewSource(f.Namespaces[index].Tree), 0, nil))
 			f.recorders = append(f.recorders, service.NewRecorder(profile.RecorderConfig{Predictor: f.predictors[index], OnPrefetch: func(accesses []profile.Access) {
 				f.mu.Lock()
 				defer f.mu.Unlock()

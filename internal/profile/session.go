@@ -137,7 +137,7 @@ func (s *session) hasWindowLocked() bool {
 // admitLocked takes the pending accesses that fit into the window and into room, and makes them the trace's predictions.
 func (s *session) admitLocked(room int64) (admitted []Access) {
 	count := 0
-	for ; count < len(s.pending) && s.hasWindowLocked() && room > 0; count++ {
+	for ; count < len(s.pending) && s.hasWindowLocked() && (room > 0 || s.trace.byPath[s.pending[count].Path] != nil); count++ {
 		access := s.pending[count]
 		predictor, used := s.trace.predictions[access.Path].session, s.trace.byPath[access.Path]
 		if predictor == nil && len(s.trace.predictions) < 2*maxAccessCount {
@@ -165,7 +165,7 @@ func (s *session) admitLocked(room int64) (admitted []Access) {
 		}
 	}
 	s.pending, s.frontier = s.pending[count:], nil
-	if s.recorder.OnPrefetch != nil {
+	if s.recorder.OnPrefetch != nil && !s.hasWindowLocked() {
 		for _, access := range s.pending[:min(len(s.pending), frontierLength)] {
 			s.frontier = append(s.frontier, access.Path)
 		}

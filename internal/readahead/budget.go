@@ -47,6 +47,8 @@ type budget struct {
 	hitBytes, refundedBytes int64
 	// unusedBytes is the sum of the charges, and expiredBytes the part that is older than predictionLifetime.
 	unusedBytes, expiredBytes int64
+	// localBytes were predicted too, but cost nothing, because this peer has them.
+	localBytes int64
 }
 
 // charge is what has been predicted of one file or directory, and not used.
@@ -60,7 +62,7 @@ func (b *budget) getAllowance() int64 {
 	return max(b.earnedBytes, min(initialAllowance+allowancePerHit*b.hitBytes, max(maxStartAllowance, min(b.backedBytes/denseDivisor, maxBackedAllowance))))
 }
 
-func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes }
+func (b *budget) getAheadBytes() int64 { return b.unusedBytes - b.expiredBytes + b.localBytes }
 
 // getRoom returns the bytes that may be predicted now.
 func (b *budget) getRoom(level confidence) int64 {

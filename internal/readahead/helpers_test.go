@@ -42,6 +42,8 @@ type fakeNode struct {
 	isProposed, isRead []bool
 	// isLeased is set by a load or a lookup. isPreloaded is set by a load that precedes any lookup.
 	isLeased, isPreloaded, isFound bool
+	// isLocal is set if the peer has its data.
+	isLocal bool
 }
 
 func (n *fakeNode) getSize() int64 { return n.Root.Content.Size }
@@ -81,7 +83,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, random: rand.New(rand.NewPCG(1, 2)), byPath: map[string]*fakeNode{}, byID: map[id.Identity]*fakeNode{}}
-		f.predictor = New(t.Context(), f, cacheBytes)
+		f.predictor = New(t.Context(), f, cacheBytes, nil)
 		defer time.Sleep(time.Second)
 		test(t, f)
 		require.NoError(t, f.checkAccounts())
@@ -160,18 +162,18 @@ func (f *fixture) ListEntries(_ context.Context, directory version.Content, afte
 	return n.children[index:min(index+limit, len(n.children))], nil
 }
 
-func (f *fixture) PrefetchLaterRange(_ context.Context, content version.Content, offset, length, bytesAhead int64) error {
+func (f *fixture) PrefetchRange(_ context.Context, content version.Content, offset, length, bytesAhead int64) (isLocal bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := f.getNode(content)
 	assert.True(f.t, offset >= 0 && length > 0 && offset+length <= n.getSize() && bytesAhead >= 0, "%s: offset %d, length %d, bytesAhead %d", n.path, offset, length, bytesAhead)
-	for page := offset / pageLength; page*pageLength < offset+length; page++ {
+	for page := offset / pageLength; page*pageLength < offset+length && !n.isLocal; page++ {
 		if !n.isProposed[page] && !n.isRead[page] {
 			n.isProposed[page] = true
 			f.addUnreadLocked(pageLength)
 		}
 	}
-	return nil
+	return n.isLocal
 }
 
 // lookUp resolves the path of n as the kernel does, which caches the entries of directories.
@@ -306,7 +308,7 @@ func checkAccount(t *task) error {
 		if unreadBytes := f.unread.countCovered(Range{0, wholeLength}); unreadBytes != f.dataCharge.byteCount || len(f.streams) > maxStreamCount {
 			return fmt.Errorf("%s has %d unread bytes, a charge of %d, and %d streams", f.name, unreadBytes, f.dataCharge.byteCount, len(f.streams))
 		}
-		charges = append(charges, f.rootCharge, f.dataCharge)
+		charges = append(charges, f.rootCharge, f.dataCharge, charge{byteCount: f.localBytes})
 	}
 	for _, d := range t.directories {
 		charges = append(charges, d.rootCharge)

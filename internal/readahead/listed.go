@@ -72,7 +72,7 @@ func (t *task) isFollowingProfile() bool { return 2*t.listedScore > listedScoreL
 // ListFiles charges a task for the roots and ranges of files, and proposes the ranges. Whole files follow as room permits.
 func (p *Predictor) ListFiles(key TaskKey, files []ListedFile) {
 	var proposals []proposal
-	p.updateTask(key, func(t *task) {
+	t := p.updateTask(key, func(t *task) {
 		for _, listed := range files {
 			if !t.isFull() {
 				proposals = t.listFile(proposals, listed)
@@ -82,7 +82,7 @@ func (p *Predictor) ListFiles(key TaskKey, files []ListedFile) {
 			t.planSignal.Notify()
 		}
 	})
-	p.sendProposals(proposals)
+	t.sendProposals(proposals)
 }
 
 func (t *task) listFile(proposals []proposal, listed ListedFile) []proposal {

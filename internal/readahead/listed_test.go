@@ -3,7 +3,10 @@ package readahead
 import (
 	"fmt"
 	"path"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestListedFilesAreProposedWholeOnceTheTilesDiffer(t *testing.T) {
@@ -21,4 +24,17 @@ func TestListedFilesAreProposedWholeOnceTheTilesDiffer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The kernel has the pages of the last frame's files, so the task's use of them is seen only as lookups.
+func TestCachedFilesOfAProfileLeaveRoomForNewOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		cached, added := f.addFiles("/shot/textures", ".tx", 200, 2*miB), f.addFiles("/shot/caches", ".abc", 4, 4*miB)
+		for _, n := range cached {
+			n.isLocal = true
+		}
+		f.listFiles(slices.Concat(cached, added))
+		f.visitFiles(cached, 4, func(Caller, *fakeNode) {})
+		require.EqualValues(t, 4*4*miB, f.unreadBytes)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pumalo/pumalo/internal/id"
 	"github.com/pumalo/pumalo/internal/tree"
@@ -24,9 +25,9 @@ type Source interface {
 	// Preload and IsPreloaded are those of tree.Tree.
 	Preload(ctx context.Context, index id.CommitIndex, identities []id.Identity) ([]tree.Node, error)
 	IsPreloaded(index id.CommitIndex, identity id.Identity) bool
-	// ListEntries and PrefetchLaterRange are those of version.Store.
+	// ListEntries and PrefetchRange are those of version.Store.
 	ListEntries(ctx context.Context, directory version.Content, after string, limit int) ([]version.Entry, error)
-	PrefetchLaterRange(ctx context.Context, file version.Content, offset, length, bytesAhead int64) error
+	PrefetchRange(ctx context.Context, file version.Content, offset, length, bytesAhead int64) (isLocal bool)
 }
 
 // NewSource returns the Source that reads t.
@@ -62,6 +63,7 @@ type Locator func() []Position
 type Predictor struct {
 	lifetime context.Context
 	source   Source
+	metrics  *metrics
 	// maxAheadBytes bounds what a task has been proposed recently and has not read.
 	maxAheadBytes int64
 	backoffs      *otter.Cache[id.Identity, backoff] // by directory
@@ -70,9 +72,10 @@ type Predictor struct {
 	tasks map[TaskKey]*task
 }
 
-// New returns a Predictor whose proposals fit into a cache of cacheBytes. Zero stands for a large one.
-func New(lifetime context.Context, source Source, cacheBytes int64) *Predictor {
+// New returns a Predictor whose proposals fit into a cache of cacheBytes. Zero stands for a large one. registerer may be nil.
+func New(lifetime context.Context, source Source, cacheBytes int64, registerer prometheus.Registerer) *Predictor {
 	return &Predictor{
+		metrics:  newMetrics(registerer),
 		lifetime: lifetime, source: source, maxAheadBytes: min(max(cmp.Or(cacheBytes/8, maxAheadBytes), initialAllowance), maxAheadBytes), tasks: map[TaskKey]*task{},
 		backoffs: otter.Must(&otter.Options[id.Identity, backoff]{MaximumSize: maxBackoffCount, Executor: func(maintain func()) { maintain() }}),
 	}
@@ -81,6 +84,9 @@ func New(lifetime context.Context, source Source, cacheBytes int64) *Predictor {
 // RecordLookup records that a program has found entry in directory. The entry of an unused name has no identity. isCached
 // reports that the lookup needs no request. locate is that of the directory.
 func (p *Predictor) RecordLookup(caller Caller, directory tree.Node, entry version.Entry, isCached bool, locate Locator) {
+	if !isCached {
+		p.metrics.missedLookups.Inc()
+	}
 	p.updateTask(caller.TaskKey, func(t *task) { t.recordLookup(caller.ThreadID, t.enterDirectory(directory, locate), entry, isCached) })
 }
 
@@ -95,8 +101,8 @@ func (p *Predictor) RecordRead(caller Caller, file tree.Node, requested Range, l
 		return
 	}
 	var proposals []proposal
-	p.updateTask(caller.TaskKey, func(t *task) { proposals = t.recordRead(caller.ThreadID, t.openFile(file, locate), requested) })
-	p.sendProposals(proposals)
+	t := p.updateTask(caller.TaskKey, func(t *task) { proposals = t.recordRead(caller.ThreadID, t.openFile(file, locate), requested) })
+	t.sendProposals(proposals)
 }
 
 // RecordWrite records that a program has opened file, in directory, for writing. Its lookup then predicts nothing.
@@ -105,14 +111,16 @@ func (p *Predictor) RecordWrite(caller Caller, directory, file id.Identity) {
 	p.updateTask(caller.TaskKey, func(t *task) { t.recordWrite(file) })
 }
 
-// updateTask calls update with the task's lock, unless there are too many tasks.
-func (p *Predictor) updateTask(key TaskKey, update func(*task)) {
-	if t := p.findTask(key); t != nil {
+// updateTask calls update with the task's lock and returns the task, or returns nil if there are too many.
+func (p *Predictor) updateTask(key TaskKey, update func(*task)) *task {
+	t := p.findTask(key)
+	if t != nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.idleTickCount = 0
 		update(t)
 	}
+	return t
 }
 
 func (p *Predictor) findTask(key TaskKey) *task {
@@ -135,18 +143,4 @@ func (p *Predictor) findTask(key TaskKey) *task {
 		}()
 	}
 	return t
-}
-
-// proposal is a range that a task will probably read after bytesAhead other bytes.
-type proposal struct {
-	content version.Content
-	Range
-	bytesAhead int64
-}
-
-// sendProposals ignores failures, which the read that needs a block reports.
-func (p *Predictor) sendProposals(proposals []proposal) {
-	for _, next := range proposals {
-		_ = p.source.PrefetchLaterRange(p.lifetime, next.content, next.Offset, next.Length, next.bytesAhead)
-	}
 }

@@ -19,6 +19,9 @@ func TestAccountsMatchChargesUnderRandomCalls(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				files := f.addShot("/shot", 10)
+				for _, n := range files {
+					n.isLocal = f.random.IntN(4) == 0
+				}
 				f.failurePercent = int(seed%2) * 20
 				var threads sync.WaitGroup
 				for thread := range uint32(1 + seed%4) {

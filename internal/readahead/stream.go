@@ -154,8 +154,10 @@ func (t *task) accountRead(f *file, requested Range, isDense bool) {
 		hitBytes = f.unread.removeRange(requested)
 	}
 	t.refundCharge(&f.dataCharge, hitBytes, hitBytes)
-	if hitBytes == 0 && f.isListed {
-		t.recordUnlistedRead()
+	if t.metrics.usedBytes.Add(float64(hitBytes)); hitBytes == 0 && !f.hasLocalRanges {
+		if t.metrics.missedReads.Inc(); f.isListed {
+			t.recordUnlistedRead()
+		}
 	}
 	t.resumeIfRefunded()
 }
@@ -209,11 +211,4 @@ func (t *task) extendStream(s *stream, requested Range, expectedEnd int64) (prop
 		}
 	}
 	return proposals
-}
-
-// proposeRange appends a proposal, and charges it except for the bytes that are being read.
-func (t *task) proposeRange(proposals []proposal, f *file, proposed Range, bytesAhead int64, requested Range) []proposal {
-	addedBytes := f.unread.addRange(proposed)
-	t.adjustCharge(&f.dataCharge, addedBytes-f.unread.removeRange(requested))
-	return append(proposals, proposal{f.node.Root.Content, proposed, bytesAhead})
 }

@@ -85,6 +85,9 @@ type file struct {
 	// unread has the bytes that are charged to dataCharge.
 	unread     rangeSet
 	dataCharge charge
+	// localBytes is its part of budget.localBytes.
+	localBytes     int64
+	hasLocalRanges bool
 	// proposedLength is the part of its start that the planner has proposed.
 	proposedLength int64
 }
@@ -121,6 +124,7 @@ func (t *task) forgetNodes() {
 	for _, f := range t.files {
 		t.expireCharge(&f.rootCharge)
 		t.expireCharge(&f.dataCharge)
+		t.passLocalRanges(f)
 	}
 	for _, d := range t.directories {
 		t.expireCharge(&d.rootCharge)
@@ -252,6 +256,7 @@ func (t *task) recordLookup(threadID uint32, d *directory, entry version.Entry, 
 		}
 		t.hasOutdatedFiles = t.hasOutdatedFiles || f.isUsed && !isCached
 		if isNew := !f.isFound; isNew || !isCached {
+			t.passLocalRanges(f)
 			t.markFound(&f.item)
 			t.moveWalk(&f.item, !isCached)
 		}
@@ -309,6 +314,7 @@ func (t *task) openFile(node tree.Node, locate Locator) *file {
 	}
 	if !f.isFound {
 		t.markEntered(f.parent)
+		t.passLocalRanges(f)
 		t.markFound(&f.item)
 		t.moveWalk(&f.item, false)
 	}
@@ -326,7 +332,7 @@ func (t *task) recordFirstRead(f *file) {
 	f.class.unopenedBytes, f.class.openedBytes = f.class.unopenedBytes-f.proposedLength, f.class.openedBytes+f.proposedLength
 	if f.proposedLength = 0; !f.isWritten {
 		t.readFileCount++
-		t.moveWalk(&f.item, t.readFileCount == 1 || f.hasDataBlocks() && len(f.unread) == 0)
+		t.moveWalk(&f.item, t.readFileCount == 1 || f.hasDataBlocks() && len(f.unread) == 0 && !f.hasLocalRanges)
 	}
 }
 
@@ -360,7 +366,9 @@ func (t *task) agePredictions() bool {
 	if aheadBytes > 0 {
 		for _, f := range t.files {
 			expire(&f.rootCharge)
-			expire(&f.dataCharge)
+			if expire(&f.dataCharge); f.localBytes > 0 && now.Sub(f.dataCharge.chargeTime) > predictionLifetime {
+				t.passLocalRanges(f)
+			}
 		}
 		for _, d := range t.directories {
 			expire(&d.rootCharge)

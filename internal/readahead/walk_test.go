@@ -102,7 +102,7 @@ func TestCrowdOrProfileRaisesTheFirstWindow(t *testing.T) {
 func TestWindowFitsIntoASmallCache(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const smallCacheBytes = 128 * miB
-		f.predictor = New(t.Context(), f, smallCacheBytes)
+		f.predictor = New(t.Context(), f, smallCacheBytes, nil)
 		f.readFiles(f.addShot("/shot", 24))
 		f.requireShares(0, 0.01)
 		require.LessOrEqual(t, f.peakUnreadBytes, int64(smallCacheBytes/4))

@@ -27,8 +27,8 @@ func (s *Service) FetchUncached(ctx context.Context, hashes []id.Hash) ([][]byte
 }
 
 // Prefetch calls [fetch.Client.Prefetch].
-func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) {
-	s.fetcher.Prefetch(requests, bytesAhead)
+func (s *Service) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLocal bool) {
+	return s.fetcher.Prefetch(requests, bytesAhead)
 }
 
 // GetSlices calls [fetch.Client.GetSlices].

@@ -134,7 +134,7 @@ func TestConcurrentReadsOfPatchedAndEscapedBlocks(t *testing.T) {
 				random := rand.New(rand.NewPCG(readerIndex, threadIndex))
 				threads.Go(func() {
 					for range 50 {
-						assert.NoError(t, reader.PrefetchRange(t.Context(), f.content, random.Int64N(int64(len(f.data))), tileSize))
+						reader.PrefetchRange(t.Context(), f.content, random.Int64N(int64(len(f.data))), tileSize, 0)
 						reader.checkRange(t, f, random.IntN(len(f.data)), 1+random.IntN(tileSize))
 					}
 				})
@@ -151,7 +151,7 @@ func TestPrefetchesAreBatchedAndJoined(t *testing.T) {
 		f, reader := writeFile(t, c.Peers[0], rangeCount*stride), addFileReader(t, c)
 		startTime := time.Now()
 		for index := range rangeCount {
-			require.NoError(t, reader.PrefetchRange(t.Context(), f.content, int64(index*stride), length))
+			reader.PrefetchRange(t.Context(), f.content, int64(index*stride), length, 0)
 			time.Sleep(2 * time.Microsecond)
 		}
 		require.Equal(t, rangeCount*2*time.Microsecond, time.Since(startTime))
@@ -169,7 +169,7 @@ func TestPrefetchDoesNotWaitForTreeNodes(t *testing.T) {
 		const offset = 300 * version.BlockSize
 		f, reader := testFile{}.writeAt(t, c.Peers[0], newRandomBlock(version.BlockSize), offset), addFileReader(t, c)
 		startTime := time.Now()
-		require.NoError(t, reader.PrefetchRange(t.Context(), f.content, offset, tileSize))
+		reader.PrefetchRange(t.Context(), f.content, offset, tileSize, 0)
 		require.Zero(t, time.Since(startTime))
 		time.Sleep(10 * roundTrip)
 		require.Zero(t, reader.checkRange(t, f, offset, tileSize))

@@ -56,7 +56,7 @@ func (g blockGetter) GetSlices(ctx context.Context, requests []blockslice.Reques
 	return sliceutil.Map(blocks, blockslice.NewWhole), err
 }
 
-func (blockGetter) Prefetch([]blockslice.Request, int64) {}
+func (blockGetter) Prefetch([]blockslice.Request, int64) bool { return false }
 
 func newMissingBlockError(hash id.Hash) error {
 	return errkind.NotFound.Errorf("block %s is %w", hash, ErrMissing)

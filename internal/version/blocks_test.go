@@ -64,7 +64,7 @@ func (m *memoryBlocks) GetSlices(ctx context.Context, requests []blockslice.Requ
 	return parts, nil
 }
 
-func (m *memoryBlocks) Prefetch([]blockslice.Request, int64) {}
+func (m *memoryBlocks) Prefetch([]blockslice.Request, int64) bool { return true }
 
 func (m *memoryBlocks) Put(_ context.Context, data []byte) (id.Hash, error) {
 	hash := id.HashBlock(data)

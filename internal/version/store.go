@@ -20,8 +20,9 @@ type Getter interface {
 	GetMany(ctx context.Context, hashes []id.Hash) ([][]byte, error)
 	// GetSlices returns for each request a slice that answers it, which may be the whole block.
 	GetSlices(ctx context.Context, requests []blockslice.Request) ([]blockslice.Slice, error)
-	// Prefetch starts to fetch blocks or slices, and does not wait. A reader needs them after bytesAhead other bytes.
-	Prefetch(requests []blockslice.Request, bytesAhead int64)
+	// Prefetch starts to fetch blocks or slices, and does not wait. A reader needs them after bytesAhead other bytes. It
+	// reports whether none of them must come from another peer.
+	Prefetch(requests []blockslice.Request, bytesAhead int64) (isLocal bool)
 }
 
 // Putter stores blocks, and is safe for concurrent use. Put takes ownership of data, and the Store's Getter must

@@ -58,7 +58,7 @@ func newView(config treefs.Config, index id.CommitIndex, source string) *View {
 	fs.Initialize(config, nil) // A peer may have any number of pinned mounts, whose metrics would collide.
 	fs.inodes.Initialize(&inode{Kind: nodes.PastDirectory, Identity: id.RootIdentity, View: nodes.PastView{Moving: fs.view}})
 	fs.Inodes = &fs.inodes.Table
-	fs.StartPredictions(profile.RecorderConfig{GetIndex: fs.view.GetIndex, OnPrefetch: fs.view.startFill})
+	fs.StartPredictions(profile.RecorderConfig{GetIndex: fs.view.GetIndex, OnPrefetch: fs.view.startFill}, nil)
 	fs.GetPastInodeNumber = func(node tree.Node, _ nodes.PastView) uint64 { return node.Identity.InodeNumber() }
 	options := config.NewMountOptions()
 	options.Options, options.FsName, options.ExplicitDataCacheControl = append(options.Options, "ro"), source, true

@@ -1,15 +1,17 @@
 package treefs
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pumalo/pumalo/internal/mount/nodes"
 	"github.com/pumalo/pumalo/internal/profile"
 	"github.com/pumalo/pumalo/internal/readahead"
 	"github.com/pumalo/pumalo/internal/tree"
 )
 
-// StartPredictions connects the mount to package readahead and to the load profiles.
-func (fs *FileSystem[State]) StartPredictions(config profile.RecorderConfig) {
-	fs.predictor = readahead.New(fs.Lifetime, readahead.NewSource(fs.Tree), fs.CacheBytes)
+// StartPredictions connects the mount to package readahead and to the load profiles. registerer may be nil.
+func (fs *FileSystem[State]) StartPredictions(config profile.RecorderConfig, registerer prometheus.Registerer) {
+	fs.predictor = readahead.New(fs.Lifetime, readahead.NewSource(fs.Tree), fs.CacheBytes, registerer)
 	config.Predictor = fs.predictor
 	fs.Accesses = fs.Profiles.NewRecorder(config)
 }

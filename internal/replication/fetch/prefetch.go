@@ -21,8 +21,9 @@ type prediction struct {
 }
 
 // Prefetch starts to load blocks or slices into the caches, which a reader needs in this order once it has read bytesAhead
-// other bytes. A repetition can only raise their priority. It never waits, and drops what exceeds its limit.
-func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) {
+// other bytes. A repetition can only raise their priority. It never waits, and drops what exceeds its limit. It reports
+// whether this peer has all of them already.
+func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) (isLocal bool) {
 	var predictions []prediction
 	var local []*load
 	for _, request := range requests {
@@ -44,4 +45,5 @@ func (c *Client) Prefetch(requests []blockslice.Request, bytesAhead int64) {
 	if len(local) > 0 {
 		go c.runLoads(c.Lifetime, local, swarm.Need{Urgency: swarm.Due})
 	}
+	return len(predictions) == 0
 }
