@@ -1,11 +1,17 @@
-# In one test run, a bucket was still not proven complete ten minutes after all of its holders had returned
+# A bucket stayed unproven for good after all of its holders had returned
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Found by:** CI
-- **Test:** none that fails reliably; `TestReturningHolderDoesNotDenyTheSavesThatItMissed` in internal/replication failed once
+- **Test:** `TestSimultaneousResignationsLeaveAContinuousMember` in internal/replication/repair
 
-One of four peers missed some saves, and returned beside three new peers while the other three were down. Those then started again, and
-the wait for every bucket's continuity timed out. The test had given no wrong answer until then, and did not reach its final reads.
+`TestReturningHolderDoesNotDenyTheSavesThatItMissed/killed` timed out once, and 700 repetitions then passed. On the [deterministic runtime](../repeatable-tests.md)
+one seed among the first 700 or so failed, and replayed with every peer's state printed. A wrong guess came first: with the holders' starts up to 32 s apart, 180 seeds passed.
 
-The cause is not traced, and may be in the product. 700 repetitions of that case passed. The test is unchanged, so it can fail again.
+After the return the bucket had six members. The newest of the returning holders was the first to become continuous, and the two new peers caught up from it.
+Those three were the surplus. Each resigned because it saw another continuous member, all within two seconds. The three oldest members stayed, with every block, but two of them waited
+for the holder that had resigned. `status` then reported the bucket as unverified, and a read of a nonexistent block as unavailable, until `peer accept-loss`.
+
+A surplus member now counts only on the continuous members that outrank it, so the oldest continuous one stays until an older member has caught up. The failing seed passes.
+
+Cost: a surplus copy can stay for another survey or two.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pumalo/pumalo/internal/overlay"
-	"github.com/pumalo/pumalo/internal/replication/bucket"
 	"github.com/pumalo/pumalo/internal/replication/peers"
 	"github.com/pumalo/pumalo/internal/sliceutil"
 )
@@ -103,10 +102,11 @@ func (v *bucketView) listContinuousMembers() []*peers.Peer {
 	return v.selectMembers(func(member memberView) bool { return member.isContinuous })
 }
 
-// isNeededForContinuity reports whether this peer must stay a member until another has caught up from it.
-func (v *bucketView) isNeededForContinuity() bool {
+// isNeededForContinuity reports whether this peer must stay a member until one of successors has caught up from it.
+// successors must not count on this peer in turn, or all could resign at once.
+func (v *bucketView) isNeededForContinuity(successors []*peers.Peer) bool {
 	isSelf := func(member memberView) bool { return member.Peer == v.self.Peer }
 	return (v.self.isContinuous || slices.ContainsFunc(v.findLastMemberSet(), isSelf)) && !slices.ContainsFunc(v.members, func(member memberView) bool {
-		return !isSelf(member) && member.isContinuous && member.state == bucket.Complete
+		return member.isContinuous && slices.Contains(successors, member.Peer)
 	})
 }

@@ -145,7 +145,7 @@ func (p *roundPlan) planPartial(view *bucketView, history *bucketHistory, age ti
 }
 
 func (p *roundPlan) planLeaving(view *bucketView, isIrreplaceable bool) {
-	if p.Peers.CountCopies(view.listSuccessors()) >= bucket.CopyCount && !view.isNeededForContinuity() {
+	if successors := view.listSuccessors(); p.Peers.CountCopies(successors) >= bucket.CopyCount && !view.isNeededForContinuity(successors) {
 		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Partial)
 	} else if isIrreplaceable {
 		p.Holdings.ChangeState(view.bucket, bucket.Leaving, bucket.Complete)
@@ -177,7 +177,7 @@ func (p *roundPlan) shouldResign(view *bucketView, age time.Duration) bool {
 	}
 	isWorthKeeping := view.self.state == bucket.Complete && view.byteCount >= placement.TrivialBytes && age < surplusPeriod &&
 		p.hasSurplusSpace && !p.Placer.IsAlwaysOnMovePending(view.listMembers())
-	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isNeededForContinuity()
+	return p.Peers.CountCopies(older) >= bucket.CopyCount && (len(older) > bucket.CopyCount || !isWorthKeeping) && !view.isNeededForContinuity(older)
 }
 
 // planJoining catches up from one complete member. If there is none, as after a restart of the whole cluster, it
